@@ -30,6 +30,10 @@ public final class ByteReader {
   }
 
   public long readVarLong() {
+    return offset < limit && buffer[offset] >= 0 ? buffer[offset++] : readMultiByteVarLong();
+  }
+
+  private long readMultiByteVarLong() {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
       int next = readByte();
@@ -65,7 +69,11 @@ public final class ByteReader {
   }
 
   public byte[] readBytes() {
-    int start = skip(readLength());
+    return copyFrom(skip(readVarInt()));
+  }
+
+  /** Returns the bytes read since the offset {@code start}. */
+  public byte[] copyFrom(int start) {
     return Arrays.copyOfRange(buffer, start, offset);
   }
 

@@ -36,6 +36,10 @@ public final class ByteWriter {
     buffer[size++] = (byte) rest;
   }
 
+  public void writeVarInt(int value) {
+    writeVarLong(value);
+  }
+
   /** Writes eight bytes, big-endian. */
   public void writeFixedLong(long value) {
     reserve(Long.BYTES);
@@ -83,7 +87,11 @@ public final class ByteWriter {
 
   private void reserve(int length) {
     if (length > buffer.length - size) {
-      buffer = Arrays.copyOf(buffer, Math.max(buffer.length * 2, size + length));
+      growBuffer(length);
     }
+  }
+
+  private void growBuffer(int length) {
+    buffer = Arrays.copyOf(buffer, Math.max(buffer.length * 2, size + length));
   }
 }

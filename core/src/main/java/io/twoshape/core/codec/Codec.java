@@ -2,9 +2,10 @@ package io.twoshape.core.codec;
 
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes and decodes one type. Implementations are stateless and thread-safe. */
-public interface Codec<T> {
+public interface Codec<T extends @Nullable Object> {
   void write(ByteWriter output, T value);
 
   T read(ByteReader input);

@@ -1,12 +1,14 @@
 package io.twoshape.core.codec;
 
 import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives a codec from a type's declaration, so a format is written once, as a record.
@@ -20,7 +22,7 @@ public final class Codecs {
   private static final Codec<Boolean> BOOLEAN =
       Codec.of(ByteWriter::writeBoolean, ByteReader::readBoolean);
   private static final Codec<Integer> INT =
-      Codec.of((output, value) -> output.writeVarLong(value), ByteReader::readVarInt);
+      Codec.of(ByteWriter::writeVarInt, ByteReader::readVarInt);
   private static final Codec<Long> LONG =
       Codec.of(ByteWriter::writeVarLong, ByteReader::readVarLong);
   private static final Codec<Double> DOUBLE =
@@ -48,12 +50,41 @@ public final class Codecs {
           byte[].class,
           Codec.of(ByteWriter::writeBytes, ByteReader::readBytes));
 
+  private static final ClassValue<Codec<?>> CODECS_BY_CLASS =
+      new ClassValue<>() {
+        @Override
+        protected Codec<?> computeValue(Class<?> type) {
+          return deriveClass(type);
+        }
+      };
+
+  private record NullableCodec(Codec<Object> codec) implements Codec<@Nullable Object> {
+    @Override
+    public void write(ByteWriter output, @Nullable Object value) {
+      output.writeBoolean(value != null);
+      if (value != null) {
+        codec.write(output, value);
+      }
+    }
+
+    @Override
+    public @Nullable Object read(ByteReader input) {
+      return input.readBoolean() ? codec.read(input) : null;
+    }
+  }
+
   private Codecs() {}
 
-  /** Builds the codec of {@code type}. This uses reflection, so keep the result in a constant. */
   @SuppressWarnings("unchecked")
   public static <T> Codec<T> derive(Class<T> type) {
-    return (Codec<T>) deriveClass(type);
+    return (Codec<T>) CODECS_BY_CLASS.get(type);
+  }
+
+  static Codec<?> deriveComponent(RecordComponent component) {
+    Codec<Object> codec = deriveGeneric(component.getGenericType());
+    return component.getAnnotatedType().isAnnotationPresent(Nullable.class)
+        ? new NullableCodec(codec)
+        : codec;
   }
 
   @SuppressWarnings("unchecked")
@@ -61,7 +92,7 @@ public final class Codecs {
     return (Codec<Object>)
         (type instanceof ParameterizedType generic
             ? deriveCollection(generic)
-            : deriveClass((Class<?>) type));
+            : CODECS_BY_CLASS.get((Class<?>) type));
   }
 
   private static Codec<?> deriveClass(Class<?> type) {
@@ -73,7 +104,7 @@ public final class Codecs {
       return deriveEnum(type);
     }
     if (type.isRecord()) {
-      return new RecordCodec(type);
+      return new RecordCodecGenerator(type).generateCodec();
     }
     if (type.isSealed()) {
       return new SealedCodec(type);

@@ -11,4 +11,10 @@ public final class MalformedDataException extends RuntimeException {
   public MalformedDataException(String message, Throwable cause) {
     super(message, cause);
   }
+
+  /** Reports, from a generated codec, that a record's constructor refused the decoded values. */
+  public static MalformedDataException fromConstructorFailure(
+      RuntimeException cause, String typeName) {
+    return new MalformedDataException("invalid " + typeName, cause);
+  }
 }

@@ -1,9 +1,7 @@
 package io.twoshape.core.row;
 
-import io.twoshape.core.codec.ByteReader;
 import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.core.codec.Codec;
-import io.twoshape.core.codec.MalformedDataException;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -16,14 +14,32 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Row {
   public static final Row EMPTY = builder().build();
-  public static final Codec<Row> CODEC = Codec.of(Row::write, Row::read);
+  public static final Codec<Row> CODEC =
+      Codec.of(Row::write, input -> new Row(EncodedRow.read(input)));
 
-  private final String[] names;
-  private final @Nullable Object[] values;
+  private record Columns(String[] names, @Nullable Object[] values) {
+    int findIndex(String name) {
+      return Row.findIndex(names, names.length, name);
+    }
+  }
 
-  private Row(String[] names, @Nullable Object[] values) {
-    this.names = names;
-    this.values = values;
+  // Exactly one of these two is set.
+  private final @Nullable Columns built;
+  private final @Nullable EncodedRow encoded;
+
+  /**
+   * Set on first use. Its fields are final, so a race between threads only repeats the decoding.
+   */
+  private @Nullable Columns decoded;
+
+  private Row(Columns built) {
+    this.built = built;
+    this.encoded = null;
+  }
+
+  Row(EncodedRow encoded) {
+    this.built = null;
+    this.encoded = encoded;
   }
 
   public static Builder builder() {
@@ -41,25 +57,25 @@ public final class Row {
   }
 
   public int size() {
-    return names.length;
+    return getColumns().names.length;
   }
 
   public String getName(int index) {
-    return names[index];
+    return getColumns().names[index];
   }
 
   public @Nullable Object getValue(int index) {
-    return values[index];
+    return getColumns().values[index];
   }
 
   public boolean contains(String name) {
-    return findIndex(names, names.length, name) >= 0;
+    return getColumns().findIndex(name) >= 0;
   }
 
   /** Returns the value of column {@code name}, or null if it is null or absent. */
   public @Nullable Object get(String name) {
-    int index = findIndex(names, names.length, name);
-    return index < 0 ? null : values[index];
+    int index = getColumns().findIndex(name);
+    return index < 0 ? null : getValue(index);
   }
 
   public @Nullable String getText(String name) {
@@ -72,8 +88,8 @@ public final class Row {
 
   public Map<String, @Nullable Object> toMap() {
     Map<String, @Nullable Object> map = new LinkedHashMap<>();
-    for (int i = 0; i < names.length; i++) {
-      map.put(names[i], values[i]);
+    for (int i = 0; i < size(); i++) {
+      map.put(getName(i), getValue(i));
     }
     return map;
   }
@@ -83,9 +99,9 @@ public final class Row {
     if (!(other instanceof Row row) || row.size() != size()) {
       return false;
     }
-    for (int i = 0; i < names.length; i++) {
-      int index = findIndex(row.names, names.length, names[i]);
-      if (index < 0 || !Objects.equals(values[i], row.values[index])) {
+    for (int i = 0; i < size(); i++) {
+      int index = row.getColumns().findIndex(getName(i));
+      if (index < 0 || !Objects.equals(getValue(i), row.getValue(index))) {
         return false;
       }
     }
@@ -95,10 +111,10 @@ public final class Row {
   @Override
   public int hashCode() {
     int hash = 0;
-    for (int i = 0; i < names.length; i++) {
+    for (int i = 0; i < size(); i++) {
+      Object value = getValue(i);
       hash +=
-          (names[i].hashCode() | 1)
-              * (31 * Objects.hashCode(values[i]) + (values[i] == null ? 1 : 2));
+          (getName(i).hashCode() | 1) * (31 * Objects.hashCode(value) + (value == null ? 1 : 2));
     }
     return hash;
   }
@@ -106,7 +122,16 @@ public final class Row {
   /** Names the columns only: values are personal data and must not reach a log. */
   @Override
   public String toString() {
-    return "Row" + Arrays.toString(names);
+    return "Row" + Arrays.toString(getColumns().names);
+  }
+
+  private Columns getColumns() {
+    Columns columns = built != null ? built : decoded;
+    if (columns == null) {
+      columns = Objects.requireNonNull(encoded).decode().getColumns();
+      decoded = columns;
+    }
+    return columns;
   }
 
   private static int findIndex(String[] names, int size, String name) {
@@ -119,24 +144,15 @@ public final class Row {
   }
 
   private static void write(ByteWriter output, Row row) {
-    output.writeVarLong(row.size());
+    if (row.encoded != null) {
+      row.encoded.write(output);
+      return;
+    }
+    output.writeVarInt(row.size());
     for (int i = 0; i < row.size(); i++) {
-      output.writeString(row.names[i]);
-      Values.write(output, row.values[i]);
+      output.writeString(row.getName(i));
+      Values.write(output, row.getValue(i));
     }
-  }
-
-  private static Row read(ByteReader input) {
-    int size = input.readLength();
-    if (size > Limits.COLUMN_COUNT_MAX) {
-      throw new MalformedDataException(
-          "row has " + size + " columns; the limit is " + Limits.COLUMN_COUNT_MAX);
-    }
-    Builder builder = builder();
-    for (int i = 0; i < size; i++) {
-      builder.set(input.readString(), Values.read(input));
-    }
-    return builder.build();
   }
 
   /** Collects columns. Setting a name again replaces its value. */
@@ -164,13 +180,13 @@ public final class Row {
 
     public Builder setAll(Row row) {
       for (int i = 0; i < row.size(); i++) {
-        set(row.names[i], row.values[i]);
+        set(row.getName(i), row.getValue(i));
       }
       return this;
     }
 
     public Row build() {
-      return new Row(Arrays.copyOf(names, size), Arrays.copyOf(values, size));
+      return new Row(new Columns(Arrays.copyOf(names, size), Arrays.copyOf(values, size)));
     }
   }
 }

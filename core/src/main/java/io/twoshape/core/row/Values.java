@@ -39,8 +39,26 @@ public final class Values {
     }
   }
 
-  public static @Nullable Object read(ByteReader input) {
+  static void writeText(ByteWriter output, byte[] utf8, int offset, int length) {
+    output.writeByte(TEXT);
+    output.writeVarInt(length);
+    output.writeRaw(utf8, offset, length);
+  }
+
+  static void skip(ByteReader input) {
     int type = input.readByte();
+    if (type == TEXT || type == BYTES) {
+      input.skip(input.readVarInt());
+    } else {
+      readContent(type, input);
+    }
+  }
+
+  public static @Nullable Object read(ByteReader input) {
+    return readContent(input.readByte(), input);
+  }
+
+  private static @Nullable Object readContent(int type, ByteReader input) {
     return switch (type) {
       case NULL -> null;
       case TEXT -> input.readString();

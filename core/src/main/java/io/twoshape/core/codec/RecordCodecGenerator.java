@@ -1,0 +1,194 @@
+package io.twoshape.core.codec;
+
+import static org.objectweb.asm.Opcodes.AALOAD;
+import static org.objectweb.asm.Opcodes.ACC_FINAL;
+import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
+import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
+import static org.objectweb.asm.Opcodes.ALOAD;
+import static org.objectweb.asm.Opcodes.ARETURN;
+import static org.objectweb.asm.Opcodes.ATHROW;
+import static org.objectweb.asm.Opcodes.CHECKCAST;
+import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.GETFIELD;
+import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
+import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
+import static org.objectweb.asm.Opcodes.NEW;
+import static org.objectweb.asm.Opcodes.PUTFIELD;
+import static org.objectweb.asm.Opcodes.RETURN;
+import static org.objectweb.asm.Opcodes.V17;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodHandles.Lookup.ClassOption;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.RecordComponent;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Label;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Type;
+
+/**
+ * Generates the class that encodes a record's components in order. Unlike a reflective codec, it
+ * boxes nothing, and the JIT can inline its calls (journal/data-path.md).
+ */
+final class RecordCodecGenerator {
+  private static final String OBJECT = Type.getInternalName(Object.class);
+  private static final String CODEC = Type.getInternalName(Codec.class);
+  private static final String WRITER = Type.getInternalName(ByteWriter.class);
+  private static final String READER = Type.getInternalName(ByteReader.class);
+  private static final String CODEC_DESCRIPTOR = Type.getDescriptor(Codec.class);
+  private static final String WRITE_DESCRIPTOR =
+      describeMethod(void.class, ByteWriter.class, Object.class);
+  private static final String READ_DESCRIPTOR = describeMethod(Object.class, ByteReader.class);
+
+  /** The methods of {@link ByteWriter} and {@link ByteReader} for one primitive type. */
+  private record Primitive(String writeMethod, String readMethod) {}
+
+  private static final Map<Class<?>, Primitive> PRIMITIVES =
+      Map.of(
+          boolean.class, new Primitive("writeBoolean", "readBoolean"),
+          int.class, new Primitive("writeVarInt", "readVarInt"),
+          long.class, new Primitive("writeVarLong", "readVarLong"),
+          double.class, new Primitive("writeDouble", "readDouble"));
+
+  private final Class<?> type;
+  private final RecordComponent[] components;
+  private final String recordName;
+  private final String className;
+  private final ClassWriter classWriter = new ClassWriter(ClassWriter.COMPUTE_FRAMES);
+
+  /** Each becomes a field of the generated class, named as its component. */
+  private final Map<String, Codec<?>> componentCodecs = new LinkedHashMap<>();
+
+  RecordCodecGenerator(Class<?> type) {
+    this.type = type;
+    components = type.getRecordComponents();
+    recordName = Type.getInternalName(type);
+    className = recordName.concat("$$Codec");
+    for (RecordComponent component : components) {
+      if (!PRIMITIVES.containsKey(component.getType())) {
+        componentCodecs.put(component.getName(), Codecs.deriveComponent(component));
+      }
+    }
+  }
+
+  Codec<?> generateCodec() {
+    classWriter.visit(V17, ACC_PUBLIC | ACC_FINAL, className, null, OBJECT, new String[] {CODEC});
+    emitConstructor();
+    emitWrite();
+    emitRead();
+    try {
+      // A nestmate can use the record's private fields and constructor.
+      Class<?> codecClass =
+          MethodHandles.privateLookupIn(type, MethodHandles.lookup())
+              .defineHiddenClass(classWriter.toByteArray(), true, ClassOption.NESTMATE)
+              .lookupClass();
+      return (Codec<?>)
+          codecClass.getConstructors()[0].newInstance(
+              (Object) componentCodecs.values().toArray(new Codec<?>[0]));
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalArgumentException("cannot access record " + type.getName(), e);
+    }
+  }
+
+  private void emitConstructor() {
+    MethodVisitor code = beginMethod("<init>", describeMethod(void.class, Codec[].class));
+    code.visitVarInsn(ALOAD, 0);
+    code.visitMethodInsn(INVOKESPECIAL, OBJECT, "<init>", describeMethod(void.class), false);
+    int index = 0;
+    for (String name : componentCodecs.keySet()) {
+      classWriter.visitField(ACC_PRIVATE | ACC_FINAL, name, CODEC_DESCRIPTOR, null, null);
+      code.visitVarInsn(ALOAD, 0);
+      code.visitVarInsn(ALOAD, 1);
+      code.visitLdcInsn(index++);
+      code.visitInsn(AALOAD);
+      code.visitFieldInsn(PUTFIELD, className, name, CODEC_DESCRIPTOR);
+    }
+    endMethod(code, RETURN);
+  }
+
+  private void emitWrite() {
+    MethodVisitor code = beginMethod("write", WRITE_DESCRIPTOR);
+    for (RecordComponent component : components) {
+      Primitive primitive = PRIMITIVES.get(component.getType());
+      if (primitive == null) {
+        emitCodecLoad(code, component);
+      }
+      code.visitVarInsn(ALOAD, 1);
+      code.visitVarInsn(ALOAD, 2);
+      code.visitTypeInsn(CHECKCAST, recordName);
+      code.visitFieldInsn(
+          GETFIELD, recordName, component.getName(), Type.getDescriptor(component.getType()));
+      if (primitive == null) {
+        code.visitMethodInsn(INVOKEINTERFACE, CODEC, "write", WRITE_DESCRIPTOR, true);
+      } else {
+        String descriptor = describeMethod(void.class, component.getType());
+        code.visitMethodInsn(INVOKEVIRTUAL, WRITER, primitive.writeMethod, descriptor, false);
+      }
+    }
+    endMethod(code, RETURN);
+  }
+
+  private void emitRead() {
+    MethodVisitor code = beginMethod("read", READ_DESCRIPTOR);
+    Label tryStart = new Label();
+    Label handler = new Label();
+    code.visitTryCatchBlock(
+        tryStart, handler, handler, Type.getInternalName(RuntimeException.class));
+    code.visitTypeInsn(NEW, recordName);
+    code.visitInsn(DUP);
+    Class<?>[] parameterTypes = new Class<?>[components.length];
+    for (int i = 0; i < components.length; i++) {
+      parameterTypes[i] = components[i].getType();
+      emitComponentRead(code, components[i]);
+    }
+    code.visitLabel(tryStart);
+    code.visitMethodInsn(
+        INVOKESPECIAL, recordName, "<init>", describeMethod(void.class, parameterTypes), false);
+    code.visitInsn(ARETURN);
+
+    code.visitLabel(handler);
+    code.visitLdcInsn(type.getName());
+    code.visitMethodInsn(
+        INVOKESTATIC,
+        Type.getInternalName(MalformedDataException.class),
+        "fromConstructorFailure",
+        describeMethod(MalformedDataException.class, RuntimeException.class, String.class),
+        false);
+    endMethod(code, ATHROW);
+  }
+
+  private void emitComponentRead(MethodVisitor code, RecordComponent component) {
+    Primitive primitive = PRIMITIVES.get(component.getType());
+    if (primitive == null) {
+      emitCodecLoad(code, component);
+      code.visitVarInsn(ALOAD, 1);
+      code.visitMethodInsn(INVOKEINTERFACE, CODEC, "read", READ_DESCRIPTOR, true);
+    } else {
+      code.visitVarInsn(ALOAD, 1);
+      code.visitMethodInsn(
+          INVOKEVIRTUAL, READER, primitive.readMethod, describeMethod(component.getType()), false);
+    }
+  }
+
+  private void emitCodecLoad(MethodVisitor code, RecordComponent component) {
+    code.visitVarInsn(ALOAD, 0);
+    code.visitFieldInsn(GETFIELD, className, component.getName(), CODEC_DESCRIPTOR);
+  }
+
+  private MethodVisitor beginMethod(String name, String descriptor) {
+    return classWriter.visitMethod(ACC_PUBLIC, name, descriptor, null, null);
+  }
+
+  private static void endMethod(MethodVisitor code, int lastOpcode) {
+    code.visitInsn(lastOpcode);
+    code.visitMaxs(0, 0);
+  }
+
+  private static String describeMethod(Class<?> returnType, Class<?>... parameterTypes) {
+    return MethodType.methodType(returnType, parameterTypes).toMethodDescriptorString();
+  }
+}
