@@ -167,6 +167,7 @@ final class RecordCodecGenerator {
       emitCodecLoad(code, component);
       code.visitVarInsn(ALOAD, 1);
       code.visitMethodInsn(INVOKEINTERFACE, CODEC, "read", READ_DESCRIPTOR, true);
+      code.visitTypeInsn(CHECKCAST, Type.getInternalName(component.getType()));
     } else {
       code.visitVarInsn(ALOAD, 1);
       code.visitMethodInsn(
