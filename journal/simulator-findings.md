@@ -57,6 +57,7 @@ majorities". The second found bug 11 within 4,000 seeds, after 16,000 had missed
 | 14 | The same symptom. | A wiped node became leader with its initial map, and moved the replica back onto the node being removed. | A configuration records its map version, and a leader with an older map changes nothing. |
 | 15 | `migrate cancel` found nothing to cancel, and the earlier start then ran. | A start first compiles its plan off the loop, and later commands overtook it. | Commands wait behind that step. |
 | 16 | A standby shard stopped permanently. | A site copy was staged on a majority, but the voters changed during the relay. The one holder among the new voters was then wiped, so no replica could apply the entry. | The majority is counted among the voters at the proposal. |
+| 17 | A purge was reported finished while two standby followers still had the old column on disk (seed 4518). | A standby that awaited a new copy was left out of the purge's completion, because the copy brings purged files. But the files that a copy replaces stay until the next checkpoint. The exclusion existed because the copy in turn waited for the purge's completion. | No standby is left out. The copy waits only for the leader's own rewrite, which also starts it sooner. |
 
 Bugs 12 to 15 came from the first run of 100,000 seeds, in which each failed one to four seeds. The
 20,000 seeds before it had all passed. Bug 16 came from the second run.
@@ -83,11 +84,8 @@ product is unchanged; a former member now counts as damaged until it has dropped
 
 ## Open failures
 
-Seeds 1 to 100,000 passed at 5ba9938. After the later tuning, at bc0730c, two of 100,054 fail. Both replay with `--seed`, and neither is fixed.
+Seeds 1 to 100,000 passed at 5ba9938. After the later tuning, at bc0730c, two of 100,054 fail. One is bug 17. The other is not fixed.
 
-- **4518, `PURGED_COLUMNS`.** A standby that awaits a new copy is left out of the purge's completion, because the copy brings purged files.
-  The migration was reported finished about 150 ms after the relay ended, while two followers still had their replaced generation on disk. It is
-  deleted at their next checkpoint. Likely fix: during a purge, neither defer the copy (`OutboundCopy`) nor exclude the standby (`WorkCoordinator`).
 - **49993, `PROGRESS`.** The control group moved to site B while two of its five nodes there were behind, so it ended with three voters. Two of those
   then had empty disks, and the group waits for `node trust-disk`. Nothing wrong was answered. Either the move must keep old voters until five
   new ones are promoted, or the fault model must count the actual voters.

@@ -42,6 +42,19 @@ class BackfillScheduleTest extends ScriptedCluster {
   }
 
   @Test
+  void rowCountsSurviveARestart() {
+    startSlowBackfill();
+    getStoreNodes(Site.A).forEach(node -> node.findReplica(0).group().requestCheckpoint());
+    runMillis(500);
+
+    getStoreNodes(Site.A).forEach(SimNode::losePower);
+    getStoreNodes(Site.A).forEach(cluster::restartNode);
+    advanceTo(Phase.READ_FLIP);
+
+    assertEveryRowWasRewrittenOnce(ROW_COUNT);
+  }
+
+  @Test
   void endsAlthoughInsertsOutrunIt() {
     startSlowBackfill();
     Submission readFlip = submitAdvance(Phase.READ_FLIP);

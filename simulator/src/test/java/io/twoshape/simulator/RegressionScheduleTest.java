@@ -18,6 +18,7 @@ import io.twoshape.simulator.workload.Shipments;
 import io.twoshape.simulator.workload.Submission;
 import io.twoshape.store.control.ControlMessage;
 import io.twoshape.store.maintenance.MaintenanceMessage;
+import io.twoshape.store.replication.StreamChannel;
 import io.twoshape.store.storage.ShardStorage;
 import io.twoshape.store.storage.TableView;
 import java.nio.charset.StandardCharsets;
@@ -113,6 +114,33 @@ class RegressionScheduleTest extends ScriptedCluster {
     runMillis(3000);
     assertThat(getStatus().migration().finished()).isFalse();
     abandoned.abort();
+  }
+
+  @Test
+  void purgeIsNotFinishedWhileAStandbyThatAwaitedACopyHasItsOldFiles() {
+    advanceTo(Phase.SITE_CUTOVER);
+    runMillis(3000);
+    harness.runCommand(new Command.Pause());
+    MessageFilter stream =
+        network.drop(message -> message.protocol().equals(StreamChannel.PROTOCOL));
+    String notes = "x".repeat(30_000);
+    for (long bytes = 0;
+        bytes <= SETTINGS.store().retainedChangeBytesMax();
+        bytes += notes.length()) {
+      writeRow(createPut(findKey(0), "notes", notes));
+    }
+    stream.remove();
+    TableView oldFiles = getTable(getStoreNodes(Site.A).getLast()).openView();
+    advanceTo(Phase.CONTRACT);
+    runMillis(1000);
+
+    harness.runCommand(new Command.Resume());
+    runMillis(5000);
+    boolean finishedEarly = getStatus().migration().finished();
+    oldFiles.close();
+
+    assertThat(harness.coverage.getCounts()).containsKey("store: repeated site copy");
+    assertThat(finishedEarly).isFalse();
   }
 
   @Test

@@ -4,7 +4,6 @@ import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.store.shard.NodeContext;
 import io.twoshape.store.shard.ShardContext;
 import io.twoshape.store.state.Change;
-import io.twoshape.store.storage.RewriteCounts;
 import io.twoshape.store.storage.TableStorage;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +39,6 @@ public final class ReplicaWorker {
   private long lastStepRowCount;
   private long unsavedSinceNanos;
   private boolean cursorUnsaved;
-  private RewriteCounts counts = RewriteCounts.ZERO;
   private @Nullable DigestScan digestScan;
   private boolean running;
 
@@ -62,14 +60,16 @@ public final class ReplicaWorker {
    */
   public void onChangeApplied(Change change, boolean coordinating) {
     switch (change) {
-      case Change.BeginRewrite _ -> counts = RewriteCounts.ZERO;
       case Change.BeginVerification _ -> {
         dropDigest();
         digestScan = new DigestScan(shard.state(), node.loop(), coordinating);
         digestNeededNanos = node.loop().nanoTime();
       }
       case Change.FinishVerification _, Change.InstallEpoch _ -> dropDigest();
-      case Change.Write _, Change.ExpireSessions _, Change.FinishRewrite _ -> {}
+      case Change.Write _,
+          Change.ExpireSessions _,
+          Change.BeginRewrite _,
+          Change.FinishRewrite _ -> {}
     }
   }
 
@@ -125,10 +125,6 @@ public final class ReplicaWorker {
     return running;
   }
 
-  RewriteCounts getCounts() {
-    return counts;
-  }
-
   @Nullable Digest getDigest() {
     return digestScan == null ? null : digestScan.getDigest();
   }
@@ -153,7 +149,6 @@ public final class ReplicaWorker {
     table.runRewriteStep(
         rowLimit,
         stepCounts -> {
-          counts = counts.add(stepCounts);
           lastStepRowCount = Math.min(stepCounts.scannedCount(), chargedRowCountMax);
           checkpointIfDue(!table.hasPendingRewrite());
           onDone.run();

@@ -59,7 +59,7 @@ public final class WorkCoordinator {
     throttleReason = findThrottleReason(order, stream);
     poller.pollIfDue(throttleReason.isEmpty());
     if (rewriting) {
-      advanceRewrite(order, stream);
+      advanceRewrite(order);
     } else {
       advanceVerification(order, stream.getStatus().state());
     }
@@ -84,18 +84,17 @@ public final class WorkCoordinator {
         throttleReason);
   }
 
-  private void advanceRewrite(WorkOrder order, StreamSender stream) {
+  private void advanceRewrite(WorkOrder order) {
     if (state.getRewrite().id() != order.rewriteId()) {
       if (!order.paused()) {
         append(new Change.BeginRewrite(order.rewriteId(), order.tableId()));
       }
       return;
     }
-    // A standby that awaits a copy will get the rewritten files.
-    boolean standbyExcluded = !state.getEpoch().replicating() || stream.isAwaitingCopy();
-    if (worker.getCounts().failure().isEmpty()
+    // A standby that awaits a copy is waited for too: it keeps its old files until it has the new.
+    if (state.getStorage().getRewriteCounts().failure().isEmpty()
         && isRewritten(poller.getLocalReplicas())
-        && (standbyExcluded || isRewritten(shard.getRemoteReplicas()))) {
+        && (!state.getEpoch().replicating() || isRewritten(shard.getRemoteReplicas()))) {
       append(new Change.FinishRewrite(describeRewrite(true)));
     }
   }
@@ -131,7 +130,7 @@ public final class WorkCoordinator {
   }
 
   private ShardStatus.Rewrite describeRewrite(boolean done) {
-    RewriteCounts counts = worker.getCounts();
+    RewriteCounts counts = state.getStorage().getRewriteCounts();
     return new ShardStatus.Rewrite(
         state.getRewrite().id(),
         done,

@@ -1,6 +1,5 @@
 package io.twoshape.store.replication;
 
-import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.driver.WorkOrder;
 import io.twoshape.core.runtime.ChunkSource;
 import io.twoshape.raft.FileTransfer;
@@ -130,9 +129,10 @@ final class OutboundCopy {
   // Copying a rewritten shard saves the standby's replicas their own rewrite.
   private boolean isDeferred() {
     WorkOrder order = node.control().getWorkOrder();
-    ShardStatus.Rewrite rewrite = shard.state().getRewrite();
-    return order.paused()
-        || (order.rewriteId() != 0 && !(rewrite.id() == order.rewriteId() && rewrite.done()));
+    boolean rewritten =
+        shard.state().getRewrite().id() == order.rewriteId()
+            && !shard.state().getStorage().hasPendingRewrite();
+    return order.paused() || (order.rewriteId() != 0 && !rewritten);
   }
 
   private void onTransferDone(boolean succeeded) {

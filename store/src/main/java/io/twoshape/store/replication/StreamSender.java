@@ -77,14 +77,6 @@ public final class StreamSender implements StreamEnd {
     }
   }
 
-  /**
-   * Returns whether the standby waits for a copy that has not started, and so has nothing to
-   * rewrite or verify.
-   */
-  public boolean isAwaitingCopy() {
-    return acknowledgedPosition != UNKNOWN && !isStreaming() && !copy.isRunning();
-  }
-
   @Override
   public void onMessage(int senderId, StreamMessage message) {
     if (!(message instanceof StreamMessage.Ack ack) || ack.term() < peerTerm) {

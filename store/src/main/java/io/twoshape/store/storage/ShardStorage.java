@@ -7,6 +7,7 @@ import io.twoshape.core.runtime.ChunkSource;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.EventLoop;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -79,8 +80,19 @@ public final class ShardStorage {
    * copy.
    */
   public boolean isFullyRewritten() {
-    return tables.values().stream().noneMatch(TableStorage::hasPendingRewrite)
-        && registry.getGenerationCount() == tables.size();
+    return !hasPendingRewrite() && registry.getGenerationCount() == tables.size();
+  }
+
+  public boolean hasPendingRewrite() {
+    return tables.values().stream().anyMatch(TableStorage::hasPendingRewrite);
+  }
+
+  /** Returns what this replica has done of the last logged rewrite. */
+  public RewriteCounts getRewriteCounts() {
+    return listLayouts().stream()
+        .max(Comparator.comparingLong(TableLayout::lastRewritePosition))
+        .map(TableLayout::counts)
+        .orElse(RewriteCounts.ZERO);
   }
 
   /** Returns whether a checkpoint at {@code position} would delete a staged copy. */

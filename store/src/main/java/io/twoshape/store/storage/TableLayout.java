@@ -12,17 +12,20 @@ import org.jspecify.annotations.Nullable;
  * @param nextGeneration holds the keys up to and including {@code cursor}; null unless a rewrite
  *     has started
  * @param rewrites oldest first; the records in {@code nextGeneration} have had the first applied
+ * @param counts what the rewrite logged at {@code lastRewritePosition} has done
  */
 record TableLayout(
     int tableId,
     String generation,
     @Nullable String nextGeneration,
     byte[] cursor,
-    List<PendingRewrite> rewrites) {
+    List<PendingRewrite> rewrites,
+    long lastRewritePosition,
+    RewriteCounts counts) {
   static final byte[] START = new byte[0];
 
   static TableLayout create(int tableId, String generation) {
-    return new TableLayout(tableId, generation, null, START, List.of());
+    return new TableLayout(tableId, generation, null, START, List.of(), 0, RewriteCounts.ZERO);
   }
 
   List<String> listGenerations() {
@@ -39,20 +42,40 @@ record TableLayout(
         generation,
         nextGeneration,
         cursor,
-        Stream.concat(rewrites.stream(), Stream.of(rewrite)).toList());
+        Stream.concat(rewrites.stream(), Stream.of(rewrite)).toList(),
+        rewrite.position(),
+        RewriteCounts.ZERO);
   }
 
-  TableLayout moveCursor(String target, byte[] newCursor) {
-    return new TableLayout(tableId, generation, target, newCursor, rewrites);
-  }
-
-  TableLayout finishRewrite(String target) {
+  TableLayout moveCursor(String target, byte[] newCursor, RewriteCounts step) {
     return new TableLayout(
-        tableId, target, null, START, List.copyOf(rewrites.subList(1, rewrites.size())));
+        tableId, generation, target, newCursor, rewrites, lastRewritePosition, addCounts(step));
+  }
+
+  TableLayout finishRewrite(String target, RewriteCounts step) {
+    return new TableLayout(
+        tableId,
+        target,
+        null,
+        START,
+        List.copyOf(rewrites.subList(1, rewrites.size())),
+        lastRewritePosition,
+        addCounts(step));
   }
 
   TableLayout renameGenerations(Supplier<String> newNames) {
     return new TableLayout(
-        tableId, newNames.get(), nextGeneration == null ? null : newNames.get(), cursor, rewrites);
+        tableId,
+        newNames.get(),
+        nextGeneration == null ? null : newNames.get(),
+        cursor,
+        rewrites,
+        lastRewritePosition,
+        counts);
+  }
+
+  // The rows and failures of a superseded rewrite say nothing about the last one.
+  private RewriteCounts addCounts(RewriteCounts step) {
+    return rewrites.size() == 1 ? counts.add(step) : counts;
   }
 }

@@ -141,19 +141,17 @@ public final class TableStorage {
 
   private RewriteCounts finishStep(RewriteStep step, String target, boolean reachedEnd) {
     RewriteCounts counts = step.overlayConcurrentWrites(reachedEnd);
-    boolean newest = rewriters.size() == 1;
     TableLayout previous = layout;
     if (reachedEnd) {
-      layout = previous.finishRewrite(target);
+      layout = previous.finishRewrite(target, counts);
       rewriters = getRemainingRewriters(true);
 
     } else {
-      layout = previous.moveCursor(target, step.getCursor());
+      layout = previous.moveCursor(target, step.getCursor(), counts);
     }
     registry.retain(layout.listGenerations());
     registry.release(previous.listGenerations());
-    // The rows and failures of a superseded rewrite say nothing about the current one.
-    return newest ? counts : RewriteCounts.ZERO;
+    return counts;
   }
 
   public long estimateRowCount() {

@@ -1,0 +1,56 @@
+package io.twoshape.core.codec;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** A reusable view of a range of a byte array. It lets a scan pass rows without copying them. */
+public final class ByteSlice {
+  private static final byte[] EMPTY = new byte[0];
+
+  private byte[] array = EMPTY;
+  private int offset;
+  private int length;
+
+  /** Returns a view of all of {@code array}. */
+  public static ByteSlice of(byte[] array) {
+    ByteSlice slice = new ByteSlice();
+    slice.wrap(array, 0, array.length);
+    return slice;
+  }
+
+  /** Points this view at another range. */
+  public void wrap(byte[] array, int offset, int length) {
+    this.array = array;
+    this.offset = offset;
+    this.length = length;
+  }
+
+  public byte[] getArray() {
+    return array;
+  }
+
+  public int getOffset() {
+    return offset;
+  }
+
+  public int getLength() {
+    return length;
+  }
+
+  /** Compares the bytes with {@code other} lexicographically, as unsigned values. */
+  public int compareUnsigned(byte[] other) {
+    return Arrays.compareUnsigned(array, offset, offset + length, other, 0, other.length);
+  }
+
+  public ByteReader createReader() {
+    return new ByteReader(array, offset, length);
+  }
+
+  public String decodeUtf8() {
+    return new String(array, offset, length, StandardCharsets.UTF_8);
+  }
+
+  public byte[] toByteArray() {
+    return Arrays.copyOfRange(array, offset, offset + length);
+  }
+}
