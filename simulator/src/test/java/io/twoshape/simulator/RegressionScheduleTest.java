@@ -21,7 +21,6 @@ import io.twoshape.store.maintenance.MaintenanceMessage;
 import io.twoshape.store.replication.StreamChannel;
 import io.twoshape.store.storage.ShardStorage;
 import io.twoshape.store.storage.TableView;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -265,7 +264,7 @@ class RegressionScheduleTest extends ScriptedCluster {
   private List<String> listKeys(SimNode node) {
     List<String> keys = new ArrayList<>();
     try (TableView view = getTable(node).openView()) {
-      view.scan(new byte[0], (key, _) -> keys.add(new String(key, StandardCharsets.UTF_8)));
+      view.scan(new byte[0], (key, _) -> keys.add(key.decodeUtf8()));
     }
     return keys;
   }

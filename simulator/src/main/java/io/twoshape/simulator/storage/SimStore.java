@@ -1,5 +1,6 @@
 package io.twoshape.simulator.storage;
 
+import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.row.Bytes;
 import io.twoshape.store.storage.SortedStore;
 import io.twoshape.store.storage.VersionedFile;
@@ -86,7 +87,7 @@ final class SimStore implements SortedStore {
         requireUnreleased();
         for (Map.Entry<byte[], byte[]> entry : entries.tailMap(afterKey, false).entrySet()) {
           stores.countScannedEntry();
-          if (!visitor.visit(entry.getKey(), entry.getValue())) {
+          if (!visitor.visit(ByteSlice.of(entry.getKey()), ByteSlice.of(entry.getValue()))) {
             return false;
           }
         }
@@ -114,11 +115,12 @@ final class SimStore implements SortedStore {
     NavigableMap<byte[], byte[]> loaded = new TreeMap<>(visible.comparator());
     return new SortedStore.BulkLoad() {
       @Override
-      public void add(byte[] key, byte[] value) {
+      public void add(ByteSlice keySlice, ByteSlice value) {
+        byte[] key = keySlice.toByteArray();
         if (loaded.ceilingKey(key) != null || visible.ceilingKey(key) != null) {
           throw new IllegalStateException("a bulk load overlaps the keys of " + file.name());
         }
-        loaded.put(key, value);
+        loaded.put(key, value.toByteArray());
       }
 
       @Override

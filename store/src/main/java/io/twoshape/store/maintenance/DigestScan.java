@@ -83,7 +83,9 @@ final class DigestScan {
     while (sourceIndex < sources.size() && rowCount < rowCountLimit) {
       Source source = sources.get(sourceIndex);
       if (source.view.scan(
-          cursor, (key, record) -> addRow(source.mapper, key, record) < rowCountLimit)) {
+          cursor,
+          (key, record) ->
+              addRow(source.mapper, key.toByteArray(), record.toByteArray()) < rowCountLimit)) {
         sourceIndex++;
         cursor = new byte[0];
       }

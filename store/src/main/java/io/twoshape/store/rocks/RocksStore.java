@@ -1,5 +1,6 @@
 package io.twoshape.store.rocks;
 
+import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.store.storage.SortedStore;
 import java.io.IOException;
 import java.io.InputStream;
@@ -71,7 +72,8 @@ final class RocksStore implements SortedStore {
       snapshot.scan(
           afterKey,
           (firstKey, _) -> {
-            directory.run(() -> database.deleteRange(options.write, firstKey, KEY_UPPER_BOUND));
+            directory.run(
+                () -> database.deleteRange(options.write, firstKey.toByteArray(), KEY_UPPER_BOUND));
             flush();
             return false;
           });
@@ -153,7 +155,7 @@ final class RocksStore implements SortedStore {
         for (iterator.seek(Arrays.copyOf(afterKey, afterKey.length + 1));
             iterator.isValid();
             iterator.next()) {
-          if (!visitor.visit(iterator.key(), iterator.value())) {
+          if (!visitor.visit(ByteSlice.of(iterator.key()), ByteSlice.of(iterator.value()))) {
             return false;
           }
         }
@@ -175,7 +177,7 @@ final class RocksStore implements SortedStore {
     private boolean empty = true;
 
     @Override
-    public void add(byte[] key, byte[] value) {
+    public void add(ByteSlice key, ByteSlice value) {
       try {
         if (empty) {
           // After a crash this name may be a hard link to an ingested file.
@@ -183,7 +185,7 @@ final class RocksStore implements SortedStore {
           writer.open(file.toString());
           empty = false;
         }
-        writer.put(key, value);
+        writer.put(key.toByteArray(), value.toByteArray());
       } catch (IOException | RocksDBException e) {
         throw directory.translateFailure(e);
       }

@@ -1,5 +1,6 @@
 package io.twoshape.store.serving;
 
+import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Limits;
 import io.twoshape.core.row.RefusalException;
@@ -46,20 +47,21 @@ final class PageScan {
     }
   }
 
-  private boolean addRow(byte[] key, byte[] record) {
+  private boolean addRow(ByteSlice key, ByteSlice value) {
     if (rows.size() >= scan.limit()
         || pageBytes >= PAGE_BYTES_MAX
         || examinedCount++ >= EXAMINED_COUNT_MAX) {
       return false;
     }
-    lastKey = new String(key, StandardCharsets.UTF_8);
+    lastKey = key.decodeUtf8();
+    byte[] record = value.toByteArray();
     if (!scan.unparsedOnly() || isUnparsed(record)) {
       rows.add(
           new VersionedRow(
               lastKey,
               RecordMapper.readVersion(record),
               target.mapper().read(record, target.shape())));
-      pageBytes += key.length + record.length;
+      pageBytes += key.getLength() + record.length;
     }
     return true;
   }

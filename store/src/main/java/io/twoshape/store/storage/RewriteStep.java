@@ -1,5 +1,6 @@
 package io.twoshape.store.storage;
 
+import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.row.RefusalException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -62,11 +63,13 @@ final class RewriteStep {
       boolean reachedEnd =
           source.scan(
               cursor,
-              (key, record) -> {
+              (keySlice, value) -> {
+                byte[] key = keySlice.toByteArray();
+                byte[] record = value.toByteArray();
                 if (coveredCount >= rowLimit || loadedBytes >= FILE_BYTES_MAX) {
                   return false;
                 }
-                load.add(key, rewriteRecord(key, record));
+                load.add(keySlice, ByteSlice.of(rewriteRecord(key, record)));
                 cursor = key;
                 scannedCount++;
                 // Later rows are only copied. If they counted toward the limit, inserts could

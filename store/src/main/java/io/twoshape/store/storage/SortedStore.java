@@ -1,5 +1,6 @@
 package io.twoshape.store.storage;
 
+import io.twoshape.core.codec.ByteSlice;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 public interface SortedStore extends AutoCloseable {
   /** Receives entries in key order. */
   interface Visitor {
-    /** Returns whether the scan continues. */
-    boolean visit(byte[] key, byte[] value);
+    /** Returns whether the scan continues. Both slices are valid during this call only. */
+    boolean visit(ByteSlice key, ByteSlice value);
   }
 
   /** The entries at one moment. Opening and closing it does not block. */
@@ -27,8 +28,8 @@ public interface SortedStore extends AutoCloseable {
 
   /** Builds one sorted file. Closing it without a commit discards it. */
   interface BulkLoad extends AutoCloseable {
-    /** Adds an entry whose key follows every key in the store and in this load. */
-    void add(byte[] key, byte[] value);
+    /** Copies an entry whose key follows every key in the store and in this load. */
+    void add(ByteSlice key, ByteSlice value);
 
     void commit();
 

@@ -1,5 +1,6 @@
 package io.twoshape.store.storage;
 
+import io.twoshape.core.codec.ByteSlice;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +19,14 @@ public final class TableView implements AutoCloseable {
       byte @Nullable [] lastKey,
       List<RecordRewriter> rewriters) {
     // A running rewrite step may have loaded rows past the cursor.
-    boolean endsBefore(byte[] key) {
-      return lastKey != null && Arrays.compareUnsigned(lastKey, key) < 0;
+    boolean endsBefore(ByteSlice key) {
+      return lastKey != null && key.compareUnsigned(lastKey) > 0;
+    }
+
+    ByteSlice applyRewrites(ByteSlice record) {
+      return rewriters.isEmpty()
+          ? record
+          : ByteSlice.of(RecordRewriter.applyAll(rewriters, record.toByteArray()));
     }
   }
 
@@ -40,9 +47,7 @@ public final class TableView implements AutoCloseable {
       byte[] start =
           Arrays.compareUnsigned(afterKey, range.afterKey) > 0 ? afterKey : range.afterKey;
       SortedStore.Visitor rewriting =
-          (key, record) ->
-              range.endsBefore(key)
-                  || visitor.visit(key, RecordRewriter.applyAll(range.rewriters, record));
+          (key, record) -> range.endsBefore(key) || visitor.visit(key, range.applyRewrites(record));
       if (!range.snapshot.scan(start, rewriting)) {
         return false;
       }

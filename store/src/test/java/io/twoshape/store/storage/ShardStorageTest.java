@@ -1,6 +1,5 @@
 package io.twoshape.store.storage;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -264,7 +263,8 @@ final class ShardStorageTest {
       assertThat(
               view.scan(
                   new byte[0],
-                  (key, record) -> rows.put(new String(key, UTF_8), Bytes.copyOf(record)) == null))
+                  (key, record) ->
+                      rows.put(key.decodeUtf8(), Bytes.copyOf(record.toByteArray())) == null))
           .as("no key repeats")
           .isTrue();
     }
