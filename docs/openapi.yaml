@@ -322,6 +322,7 @@ components:
         plan_text: {type: string, description: start}
         to: {$ref: "#/components/schemas/Phase", description: "advance, rollback"}
         force: {type: boolean, description: "advance, rollback, discard"}
+        allow_saturated: {type: boolean, description: "advance, rollback"}
         rows_per_second_max: {type: integer, description: throttle}
         tables: {type: array, items: {type: object}, description: create_tables; use the table create command.}
         node: {type: object, description: add_node; use the node add command.}

@@ -6,7 +6,7 @@ import java.time.Duration;
  * The orchestrator's thresholds. None of them affects safety.
  *
  * @param quietPeriod how long a shape must be unused before a step refuses it
- * @param cutoverLagMax the replication lag above which a cutover does not seal
+ * @param cutoverLagMax the replication lag or request delay above which a cutover does not seal
  * @param drainTimeout how long a seal may wait for its drain proofs before it is aborted
  * @param deadNodeTimeout how long a store node may be silent before its replicas are rebuilt
  */

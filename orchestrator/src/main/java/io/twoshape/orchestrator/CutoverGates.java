@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The per-shard conditions under which a seal can be expected to drain in time. */
+/** The per-shard conditions under which a seal can be expected to drain and open in time. */
 final class CutoverGates {
   private static final int NO_SHARD = -1;
 
@@ -25,7 +25,7 @@ final class CutoverGates {
     this.context = context;
   }
 
-  List<Gate> evaluateGates() {
+  List<Gate> evaluateGates(boolean allowSaturated) {
     blockingShard = NO_SHARD;
     long lagMillisMax = context.settings().cutoverLagMax().toMillis();
     return List.of(
@@ -47,7 +47,13 @@ final class CutoverGates {
             (_, target) ->
                 target.replication().peerReachable()
                     ? null
-                    : "at site " + target.site() + " cannot reach the other site"));
+                    : "at site " + target.site() + " cannot reach the other site"),
+        allowSaturated
+            ? new Gate("saturation", true, "--allow-saturated skips this gate")
+            : checkShards(
+                "saturation",
+                "no shard leader delays requests by more than " + lagMillisMax + " ms",
+                this::findSaturation));
   }
 
   /** Returns whether the gates can only open after a new status of {@code shard}. */
@@ -97,6 +103,24 @@ final class CutoverGates {
   private boolean hasQuorum(ShardStatus status) {
     NodeDriver.ReplicaSet replicas = context.nodes().getReplicaSet(status.site(), status.shard());
     return replicas != null && 2 * replicas.countHealthyVoters() > replicas.voters().size();
+  }
+
+  /** A pause adds to a backlog, and a saturated node has no capacity to process either. */
+  private @Nullable String findSaturation(ShardStatus source, ShardStatus target) {
+    long delayMillisMax = context.settings().cutoverLagMax().toMillis();
+    for (ShardStatus status : List.of(source, target)) {
+      long delayMillis = context.nodes().getRequestDelay(status.leaderId()).toMillis();
+      if (delayMillis > delayMillisMax) {
+        return "is led by node "
+            + status.leaderId()
+            + ", which delays requests by up to "
+            + delayMillis
+            + " ms, above the limit of "
+            + delayMillisMax
+            + " ms; reduce the load, or use --allow-saturated";
+      }
+    }
+    return null;
   }
 
   private @Nullable String findLagProblem(ShardStatus source, ShardStatus target) {

@@ -49,7 +49,9 @@ final class Gates {
       gates.add(work.createVerificationGate());
     }
     if (step.to().sealed()) {
-      gates.addAll(cutoverGates.evaluateGates());
+      gates.addAll(
+          cutoverGates.evaluateGates(
+              command instanceof Command.PhaseChange change && change.allowSaturated()));
       gates.add(createVotersGate());
     }
     gates.addAll(

@@ -165,9 +165,7 @@ final class GoalRunner {
   }
 
   private void planNextStep(Goal goal) {
-    boolean multiStep =
-        goal.command() instanceof Command.Advance || goal.command() instanceof Command.Rollback;
-    if (goal.stepTaken() && !multiStep) {
+    if (goal.stepTaken() && !(goal.command() instanceof Command.PhaseChange)) {
       return;
     }
     // A goal that an earlier leader accepted may be invalid here, for example if a translator is

@@ -63,9 +63,11 @@ final class StepPlanner {
     Epoch epoch = state.getEpoch();
     return switch (command) {
       case Command.Advance advance when advance.to() == null ->
-          new Command.Advance(Transitions.getNextPhase(epoch), advance.force());
+          new Command.Advance(
+              Transitions.getNextPhase(epoch), advance.force(), advance.allowSaturated());
       case Command.Rollback rollback when rollback.to() == null ->
-          new Command.Rollback(Transitions.getPreviousPhase(epoch), rollback.force());
+          new Command.Rollback(
+              Transitions.getPreviousPhase(epoch), rollback.force(), rollback.allowSaturated());
       default -> command;
     };
   }

@@ -156,6 +156,27 @@ class CutoverTest {
   }
 
   @Test
+  void saturationBlocksAForcedSwitchUntilItEnds() {
+    store.requestDelay = Duration.ofSeconds(3);
+    CommandRequest request = cluster.assertBlocked(SWITCH, "saturation: shard 0 is led by node");
+    assertThat(cluster.getEpoch().number()).isLessThan(sealNumber);
+
+    store.requestDelay = Duration.ofMillis(20);
+
+    cluster.assertDone(request);
+  }
+
+  @Test
+  void operatorCanSwitchAwayFromASaturatedSite() {
+    cluster.runCommand(SWITCH);
+    store.requestDelay = Duration.ofSeconds(3);
+
+    cluster.runCommand(new Command.Rollback(null, false, true));
+
+    assertThat(cluster.getEpoch().primarySite()).isEqualTo(Site.A);
+  }
+
+  @Test
   void cutLinkStopsTheSwitchBeforeAnySeal() {
     store.linkCut = true;
 

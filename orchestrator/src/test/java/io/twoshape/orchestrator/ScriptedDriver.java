@@ -139,6 +139,11 @@ final class ScriptedDriver implements ShardDriver, NodeDriver {
   }
 
   @Override
+  public Duration getRequestDelay(int nodeId) {
+    return store.requestDelay;
+  }
+
+  @Override
   public List<NodeDriver.Recovery> getRecoveries(int nodeId) {
     return isLive(nodeId) && !store.deathNanosByNode.isEmpty()
         ? List.of(new NodeDriver.Recovery(0, List.copyOf(store.deathNanosByNode.keySet())))

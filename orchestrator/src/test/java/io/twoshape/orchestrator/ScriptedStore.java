@@ -61,6 +61,7 @@ final class ScriptedStore {
   boolean reversePathBlocked;
   boolean workHeld;
   boolean movesHeld;
+  Duration requestDelay = Duration.ZERO;
   Duration quietTime = Duration.ofDays(1);
   List<String> translatorConflicts = List.of();
 

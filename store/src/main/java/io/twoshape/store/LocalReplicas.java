@@ -7,6 +7,7 @@ import io.twoshape.store.maintenance.MaintenanceMessage;
 import io.twoshape.store.replication.CopyHeader;
 import io.twoshape.store.replication.ReplicationServices;
 import io.twoshape.store.replication.StreamMessage;
+import io.twoshape.store.serving.HeldRequests;
 import io.twoshape.store.shard.NodeContext;
 import io.twoshape.store.storage.ShardStorage;
 import java.util.ArrayList;
@@ -28,12 +29,14 @@ final class LocalReplicas {
   private final NodeContext node;
   private final Disk disk;
   private final ReplicationServices replication;
+  private final HeldRequests heldRequests;
   private final Map<Integer, ShardReplica> replicas = new TreeMap<>();
   private final Set<Integer> shardsBeingDestroyed = new HashSet<>();
 
   LocalReplicas(NodeContext node, Disk disk) {
     this.node = node;
     this.disk = disk;
+    this.heldRequests = new HeldRequests(node.loop());
     this.replication = new ReplicationServices(node, this::onStreamMessage);
     node.network()
         .register(
@@ -133,7 +136,7 @@ final class LocalReplicas {
   }
 
   private void open(int shard, @Nullable Membership bootstrap) {
-    replicas.put(shard, new ShardReplica(shard, node, disk, replication, bootstrap));
+    replicas.put(shard, new ShardReplica(shard, node, disk, replication, heldRequests, bootstrap));
   }
 
   private List<Integer> getPlacement(int shard) {

@@ -13,6 +13,7 @@ import io.twoshape.store.replication.StreamEnd;
 import io.twoshape.store.replication.StreamMessage;
 import io.twoshape.store.replication.StreamReceiver;
 import io.twoshape.store.replication.StreamSender;
+import io.twoshape.store.serving.HeldRequests;
 import io.twoshape.store.serving.RequestGate;
 import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
@@ -41,13 +42,14 @@ final class ShardLeader {
       RetainedChanges retained,
       ReplicationServices replication,
       ReceivedCopy receivedCopy,
-      ReplicaWorker worker) {
+      ReplicaWorker worker,
+      HeldRequests heldRequests) {
     this.receivedCopy = receivedCopy;
     this.shard = shard;
     this.retained = retained;
     this.replication = replication;
     this.log = new LeaderLog(shard);
-    this.requests = new RequestGate(shard, log);
+    this.requests = new RequestGate(shard, log, heldRequests);
     this.work = new WorkCoordinator(shard, log, worker);
     this.stream = createStreamEnd(NodeInfo.NO_NODE);
     LOG.info("leading shard {} in term {}", shard.index(), shard.group().getTerm());
@@ -78,11 +80,15 @@ final class ShardLeader {
       return;
     }
     Epoch latest = shard.node().control().getEpoch();
+    long previousNumber = log.getEpoch().number();
     log.handOverIfDecided(latest.primarySince());
     if (log.isPrimary()
         && latest.primarySite() == shard.node().getSite()
         && latest.number() > log.getEpoch().number()) {
       log.append(new Change.InstallEpoch(latest));
+    }
+    if (log.getEpoch().number() != previousNumber && log.isWritable()) {
+      requests.releaseHeldWrites();
     }
   }
 

@@ -11,6 +11,7 @@ import io.twoshape.store.replication.CopyHeader;
 import io.twoshape.store.replication.ReceivedCopy;
 import io.twoshape.store.replication.ReplicationServices;
 import io.twoshape.store.replication.RetainedChanges;
+import io.twoshape.store.serving.HeldRequests;
 import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.NodeContext;
 import io.twoshape.store.shard.ShardContext;
@@ -32,6 +33,7 @@ public final class ShardReplica implements StateMachine {
   private final ShardState state;
   private final ShardContext shard;
   private final ReplicationServices replication;
+  private final HeldRequests heldRequests;
   private final RetainedChanges retained;
   private final ReplicaWorker worker;
   private final ReceivedCopy receivedCopy = new ReceivedCopy();
@@ -42,7 +44,9 @@ public final class ShardReplica implements StateMachine {
       NodeContext node,
       Disk disk,
       ReplicationServices replication,
+      HeldRequests heldRequests,
       @Nullable Membership bootstrap) {
+    this.heldRequests = heldRequests;
     this.replication = replication;
     this.storage = new ShardStorage(index, node.stores(), disk, node.loop());
     Checkpoint checkpoint = loadCheckpoint();
@@ -86,7 +90,7 @@ public final class ShardReplica implements StateMachine {
 
   @Override
   public void onLeadershipGained(long term) {
-    leader = new ShardLeader(shard, retained, replication, receivedCopy, worker);
+    leader = new ShardLeader(shard, retained, replication, receivedCopy, worker, heldRequests);
     leader.onEpochCommitted();
   }
 

@@ -58,8 +58,9 @@ public final class MigrateCommand {
               description = "One of ${COMPLETION-CANDIDATES} (default: the next).")
           @Nullable Phase to,
       @Mixin ForceOptions force,
+      @Mixin SwitchOptions siteSwitch,
       @Mixin StepOptions step) {
-    runGoal(new Advance(to, force.force), step, force.isConfirmed());
+    runGoal(new Advance(to, force.force, siteSwitch.allowSaturated), step, force.isConfirmed());
   }
 
   @Command(
@@ -72,8 +73,9 @@ public final class MigrateCommand {
               description = "An earlier phase, such as baseline (default: the previous).")
           @Nullable Phase to,
       @Mixin ForceOptions force,
+      @Mixin SwitchOptions siteSwitch,
       @Mixin StepOptions step) {
-    runGoal(new Rollback(to, force.force), step, force.isConfirmed());
+    runGoal(new Rollback(to, force.force, siteSwitch.allowSaturated), step, force.isConfirmed());
   }
 
   @Command(

@@ -39,6 +39,12 @@ public interface NodeDriver {
    */
   Duration getSilence(int nodeId);
 
+  /**
+   * Returns how long client requests have recently waited at the store node, in its input queues
+   * and for their commit.
+   */
+  Duration getRequestDelay(int nodeId);
+
   /** Returns null if the shard's leader at {@code site} has not reported recently. */
   @Nullable ReplicaSet getReplicaSet(Site site, int shard);
 

@@ -36,4 +36,9 @@ public interface Network {
   default boolean isCongested(int clientId) {
     return false;
   }
+
+  /** Returns the time since no client input was waiting to be handled; 0 if none is waiting now. */
+  default long getClientBacklogNanos() {
+    return 0;
+  }
 }

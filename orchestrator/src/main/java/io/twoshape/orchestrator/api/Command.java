@@ -17,11 +17,11 @@ public sealed interface Command {
   default String formatCommandLine() {
     return switch (this) {
       case Start start -> "migrate start " + start.fileName();
-      case Advance advance -> "migrate advance" + formatOptions(advance.to(), advance.force());
-      case Rollback rollback -> "migrate rollback" + formatOptions(rollback.to(), rollback.force());
+      case Advance advance -> "migrate advance" + formatOptions(advance);
+      case Rollback rollback -> "migrate rollback" + formatOptions(rollback);
       case Verify _ -> "migrate verify";
       case Detach _ -> "migrate detach";
-      case Discard discard -> "migrate discard" + formatOptions(null, discard.force());
+      case Discard discard -> "migrate discard" + (discard.force() ? " --force" : "");
       case CreateTables _ -> "table create";
       case Cancel _ -> "migrate cancel";
       case Pause _ -> "migrate pause";
@@ -33,12 +33,26 @@ public sealed interface Command {
     };
   }
 
-  private static String formatOptions(@Nullable Phase to, boolean force) {
-    return (to == null ? "" : " --to " + to) + (force ? " --force" : "");
+  private static String formatOptions(PhaseChange change) {
+    return (change.to() == null ? "" : " --to " + change.to())
+        + (change.force() ? " --force" : "")
+        + (change.allowSaturated() ? " --allow-saturated" : "");
   }
 
   /** A command that may wait at gates. The control log holds at most one. */
   sealed interface Goal extends Command {}
+
+  /** A goal that may pass through several phases. */
+  sealed interface PhaseChange extends Goal {
+    /** Returns the target phase, or null for the adjacent one. */
+    @Nullable Phase to();
+
+    /** Returns whether to skip the wait for a shape's traffic to end. */
+    boolean force();
+
+    /** Returns whether to switch sites although a store node is saturated. */
+    boolean allowSaturated();
+  }
 
   /** A change to the set of nodes. */
   sealed interface NodeCommand extends Command {}
@@ -47,18 +61,22 @@ public sealed interface Command {
   @Tag(1)
   record Start(String fileName, String planText) implements Goal {}
 
-  /**
-   * Moves forward.
-   *
-   * @param to null for the next phase
-   * @param force skips the wait for a shape's traffic to end, and no other gate
-   */
+  /** Moves forward. */
   @Tag(2)
-  record Advance(@Nullable Phase to, boolean force) implements Goal {}
+  record Advance(@Nullable Phase to, boolean force, boolean allowSaturated) implements PhaseChange {
+    public Advance(@Nullable Phase to, boolean force) {
+      this(to, force, false);
+    }
+  }
 
-  /** Moves backward; as {@link Advance}, with null for the previous phase. */
+  /** Moves backward. */
   @Tag(3)
-  record Rollback(@Nullable Phase to, boolean force) implements Goal {}
+  record Rollback(@Nullable Phase to, boolean force, boolean allowSaturated)
+      implements PhaseChange {
+    public Rollback(@Nullable Phase to, boolean force) {
+      this(to, force, false);
+    }
+  }
 
   /** Verifies every shard again. A mismatch yields {@link CommandResult.Refused}. */
   @Tag(4)

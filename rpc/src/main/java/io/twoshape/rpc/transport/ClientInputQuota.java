@@ -20,6 +20,7 @@ final class ClientInputQuota {
   private final Queue<Runnable> deferredReaders = new ArrayDeque<>();
   private final Runnable resetTask = this::resetQuota;
   private int usedBytes;
+  private long backlogStartNanos;
   private boolean resetScheduled;
 
   ClientInputQuota(NettyEventLoop loop) {
@@ -36,7 +37,14 @@ final class ClientInputQuota {
     scheduleReset();
   }
 
+  long getBacklogNanos() {
+    return deferredReaders.isEmpty() ? 0 : loop.nanoTime() - backlogStartNanos;
+  }
+
   void deferReader(Runnable reader) {
+    if (deferredReaders.isEmpty()) {
+      backlogStartNanos = loop.nanoTime();
+    }
     deferredReaders.add(reader);
     scheduleReset();
   }

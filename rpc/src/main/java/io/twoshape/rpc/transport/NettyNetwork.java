@@ -198,6 +198,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
   }
 
   @Override
+  public long getClientBacklogNanos() {
+    return context.clientInput().getBacklogNanos();
+  }
+
+  @Override
   public void connect(int nodeId, Protocol<?> protocol) {
     if (nodeId > 0 && nodeId != self.nodeId()) {
       getRoute(nodeId, protocol.trafficClass()).connect();

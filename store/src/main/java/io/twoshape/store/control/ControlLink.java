@@ -22,6 +22,7 @@ import io.twoshape.store.control.ControlMessage.Report;
 import io.twoshape.store.control.ControlMessage.ShardReport;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +33,7 @@ public final class ControlLink {
   static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(250);
 
   // Writes are paused during a seal, so a lost drain proof must not wait for the next heartbeat.
-  private static final Duration SEALED_REPORT_INTERVAL = Duration.ofMillis(60);
+  private static final Duration SEAL_RETRY_DELAY_MIN = Duration.ofMillis(60);
   private static final Duration FETCH_INTERVAL_MIN = Duration.ofMillis(100);
 
   /**
@@ -66,6 +67,7 @@ public final class ControlLink {
   private final Node node;
   private final UsageSampler usageSampler;
   private final PlanPreloader planPreloader;
+  private final RequestDelayMeter delayMeter = new RequestDelayMeter();
   private final Map<Integer, List<Object>> reportedMilestones = new HashMap<>();
 
   private ClusterMap map;
@@ -146,7 +148,12 @@ public final class ControlLink {
     if (!received.work().equals(previous.work())) {
       node.onWork(received.work());
     }
-    reportNow();
+    // A leader reports when the seal commits. An earlier acknowledgement would queue ahead of the
+    // drain proofs at the control leader.
+    boolean newSeal = epoch.sealed() && received.sequence() != previous.sequence();
+    if (heartbeatDue || !newSeal) {
+      reportNow();
+    }
   }
 
   private void acceptEpoch(@Nullable Epoch received) {
@@ -155,7 +162,7 @@ public final class ControlLink {
       node.onEpoch(received);
       usageSampler.observeEpoch(received);
       if (received.sealed()) {
-        scheduleSealedReport(received.number());
+        scheduleSealRetry(received.number(), SEAL_RETRY_DELAY_MIN);
       }
     }
   }
@@ -178,17 +185,30 @@ public final class ControlLink {
     }
   }
 
-  private void scheduleSealedReport(long sealNumber) {
+  /**
+   * The delay doubles, because the retries of many nodes would slow a busy control leader further.
+   */
+  private void scheduleSealRetry(long sealNumber, Duration delay) {
     loop.schedule(
-        SEALED_REPORT_INTERVAL,
+        delay,
         () -> {
           if (epoch.number() == sealNumber) {
-            reportedMilestones.clear();
-            reportNow();
-            fetchEpoch();
-            scheduleSealedReport(sealNumber);
+            retrySealMessages();
+            scheduleSealRetry(
+                sealNumber, Collections.min(List.of(delay.multipliedBy(2), HEARTBEAT_INTERVAL)));
           }
         });
+  }
+
+  private void retrySealMessages() {
+    if (node.getLeaderStatuses().isEmpty()) {
+      return;
+    }
+    if (self.site() != epoch.primarySite()) {
+      reportedMilestones.clear();
+      reportNow();
+    }
+    fetchEpoch();
   }
 
   private void sendHeartbeat() {
@@ -262,11 +282,14 @@ public final class ControlLink {
             .map(group -> new NodeDriver.Recovery(group.groupId(), group.awaitedMembers()))
             .toList();
     int siteNodeCount = Math.max(1, map.getNodeIds(NodeInfo.Role.STORE, self.site()).size());
+    TrafficTotals traffic = node.getTraffic();
     return new Heartbeat(
         map.version(),
         Translators.getVersions(),
         recoveries,
         usageSampler.sampleUsage(node.getShapeUsage(), siteNodeCount),
-        node.getTraffic());
+        traffic,
+        delayMeter.sampleDelayMillis(
+            loop.nanoTime(), network.getClientBacklogNanos(), traffic.writeLatency()));
   }
 }

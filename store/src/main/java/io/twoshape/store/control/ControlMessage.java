@@ -81,13 +81,18 @@ public sealed interface ControlMessage {
   /** One shard, as its leader sees it. */
   record ShardReport(ShardStatus status, NodeDriver.ReplicaSet replicas) {}
 
-  /** The periodic part of a report. */
+  /**
+   * The periodic part of a report.
+   *
+   * @param requestDelayMillis see {@link NodeDriver#getRequestDelay}
+   */
   record Heartbeat(
       long mapVersion,
       Map<String, Integer> translatorVersions,
       List<NodeDriver.Recovery> recoveries,
       Usage usage,
-      TrafficTotals traffic) {}
+      TrafficTotals traffic,
+      long requestDelayMillis) {}
 
   /**
    * Who uses the shapes of the tables with a migration.

@@ -19,8 +19,8 @@ final class OrderPublisher {
   private static final long RESEND_MILLIS_MIN = 60;
   private static final long RESEND_MILLIS_MAX = 240;
 
-  private record Acknowledgement(long sequence, long epoch) {
-    static final Acknowledgement NONE = new Acknowledgement(0, 0);
+  private record Acknowledgement(long sequence, long epoch, boolean mayLeadShard) {
+    static final Acknowledgement NONE = new Acknowledgement(0, 0, true);
   }
 
   private final long term;
@@ -68,7 +68,14 @@ final class OrderPublisher {
   }
 
   void recordAcknowledgement(int nodeId, Report report) {
-    acknowledgements.put(nodeId, new Acknowledgement(report.orderSequence(), report.epoch()));
+    boolean ledShard = getAcknowledgement(nodeId).mayLeadShard();
+    // Only a report with a heartbeat lists every shard that the node leads.
+    boolean leadsShard = !report.shards().isEmpty() || (ledShard && report.heartbeat() == null);
+    acknowledgements.put(
+        nodeId, new Acknowledgement(report.orderSequence(), report.epoch(), leadsShard));
+    if (leadsShard && !ledShard && epoch.sealed()) {
+      sendOrder(nodeId, report.epoch());
+    }
   }
 
   /** Sends the order to a node that is at {@code nodeEpoch}. */
@@ -98,8 +105,13 @@ final class OrderPublisher {
 
   private void pushOrder(long resendMillis) {
     resendTimer.cancel();
-    // The site that seals or opens goes first: the write pause waits for it alone.
-    int sentCount = pushToSite(epoch.primarySite()) + pushToSite(epoch.primarySite().getOther());
+    // The leaders that seal or open go first: the write pause waits for them alone.
+    Site primary = epoch.primarySite();
+    int sentCount = pushToNodes(primary, true) + pushToNodes(primary.getOther(), true);
+    // A follower has no use for a seal, and its acknowledgement would delay the drain proofs.
+    if (!epoch.sealed()) {
+      sentCount += pushToNodes(primary, false) + pushToNodes(primary.getOther(), false);
+    }
     if (sentCount > 0) {
       resendTimer =
           loop.schedule(
@@ -108,15 +120,21 @@ final class OrderPublisher {
     }
   }
 
-  private int pushToSite(Site site) {
+  private int pushToNodes(Site site, boolean shardLeaders) {
     int sentCount = 0;
     for (NodeInfo node : storeNodes) {
-      Acknowledgement acknowledged = acknowledgements.getOrDefault(node.id(), Acknowledgement.NONE);
-      if (node.site() == site && acknowledged.sequence() < sequence) {
+      Acknowledgement acknowledged = getAcknowledgement(node.id());
+      if (node.site() == site
+          && acknowledged.mayLeadShard() == shardLeaders
+          && acknowledged.sequence() < sequence) {
         sendOrder(node.id(), acknowledged.epoch());
         sentCount++;
       }
     }
     return sentCount;
+  }
+
+  private Acknowledgement getAcknowledgement(int nodeId) {
+    return acknowledgements.getOrDefault(nodeId, Acknowledgement.NONE);
   }
 }

@@ -187,6 +187,12 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
   }
 
   @Override
+  public Duration getRequestDelay(int nodeId) {
+    return Duration.ofMillis(
+        getReports().findHeartbeat(nodeId).map(Heartbeat::requestDelayMillis).orElse(0L));
+  }
+
+  @Override
   public List<Recovery> getRecoveries(int nodeId) {
     return isLive(nodeId)
         ? getReports().findHeartbeat(nodeId).orElseThrow().recoveries()

@@ -9,7 +9,10 @@ import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,20 +21,25 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RequestGate {
   private static final Duration HOLD_TIMEOUT = Duration.ofSeconds(1);
-  private static final int HELD_COUNT_MAX = 16_384;
-  private static final long HELD_BYTES_MAX = 16 << 20;
+  private static final int UNCONFIRMED_READ_COUNT_MAX = 16_384;
+
+  /** One stalled shard leaves half of the node's budget to the others. */
+  private static final long HELD_BYTES_MAX = HeldRequests.BYTES_MAX / 2;
 
   private final ShardContext shard;
   private final LeaderLog log;
   private final WriteHandler writes;
   private final ReadHandler reads;
-  private Deque<Call> held = new ArrayDeque<>();
+  private final HeldRequests nodeRequests;
+  private final Deque<HeldRequests.Entry> heldWrites = new ArrayDeque<>();
+  private final Deque<HeldRequests.Entry> heldReads = new ArrayDeque<>();
   private long heldBytes;
   private int unconfirmedReadCount;
 
-  public RequestGate(ShardContext shard, LeaderLog log) {
+  public RequestGate(ShardContext shard, LeaderLog log, HeldRequests nodeRequests) {
     this.shard = shard;
     this.log = log;
+    this.nodeRequests = nodeRequests;
     this.writes = new WriteHandler(shard, log, this::releaseHeld);
     this.reads = new ReadHandler(shard);
   }
@@ -46,27 +54,43 @@ public final class RequestGate {
 
   /** Handles the held requests again, after what they wait for has committed. */
   public void releaseHeld() {
-    takeHeld().forEach(this::handle);
+    releaseHeldWrites();
+    List<HeldRequests.Entry> entries = takeHeld(heldReads, Duration.ZERO);
+    if (!entries.isEmpty()) {
+      // One round confirms them all, so that the batches bound the work of reading the rows.
+      shard
+          .group()
+          .confirmRead(
+              confirmed ->
+                  releaseCalls(entries, call -> finishRead(call, confirmed && log.isOpen())));
+    }
+  }
+
+  /** Handles the held writes again. They can follow an epoch in the log before it commits. */
+  public void releaseHeldWrites() {
+    releaseCalls(takeHeld(heldWrites, Duration.ZERO), this::resumeWrite);
   }
 
   public void expireHeld() {
-    while (!held.isEmpty()
-        && shard.node().hasElapsed(HOLD_TIMEOUT, held.getFirst().arrivalNanos())) {
-      Call call = held.removeFirst();
-      heldBytes -= measureBytes(call);
-      Epoch epoch = shard.state().getEpoch();
-      ErrorCode unsealedCode =
-          call.request().epoch() > epoch.number() ? ErrorCode.EPOCH_AHEAD : ErrorCode.OVERLOADED;
-      refuseAttempt(call, epoch.sealed() ? ErrorCode.SEALED : unsealedCode);
-    }
+    releaseCalls(takeHeld(heldWrites, HOLD_TIMEOUT), this::refuseExpired);
+    releaseCalls(takeHeld(heldReads, HOLD_TIMEOUT), this::refuseExpired);
   }
 
   /**
    * Redirects every waiting request. A proposed write may still commit; its retry finds that out.
    */
   public void close() {
-    writes.listUncommittedCalls().forEach(call -> refuseAttempt(call, ErrorCode.NOT_LEADER));
-    takeHeld().forEach(call -> refuseAttempt(call, ErrorCode.NOT_LEADER));
+    writes.listUncommittedCalls().forEach(this::redirectCall);
+    releaseCalls(takeHeld(heldWrites, Duration.ZERO), this::redirectCall);
+    releaseCalls(takeHeld(heldReads, Duration.ZERO), this::redirectCall);
+  }
+
+  private void resumeWrite(Call call) {
+    if (log.isOpen()) {
+      handle(call);
+    } else {
+      redirectCall(call);
+    }
   }
 
   private void handleWrite(Call call, Operation.Write write) {
@@ -90,7 +114,7 @@ public final class RequestGate {
     if (!admit(call, shard.state().getEpoch())) {
       return;
     }
-    if (unconfirmedReadCount >= HELD_COUNT_MAX) {
+    if (unconfirmedReadCount >= UNCONFIRMED_READ_COUNT_MAX) {
       refuseAttempt(call, ErrorCode.OVERLOADED);
       return;
     }
@@ -100,12 +124,16 @@ public final class RequestGate {
         .confirmRead(
             confirmed -> {
               unconfirmedReadCount--;
-              if (!confirmed) {
-                refuseAttempt(call, ErrorCode.NOT_LEADER);
-              } else if (admit(call, shard.state().getEpoch())) {
-                reads.execute(call);
-              }
+              finishRead(call, confirmed);
             });
+  }
+
+  private void finishRead(Call call, boolean confirmed) {
+    if (!confirmed) {
+      redirectCall(call);
+    } else if (admit(call, shard.state().getEpoch())) {
+      reads.execute(call);
+    }
   }
 
   /**
@@ -117,7 +145,9 @@ public final class RequestGate {
       return true;
     }
     if (obstacle == ErrorCode.EPOCH_AHEAD) {
-      if (call.request().epoch() > shard.node().control().getEpoch().number()) {
+      Epoch latest = shard.node().control().getEpoch();
+      // During a seal, the control link asks for the decision by itself.
+      if (call.request().epoch() > latest.number() && !latest.sealed()) {
         shard.node().control().fetchEpoch();
       }
       hold(call);
@@ -144,19 +174,39 @@ public final class RequestGate {
   }
 
   private void hold(Call call) {
-    if (held.size() >= HELD_COUNT_MAX || heldBytes >= HELD_BYTES_MAX) {
+    HeldRequests.Entry entry = heldBytes < HELD_BYTES_MAX ? nodeRequests.tryReserve(call) : null;
+    if (entry == null) {
       refuseAttempt(call, ErrorCode.OVERLOADED);
     } else {
-      held.add(call);
-      heldBytes += measureBytes(call);
+      (call.isWrite() ? heldWrites : heldReads).add(entry);
+      heldBytes += entry.bytes();
     }
   }
 
-  private Deque<Call> takeHeld() {
-    Deque<Call> taken = held;
-    held = new ArrayDeque<>();
-    heldBytes = 0;
+  /** Removes the calls at the head of {@code held} that arrived at least {@code ageMin} ago. */
+  private List<HeldRequests.Entry> takeHeld(Deque<HeldRequests.Entry> held, Duration ageMin) {
+    List<HeldRequests.Entry> taken = new ArrayList<>();
+    long arrivalNanosMax = shard.node().loop().nanoTime() - ageMin.toNanos();
+    while (!held.isEmpty() && held.getFirst().call().arrivalNanos() - arrivalNanosMax <= 0) {
+      taken.add(held.removeFirst());
+      heldBytes -= taken.getLast().bytes();
+    }
     return taken;
+  }
+
+  private void releaseCalls(List<HeldRequests.Entry> entries, Consumer<Call> handler) {
+    entries.forEach(entry -> nodeRequests.releaseCall(entry, handler));
+  }
+
+  private void refuseExpired(Call call) {
+    Epoch epoch = shard.state().getEpoch();
+    ErrorCode unsealedCode =
+        call.request().epoch() > epoch.number() ? ErrorCode.EPOCH_AHEAD : ErrorCode.OVERLOADED;
+    refuseAttempt(call, epoch.sealed() ? ErrorCode.SEALED : unsealedCode);
+  }
+
+  private void redirectCall(Call call) {
+    refuseAttempt(call, ErrorCode.NOT_LEADER);
   }
 
   private void refuseAttempt(Call call, ErrorCode code) {

@@ -43,6 +43,23 @@ class ControlProtocolTest {
   }
 
   @Test
+  void sealIsPushedToANodeOnlyOnceItLeadsAShard() {
+    LinkedCluster.FakeNode node = cluster.nodes.get(10);
+    node.termsByShard.clear();
+    cluster.runForMillis(270);
+    cluster.leader.execute(driver -> driver.installEpoch(LinkedCluster.createEpoch(2, true)));
+    cluster.runForMillis(100);
+    assertThat(List.of(node.epochNumber, cluster.nodes.get(11).epochNumber))
+        .containsExactly(1L, 2L);
+
+    node.termsByShard.put(0, 2L);
+    node.process.getLoop().execute(node.link::reportNow);
+    cluster.runForMillis(5);
+
+    assertThat(node.epochNumber).isEqualTo(2);
+  }
+
+  @Test
   void ordersAndReportsOfAnEarlierControlTermAreIgnored() {
     MessageFilter oldTerm =
         network.hold(

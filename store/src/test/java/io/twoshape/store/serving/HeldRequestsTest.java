@@ -1,0 +1,70 @@
+package io.twoshape.store.serving;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.row.Mutation;
+import io.twoshape.core.row.Row;
+import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.core.runtime.Peer;
+import io.twoshape.rpc.message.ClientMessage;
+import io.twoshape.rpc.message.Operation;
+import io.twoshape.rpc.message.SessionId;
+import io.twoshape.simruntime.SimWorld;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class HeldRequestsTest {
+  private final SimWorld world = new SimWorld(1);
+  private final EventLoop loop = world.startNode(1, Site.A).getLoop();
+  private final HeldRequests requests = new HeldRequests(loop);
+
+  @Test
+  void writesResumeBeforeReadsAndOtherTasksRunBetweenBatches() {
+    List<String> events = new ArrayList<>();
+    for (int index = 0; index < 2 * HeldRequests.BATCH_CALL_COUNT; index++) {
+      requests.releaseCall(
+          requests.tryReserve(createCall(new Operation.Get("key"))), _ -> events.add("read"));
+    }
+    requests.releaseCall(requests.tryReserve(createWrite(10)), _ -> events.add("write"));
+    loop.execute(() -> events.add("other"));
+
+    world.runFor(Duration.ofMillis(1));
+
+    assertThat(events).hasSize(2 * HeldRequests.BATCH_CALL_COUNT + 2).startsWith("write");
+    assertThat(events.indexOf("other")).isEqualTo(HeldRequests.BATCH_CALL_COUNT);
+  }
+
+  @Test
+  void budgetIsExhaustedUntilACallHasResumed() {
+    Call call = createWrite((int) HeldRequests.BYTES_MAX / 2);
+    HeldRequests.Entry first = requests.tryReserve(call);
+    assertThat(requests.tryReserve(call)).isNotNull();
+
+    requests.releaseCall(first, _ -> {});
+    assertThat(requests.tryReserve(call)).isNull();
+    world.runFor(Duration.ofMillis(1));
+
+    assertThat(requests.tryReserve(call)).isNotNull();
+  }
+
+  private static Call createWrite(int valueBytes) {
+    Mutation put =
+        new Mutation(
+            Mutation.Kind.PUT,
+            "key",
+            Row.of("notes", "x".repeat(valueBytes)),
+            Mutation.ANY_VERSION);
+    return createCall(new Operation.Write(new SessionId(1, 1), 1, 0, List.of(put)));
+  }
+
+  private static Call createCall(Operation operation) {
+    return new Call(
+        new Peer(-1, Peer.Role.APP, "app"),
+        new ClientMessage.Request(1, 0, 1, "orders", "v1", operation, null),
+        0,
+        (_, _) -> {});
+  }
+}
