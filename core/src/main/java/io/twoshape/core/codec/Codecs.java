@@ -68,6 +68,7 @@ public final class Codecs {
     }
 
     @Override
+    @SuppressWarnings("NullAway") // NullAway ignores the nullable type argument.
     public @Nullable Object read(ByteReader input) {
       return input.readBoolean() ? codec.read(input) : null;
     }

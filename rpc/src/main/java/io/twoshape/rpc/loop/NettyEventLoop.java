@@ -26,6 +26,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,31 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** These threads mostly wait, so their number is the disk queue depth. */
   private static final int PREFETCH_THREAD_COUNT = 16;
 
+  private static final class PacedLoop extends SingleThreadIoEventLoop {
+    private final PollPacer pacer = new PollPacer(System.nanoTime());
+
+    PacedLoop(String name) {
+      super(
+          null,
+          new DefaultThreadFactory(name, true),
+          Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
+          Integer.MAX_VALUE,
+          RejectedExecutionHandlers.reject(),
+          TASK_QUANTUM_MILLIS);
+    }
+
+    @Override
+    protected int runIo() {
+      long delayNanos = pacer.computeDelayNanos(System.nanoTime(), hasTasks());
+      if (delayNanos > 0) {
+        LockSupport.parkNanos(delayNanos);
+      }
+      int eventCount = super.runIo();
+      pacer.addEvents(eventCount);
+      return eventCount;
+    }
+  }
+
   private final SingleThreadIoEventLoop nettyLoop;
   private final Map<Pool, ExecutorService> pools = new EnumMap<>(Pool.class);
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
@@ -52,14 +78,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** Creates a loop that passes the first exception that escapes a task to {@code onFatalError}. */
   public NettyEventLoop(String name, Consumer<Throwable> onFatalError) {
     this.onFatalError = onFatalError;
-    nettyLoop =
-        new SingleThreadIoEventLoop(
-            null,
-            new DefaultThreadFactory(name, true),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
-            Integer.MAX_VALUE,
-            RejectedExecutionHandlers.reject(),
-            TASK_QUANTUM_MILLIS);
+    nettyLoop = new PacedLoop(name);
     int threadCount = Math.min(8, Runtime.getRuntime().availableProcessors());
     pools.put(Pool.LOG, createPool(name + "-log", 2));
     pools.put(Pool.STORAGE, createPool(name + "-storage", Math.max(4, threadCount)));
@@ -112,17 +131,26 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     try {
       nettyLoop.execute(() -> runTask(task));
     } catch (RejectedExecutionException e) {
-      if (!stopped) {
-        throw e;
-      }
+      rethrowUnlessStopped(e);
     }
   }
 
   @Override
   public Timer schedule(Duration delay, Runnable task) {
-    Future<?> future =
-        nettyLoop.schedule(() -> runTask(task), delay.toNanos(), TimeUnit.NANOSECONDS);
-    return () -> future.cancel(false);
+    try {
+      Future<?> future =
+          nettyLoop.schedule(() -> runTask(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+      return () -> future.cancel(false);
+    } catch (RejectedExecutionException e) {
+      rethrowUnlessStopped(e);
+      return () -> {};
+    }
+  }
+
+  private void rethrowUnlessStopped(RejectedExecutionException rejection) {
+    if (!stopped) {
+      throw rejection;
+    }
   }
 
   @Override

@@ -21,15 +21,15 @@ import org.jspecify.annotations.Nullable;
 final class Acceptor extends ChannelInitializer<Channel> {
   private static final int CONNECTION_COUNT_MAX = 20_000;
 
-  private final Connection.Context context;
+  private final ConnectionGroup group;
   private final int nodeId;
   private final NodeCredentials credentials;
   private final @Nullable SslContext tlsContext;
   private int connectionCount;
   private int lastClientId;
 
-  private Acceptor(Connection.Context context, int nodeId, NodeCredentials credentials) {
-    this.context = context;
+  private Acceptor(ConnectionGroup group, int nodeId, NodeCredentials credentials) {
+    this.group = group;
     this.nodeId = nodeId;
     this.credentials = credentials;
     TlsIdentity tls = credentials.tls();
@@ -40,7 +40,7 @@ final class Acceptor extends ChannelInitializer<Channel> {
    * Binds the address of {@code self}. The channel accepts connections once auto-read is enabled.
    */
   @SuppressWarnings("AddressSelection") // Peers connect to the first address of the host.
-  static Channel bind(Connection.Context context, NodeInfo self, NodeCredentials credentials) {
+  static Channel bind(ConnectionGroup group, NodeInfo self, NodeCredentials credentials) {
     InetSocketAddress address = new InetSocketAddress(self.host(), self.port());
     String errorPrefix =
         "node " + self.id() + " cannot listen on " + self.host() + ":" + self.port() + ": ";
@@ -52,12 +52,12 @@ final class Acceptor extends ChannelInitializer<Channel> {
     }
     ChannelFuture binding =
         new ServerBootstrap()
-            .group(context.loop().getNettyLoop())
+            .group(group.loop.getNettyLoop())
             .channel(NettyEventLoop.getServerChannelClass())
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.AUTO_READ, false)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
-            .childHandler(new Acceptor(context, self.id(), credentials))
+            .childHandler(new Acceptor(group, self.id(), credentials))
             .bind(address)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
@@ -83,6 +83,6 @@ final class Acceptor extends ChannelInitializer<Channel> {
         .pipeline()
         .addLast(
             new Connection(
-                context, channel, new AcceptorHandshake(credentials, nodeId, lastClientId)));
+                group, channel, new AcceptorHandshake(credentials, nodeId, lastClientId)));
   }
 }

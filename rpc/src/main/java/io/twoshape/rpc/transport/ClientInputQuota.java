@@ -1,73 +1,83 @@
 package io.twoshape.rpc.transport;
 
-import io.twoshape.rpc.loop.NettyEventLoop;
+import io.twoshape.core.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Bounds the client requests that one loop iteration handles, and serves the remaining connections
- * in turn. Without it a backlog lengthens an iteration past the election timeout, and the resulting
- * elections lengthen the backlog.
+ * Bounds the client requests that an I/O thread has read and the protocol loop has not handled, and
+ * serves the remaining connections in turn. Without it a backlog lengthens one loop iteration past
+ * the election timeout, and the resulting elections lengthen the backlog.
  */
 final class ClientInputQuota {
-  /** With {@link #FRAME_COST_BYTES}, about 200 small requests, or a few milliseconds. */
-  private static final int ITERATION_BYTES_MAX = 256 << 10;
+  /** With {@link #FRAME_COST}, about 400 small requests, or a few milliseconds. */
+  private static final int COST_MAX = 512 << 10;
 
-  private static final int FRAME_COST_BYTES = 1 << 10;
+  private static final int FRAME_COST = 1 << 10;
 
-  private final NettyEventLoop loop;
+  private final EventLoop ioLoop;
   private final Queue<Runnable> deferredReaders = new ArrayDeque<>();
-  private final Runnable resetTask = this::resetQuota;
-  private int usedBytes;
-  private long backlogStartNanos;
-  private boolean resetScheduled;
+  private final AtomicInteger submittedCost = new AtomicInteger();
+  private int unsubmittedCost;
+  private volatile long backlogStartNanos;
+  private volatile boolean backlogged;
 
-  ClientInputQuota(NettyEventLoop loop) {
-    this.loop = loop;
+  ClientInputQuota(EventLoop ioLoop) {
+    this.ioLoop = ioLoop;
   }
 
   /** Returns whether a connection may handle its input now, ahead of no other. */
   boolean isAvailable() {
-    return usedBytes < ITERATION_BYTES_MAX && deferredReaders.isEmpty();
+    return !backlogged && hasCapacity();
   }
 
   void chargeFrame(int payloadBytes) {
-    usedBytes += FRAME_COST_BYTES + payloadBytes;
-    scheduleReset();
+    unsubmittedCost += FRAME_COST + payloadBytes;
   }
 
+  /** Returns a task that refunds the frames charged since the previous call, from any thread. */
+  Runnable createRefund() {
+    int cost = unsubmittedCost;
+    unsubmittedCost = 0;
+    submittedCost.addAndGet(cost);
+    return () -> {
+      submittedCost.addAndGet(-cost);
+      if (backlogged) {
+        scheduleReaders();
+      }
+    };
+  }
+
+  /** Returns for how long input has been waiting, from any thread. */
   long getBacklogNanos() {
-    return deferredReaders.isEmpty() ? 0 : loop.nanoTime() - backlogStartNanos;
+    return backlogged ? ioLoop.nanoTime() - backlogStartNanos : 0;
   }
 
   void deferReader(Runnable reader) {
-    if (deferredReaders.isEmpty()) {
-      backlogStartNanos = loop.nanoTime();
-    }
     deferredReaders.add(reader);
-    scheduleReset();
-  }
-
-  private void scheduleReset() {
-    if (!resetScheduled) {
-      resetScheduled = true;
-      loop.getNettyLoop().executeAfterEventLoopIteration(resetTask);
+    if (!backlogged) {
+      backlogStartNanos = ioLoop.nanoTime();
+      backlogged = true;
+      // The last refund may have come just before the flag was set.
+      scheduleReaders();
     }
   }
 
-  private void resetQuota() {
-    resetScheduled = false;
-    usedBytes = 0;
-    if (!deferredReaders.isEmpty()) {
-      // Unlike a queued task, a timer runs after the sockets have been polled again.
-      loop.schedule(Duration.ZERO, this::resumeReaders);
-    }
+  private void scheduleReaders() {
+    // Unlike a queued task, a timer runs after the sockets have been polled again.
+    ioLoop.schedule(Duration.ZERO, this::resumeReaders);
   }
 
   private void resumeReaders() {
-    while (usedBytes < ITERATION_BYTES_MAX && !deferredReaders.isEmpty()) {
+    while (hasCapacity() && !deferredReaders.isEmpty()) {
       deferredReaders.remove().run();
     }
+    backlogged = !deferredReaders.isEmpty();
+  }
+
+  private boolean hasCapacity() {
+    return submittedCost.get() + unsubmittedCost < COST_MAX;
   }
 }

@@ -9,7 +9,6 @@ import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Limits;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.runtime.Network;
-import io.twoshape.rpc.loop.NettyEventLoop;
 import io.twoshape.rpc.transport.FrameCodec.Frame;
 import java.io.IOException;
 import java.util.List;
@@ -31,9 +30,16 @@ final class Connection extends ByteToMessageDecoder {
 
   /** Receives a connection's events. */
   interface Listener {
-    void onOpened(Connection connection);
 
     void onAuthenticated(Connection connection, Remote remote);
+
+    /** Returns whether a connection may handle its input now. */
+    default boolean acceptsInput() {
+      return true;
+    }
+
+    /** Runs {@code reader} once input is accepted again. */
+    default void deferInput(Runnable reader) {}
 
     /** Handles a frame. A RefusalException or MalformedDataException closes the connection. */
     void onFrame(Remote remote, Frame frame);
@@ -41,24 +47,14 @@ final class Connection extends ByteToMessageDecoder {
     /** Reports why either side refused the connection. */
     void onRejected(RefusalException reason);
 
-    /** Reports the close; {@code remote} is null if the handshake did not finish. */
-    void onClosed(Connection connection, @Nullable Remote remote);
+    /** Reports the close of an authenticated connection. */
+    void onClosed(Connection connection, Remote remote);
   }
 
-  /** What the connections of one network share. */
-  record Context(
-      NettyEventLoop loop,
-      ClientInputQuota clientInput,
-      FrameCodec frames,
-      LinkEmulator link,
-      OutputBudget nodeBudget,
-      OutputBudget clientBudget,
-      Listener listener) {}
-
-  private final Context context;
   private final Channel channel;
   private final Handshake handshake;
   private final LivenessMonitor liveness = new LivenessMonitor();
+  private ConnectionGroup group;
   private @Nullable Remote remote;
   private @Nullable FrameWriter writer;
   private int payloadBytesMax = HANDSHAKE_FRAME_BYTES_MAX;
@@ -66,22 +62,25 @@ final class Connection extends ByteToMessageDecoder {
   private boolean closed;
   private boolean inputDeferred;
 
-  Connection(Context context, Channel channel, Handshake handshake) {
-    this.context = context;
+  Connection(ConnectionGroup group, Channel channel, Handshake handshake) {
+    this.group = group;
     this.channel = channel;
     this.handshake = handshake;
   }
 
   @Override
   public void handlerAdded(ChannelHandlerContext handlerContext) {
-    context.listener.onOpened(this);
+    group.addConnection(this);
     // Deferred, so that no listener runs inside the send that found the socket closed.
-    channel.closeFuture().addListener(future -> context.loop.execute(this::onClosed));
+    channel.closeFuture().addListener(future -> group.loop.execute(this::onClosed));
   }
 
   private void onClosed() {
     updateBudget();
-    context.listener.onClosed(this, remote);
+    group.removeConnection(this);
+    if (remote != null && writer != null) {
+      group.listener.onClosed(this, remote);
+    }
   }
 
   private void updateBudget() {
@@ -93,6 +92,43 @@ final class Connection extends ByteToMessageDecoder {
   @Override
   public void channelActive(ChannelHandlerContext handlerContext) {
     handshake.start(this::sendTransportMessage);
+  }
+
+  /** Moves a connection that has just been authenticated to {@code target} and its thread. */
+  void moveTo(ConnectionGroup target) {
+    inputDeferred = true;
+    writer = null;
+    channel.config().setAutoRead(false);
+    channel
+        .deregister()
+        .addListener(
+            deregistered -> {
+              if (channel.isOpen()) {
+                group.removeConnection(this);
+                group = target;
+                target
+                    .loop
+                    .getNettyLoop()
+                    .register(channel)
+                    .addListener(
+                        registered -> {
+                          if (registered.isSuccess()) {
+                            finishMove();
+                          }
+                        });
+              }
+            });
+  }
+
+  private void finishMove() {
+    group.addConnection(this);
+    openOutput(Objects.requireNonNull(remote));
+    resumeInput();
+  }
+
+  private void openOutput(Remote authenticated) {
+    writer = new FrameWriter(group, channel, authenticated, liveness);
+    group.listener.onAuthenticated(this, authenticated);
   }
 
   void send(Frame frame) {
@@ -133,7 +169,7 @@ final class Connection extends ByteToMessageDecoder {
   @Override
   protected void decode(ChannelHandlerContext handlerContext, ByteBuf input, List<Object> output) {
     liveness.onBytesReceived();
-    if (!isClient() || context.clientInput.isAvailable()) {
+    if (!inputDeferred && group.listener.acceptsInput()) {
       handleFrames(input);
       return;
     }
@@ -142,7 +178,7 @@ final class Connection extends ByteToMessageDecoder {
     }
     if (!inputDeferred) {
       inputDeferred = true;
-      context.clientInput.deferReader(this::resumeInput);
+      group.listener.deferInput(this::resumeInput);
     }
   }
 
@@ -150,10 +186,6 @@ final class Connection extends ByteToMessageDecoder {
   @Override
   public void channelReadComplete(ChannelHandlerContext handlerContext) {
     discardSomeReadBytes();
-  }
-
-  private boolean isClient() {
-    return remote != null && !remote.isNode();
   }
 
   private void resumeInput() {
@@ -165,7 +197,10 @@ final class Connection extends ByteToMessageDecoder {
   private void handleFrames(ByteBuf input) {
     try {
       while (!closed && input.isReadable()) {
-        Frame frame = context.frames.readFrame(input, payloadBytesMax);
+        if (inputDeferred) {
+          return;
+        }
+        Frame frame = group.frames.readFrame(input, payloadBytesMax);
         if (frame == null) {
           liveness.onDataReceived();
           return;
@@ -187,10 +222,8 @@ final class Connection extends ByteToMessageDecoder {
       throw new RefusalException(ErrorCode.UNAUTHENTICATED, "a message preceded the handshake");
     } else {
       liveness.onDataReceived();
-      if (isClient()) {
-        context.clientInput.chargeFrame(frame.length());
-      }
-      context.listener.onFrame(remote, frame);
+
+      group.listener.onFrame(remote, frame);
     }
   }
 
@@ -201,9 +234,7 @@ final class Connection extends ByteToMessageDecoder {
       remote = handshake.onMessage(message, this::sendTransportMessage);
       if (remote != null) {
         payloadBytesMax = remote.isNode() ? Network.MESSAGE_BYTES_MAX : Limits.REQUEST_BYTES_MAX;
-        OutputBudget budget = remote.isNode() ? context.nodeBudget : context.clientBudget;
-        writer = new FrameWriter(context.loop, channel, context.link, remote, liveness, budget);
-        context.listener.onAuthenticated(this, remote);
+        openOutput(remote);
       }
     }
   }
@@ -225,7 +256,7 @@ final class Connection extends ByteToMessageDecoder {
     if (!closed) {
       // The reason may come from an unauthenticated peer, and is logged.
       String reason = message.replaceAll("\\p{Cc}", " ");
-      context.listener.onRejected(
+      group.listener.onRejected(
           new RefusalException(
               code, "connection with " + channel.remoteAddress() + " was refused: " + reason));
     }

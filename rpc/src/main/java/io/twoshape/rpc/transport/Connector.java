@@ -23,12 +23,12 @@ final class Connector {
   /** A new attempt replaces the kernel's SYN retransmission, whose backoff starts at one second. */
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
 
-  private final Connection.Context context;
+  private final ConnectionGroup group;
   private final LocalIdentity self;
   private final @Nullable SslContext tlsContext;
 
-  Connector(Connection.Context context, LocalIdentity self) {
-    this.context = context;
+  Connector(ConnectionGroup group, LocalIdentity self) {
+    this.group = group;
     this.self = self;
     tlsContext = self.credentials().createClientContext();
   }
@@ -39,20 +39,18 @@ final class Connector {
    */
   void connect(NodeInfo target, Protocol.TrafficClass trafficClass, Runnable onEnded) {
     InitiatorHandshake handshake = new InitiatorHandshake(self, target, trafficClass);
-    Runnable reportEnd = () -> context.loop().execute(onEnded);
+    Runnable reportEnd = () -> group.loop.execute(onEnded);
     resolveAddress(
         target,
         address -> {
           if (address.isUnresolved()) {
             reportEnd.run();
           } else if (tlsContext == null && !address.getAddress().isLoopbackAddress()) {
-            context
-                .listener()
-                .onRejected(
-                    new RefusalException(
-                        ErrorCode.FORBIDDEN,
-                        target.host()
-                            + " is not a loopback address and requires TLS; configure the cluster's CA certificate"));
+            group.listener.onRejected(
+                new RefusalException(
+                    ErrorCode.FORBIDDEN,
+                    target.host()
+                        + " is not a loopback address and requires TLS; configure the cluster's CA certificate"));
             reportEnd.run();
           } else {
             ChannelFuture attempt = openChannel(target, address, handshake);
@@ -75,14 +73,14 @@ final class Connector {
     if (NetUtil.isValidIpV4Address(target.host())) {
       onResolved.accept(resolver.get());
     } else {
-      context.loop().offload(EventLoop.Pool.STORAGE, resolver::get, onResolved);
+      group.loop.offload(EventLoop.Pool.STORAGE, resolver::get, onResolved);
     }
   }
 
   private ChannelFuture openChannel(
       NodeInfo target, InetSocketAddress address, Handshake handshake) {
     return new Bootstrap()
-        .group(context.loop().getNettyLoop())
+        .group(group.loop.getNettyLoop())
         .channel(NettyEventLoop.getChannelClass())
         .disableResolver()
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
@@ -97,7 +95,7 @@ final class Connector {
                       .addLast(
                           tlsContext.newHandler(channel.alloc(), target.host(), target.port()));
                 }
-                channel.pipeline().addLast(new Connection(context, channel, handshake));
+                channel.pipeline().addLast(new Connection(group, channel, handshake));
               }
             })
         .connect(address);

@@ -21,17 +21,21 @@ final class FrameCodec {
   static final int HEADER_BYTES = Integer.BYTES + 1;
 
   /** A frame whose {@code payload} is valid until the codec's next call in the same direction. */
-  record Frame(int protocolId, byte[] payload, int length) {
+  record Frame(int protocolId, byte[] payload, int offset, int length) {
+    Frame(int protocolId, byte[] payload, int length) {
+      this(protocolId, payload, 0, length);
+    }
+
     void writeTo(ByteBuf output) {
-      output.writeInt(length).writeByte(protocolId).writeBytes(payload, 0, length);
+      output.writeInt(length).writeByte(protocolId).writeBytes(payload, offset, length);
     }
 
     Frame copy() {
-      return new Frame(protocolId, Arrays.copyOf(payload, length), length);
+      return new Frame(protocolId, Arrays.copyOfRange(payload, offset, offset + length), length);
     }
 
     <M> M decode(Codec<M> codec) {
-      ByteReader input = new ByteReader(payload, 0, length);
+      ByteReader input = new ByteReader(payload, offset, length);
       M message = codec.read(input);
       if (input.hasRemaining()) {
         throw new MalformedDataException("frame of protocol " + protocolId + " has trailing bytes");

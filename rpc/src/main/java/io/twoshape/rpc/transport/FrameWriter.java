@@ -30,27 +30,23 @@ final class FrameWriter {
   private long queuedBytes;
   private boolean flushScheduled;
 
-  FrameWriter(
-      NettyEventLoop loop,
-      Channel channel,
-      LinkEmulator link,
-      Remote remote,
-      LivenessMonitor liveness,
-      OutputBudget budget) {
-    this.loop = loop;
+  FrameWriter(ConnectionGroup group, Channel channel, Remote remote, LivenessMonitor liveness) {
+    this.loop = group.loop;
     this.channel = channel;
-    this.link = link;
+    this.link = group.link;
     this.remote = remote;
     this.liveness = liveness;
-    this.budget = budget;
+    this.budget = group.budget;
     // A channel reports its unsent bytes only as the distance to this mark.
     channel.config().setWriteBufferHighWaterMark(Integer.MAX_VALUE - 1);
   }
 
   /** Queues {@code frame}, or drops it if the queue is full or the link is cut. */
   void write(Frame frame) {
-    updateBudget();
-    if (!channel.isWritable() || budget.isFull(queuedBytes) || link.isCutTo(remote)) {
+    if (queuedBytes > 0 || batch != null) {
+      updateBudget();
+    }
+    if (budget.isFull(queuedBytes) || link.isCutTo(remote)) {
       return;
     }
     int frameBytes = FrameCodec.HEADER_BYTES + frame.length();
@@ -64,8 +60,8 @@ final class FrameWriter {
     scheduleFlush();
   }
 
+  /** Returns the state at the last write. */
   boolean isCongested() {
-    updateBudget();
     return budget.isCongested(queuedBytes);
   }
 

@@ -6,7 +6,6 @@ import io.netty.util.collection.IntObjectMap;
 import io.netty.util.internal.PlatformDependent;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
-import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.runtime.Network;
 import io.twoshape.core.runtime.Peer;
@@ -19,11 +18,9 @@ import io.twoshape.rpc.security.NodeCredentials;
 import io.twoshape.rpc.transport.FrameCodec.Frame;
 import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -32,8 +29,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The TCP {@link Network} of a node or a client. Its sockets belong to the loop that owns the
- * protocol state, so a message is read, handled and answered on one thread. Except for the factory
+ * The TCP {@link Network} of a node or a client. Connections between nodes belong to the loop that
+ * owns the protocol state. Those from clients move to {@link ClientWorker}s. Except for the factory
  * methods and {@link #close}, it is used on that loop only.
  */
 public final class NettyNetwork implements Network, AutoCloseable {
@@ -49,72 +46,66 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private static final long OUTPUT_BYTES_MAX =
       Math.min(64 << 20, PlatformDependent.maxDirectMemory() / 8);
 
-  private record Registration<M>(Protocol<M> protocol, BiConsumer<Peer, M> handler) {
-    Runnable decodeDelivery(Peer sender, Frame frame) {
-      if (sender.role().compareTo(protocol.requiredRole()) < 0) {
-        throw new RefusalException(
-            ErrorCode.FORBIDDEN,
-            "protocol "
-                + protocol.id()
-                + " requires role "
-                + protocol.requiredRole()
-                + ", but the token has role "
-                + sender.role());
-      }
-      M message = frame.decode(protocol.codec());
-      return () -> handler.accept(sender, message);
-    }
-  }
-
   private final NettyEventLoop loop;
   private final LocalIdentity self;
-  private final FrameCodec frames = new FrameCodec();
-  private final LinkEmulator link;
-  private final Connection.Context context;
+  private final ConnectionGroup group;
   private final Connector connector;
-  private final IntObjectMap<Registration<?>> registrations = new IntObjectHashMap<>();
+  private final ProtocolRegistry protocols = new ProtocolRegistry();
+  private final List<ClientWorker> clientWorkers;
   private final IntObjectMap<NodeInfo> nodes = new IntObjectHashMap<>();
   private final IntObjectMap<Map<TrafficClass, Route>> routes = new IntObjectHashMap<>();
-  private final IntObjectMap<Connection> clients = new IntObjectHashMap<>();
-  private final Set<Connection> connections = new HashSet<>();
+
   private final List<IntConsumer> disconnectListeners = new ArrayList<>();
   private final List<Consumer<RefusalException>> rejectionListeners = new ArrayList<>();
   private @Nullable Channel serverChannel;
-  private boolean closed;
+  private long nextWarningNanos = System.nanoTime();
 
-  private NettyNetwork(NettyEventLoop loop, LocalIdentity self) {
+  private NettyNetwork(NettyEventLoop loop, List<NettyEventLoop> ioLoops, LocalIdentity self) {
     this.loop = loop;
     this.self = self;
-    link = new LinkEmulator(loop, self);
-    context =
-        new Connection.Context(
+    group = new ConnectionGroup(loop, self, OUTPUT_BYTES_MAX, new ConnectionListener());
+    connector = new Connector(group, self);
+    ClientWorker.Owner owner =
+        new ClientWorker.Owner(
             loop,
-            new ClientInputQuota(loop),
-            frames,
-            link,
-            new OutputBudget(OUTPUT_BYTES_MAX),
-            new OutputBudget(OUTPUT_BYTES_MAX),
-            new ConnectionListener());
-    connector = new Connector(context, self);
-    loop.schedule(LivenessMonitor.TICK_INTERVAL, this::onTick);
+            self,
+            protocols,
+            clientId -> reportDisconnect(clientId, TrafficClass.INTERACTIVE),
+            this::reportRejection);
+    clientWorkers =
+        ioLoops.stream()
+            .map(ioLoop -> new ClientWorker(owner, ioLoop, OUTPUT_BYTES_MAX / ioLoops.size()))
+            .toList();
+  }
+
+  /** Binds the address of {@code self}, and serves the clients' sockets on {@code loop} too. */
+  public static NettyNetwork listen(
+      NettyEventLoop loop, NodeInfo self, NodeCredentials credentials) {
+    return listen(loop, List.of(loop), self, credentials);
   }
 
   /**
    * Binds the address of {@code self}. It blocks, so call it off the loop. See {@link
    * #startAccepting}.
+   *
+   * @param ioLoops the loops that share the clients' sockets
    */
   public static NettyNetwork listen(
-      NettyEventLoop loop, NodeInfo self, NodeCredentials credentials) {
+      NettyEventLoop loop,
+      List<NettyEventLoop> ioLoops,
+      NodeInfo self,
+      NodeCredentials credentials) {
     NettyNetwork network =
         new NettyNetwork(
             loop,
+            ioLoops,
             new LocalIdentity(
                 credentials.clusterId(),
                 self.id(),
                 createNodePeer(self.id()).name(),
                 self.site(),
                 credentials.toClientCredentials(Peer.Role.NODE)));
-    network.serverChannel = Acceptor.bind(network.context, self, credentials);
+    network.serverChannel = Acceptor.bind(network.group, self, credentials);
     return network;
   }
 
@@ -128,7 +119,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
       throw new IllegalArgumentException(ClientNames.RULE);
     }
     return new NettyNetwork(
-        loop, new LocalIdentity("", NodeInfo.NO_NODE, clientName, site, credentials));
+        loop, List.of(), new LocalIdentity("", NodeInfo.NO_NODE, clientName, site, credentials));
   }
 
   static Peer createNodePeer(int nodeId) {
@@ -143,7 +134,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
   }
 
   public void setLinkConditions(LinkConditions conditions) {
-    link.setConditions(conditions);
+    group.link.setConditions(conditions);
+    forEachClientGroup(clients -> clients.link.setConditions(conditions));
   }
 
   /** Reports why a connection was refused, such as an invalid token or certificate. */
@@ -158,15 +150,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   @Override
   public <M> void register(Protocol<M> protocol, BiConsumer<Peer, M> handler) {
-    if (protocol.id() == TransportMessage.PROTOCOL_ID || registrations.containsKey(protocol.id())) {
-      throw new IllegalStateException("protocol " + protocol.id() + " is already registered");
-    }
-    registrations.put(protocol.id(), new Registration<>(protocol, handler));
+    protocols.register(protocol, handler);
   }
 
   @Override
   public <M> void send(int peerId, Protocol<M> protocol, M message) {
-    Frame frame = frames.encode(protocol.id(), protocol.codec(), message);
+    Frame frame = group.frames.encode(protocol.id(), protocol.codec(), message);
     if (frame.length() > MESSAGE_BYTES_MAX) {
       throw new IllegalArgumentException(
           "message of protocol "
@@ -177,15 +166,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
               + MESSAGE_BYTES_MAX);
     }
     if (peerId <= 0) {
-      Connection client = clients.get(peerId);
-      if (client != null) {
-        client.send(frame);
+      if (!clientWorkers.isEmpty()) {
+        getClientWorker(peerId).send(peerId, frame);
       }
     } else if (peerId == self.nodeId()) {
-      Registration<?> registration = registrations.get(protocol.id());
-      if (registration != null) {
-        loop.execute(registration.decodeDelivery(createNodePeer(peerId), frame));
-      }
+      loop.execute(protocols.decodeDelivery(createNodePeer(peerId), frame));
     } else {
       getRoute(peerId, protocol.trafficClass()).send(frame);
     }
@@ -193,13 +178,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   @Override
   public boolean isCongested(int clientId) {
-    Connection client = clients.get(clientId);
-    return client != null && client.isCongested();
+    return !clientWorkers.isEmpty() && getClientWorker(clientId).isCongested(clientId);
   }
 
   @Override
   public long getClientBacklogNanos() {
-    return context.clientInput().getBacklogNanos();
+    return clientWorkers.stream().mapToLong(ClientWorker::getBacklogNanos).max().orElse(0);
   }
 
   @Override
@@ -220,12 +204,22 @@ public final class NettyNetwork implements Network, AutoCloseable {
   public void close() {
     loop.runCleanup(
         () -> {
-          closed = true;
           if (serverChannel != null) {
             serverChannel.close();
           }
-          connections.forEach(Connection::close);
+          group.close();
+          forEachClientGroup(ConnectionGroup::close);
         });
+  }
+
+  private ClientWorker getClientWorker(int clientId) {
+    return clientWorkers.get(Math.floorMod(clientId, clientWorkers.size()));
+  }
+
+  private void forEachClientGroup(Consumer<ConnectionGroup> action) {
+    for (ClientWorker worker : clientWorkers) {
+      worker.getGroup().loop.execute(() -> action.accept(worker.getGroup()));
+    }
   }
 
   private Route getRoute(int nodeId, TrafficClass trafficClass) {
@@ -247,7 +241,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   private void openConnection(int nodeId, TrafficClass trafficClass, Runnable onEnded) {
     NodeInfo node = nodes.get(nodeId);
-    if (node == null || closed) {
+    if (node == null || group.isClosed()) {
       onEnded.run();
     } else {
       connector.connect(node, trafficClass, onEnded);
@@ -255,67 +249,44 @@ public final class NettyNetwork implements Network, AutoCloseable {
   }
 
   private void reportDisconnect(int peerId, TrafficClass trafficClass) {
-    if (trafficClass == TrafficClass.INTERACTIVE && !closed) {
+    if (trafficClass == TrafficClass.INTERACTIVE && !group.isClosed()) {
       disconnectListeners.forEach(listener -> listener.accept(peerId));
     }
   }
 
-  private void onTick() {
-    if (!closed) {
-      connections.forEach(Connection::onTick);
-      loop.schedule(LivenessMonitor.TICK_INTERVAL, this::onTick);
+  private void reportRejection(RefusalException reason) {
+    if (serverChannel != null && loop.nanoTime() - nextWarningNanos >= 0) {
+      nextWarningNanos = loop.nanoTime() + WARNING_INTERVAL_NANOS;
+      LOG.warn("{}", reason.getMessage());
     }
+    loop.execute(() -> rejectionListeners.forEach(listener -> listener.accept(reason)));
   }
 
+  /** Handles the connections between nodes, and those whose handshake has not finished. */
   private final class ConnectionListener implements Connection.Listener {
-    private long nextWarningNanos = loop.nanoTime();
-
-    @Override
-    public void onOpened(Connection connection) {
-      connections.add(connection);
-    }
-
     @Override
     public void onAuthenticated(Connection connection, Remote remote) {
-      if (closed) {
-        connection.close();
-      } else if (remote.isNode()) {
+      if (remote.isNode()) {
         getRoute(remote.peer().id(), remote.trafficClass()).onAuthenticated(connection);
       } else {
-        clients.put(remote.peer().id(), connection);
+        connection.moveTo(getClientWorker(remote.peer().id()).getGroup());
       }
     }
 
     @Override
     public void onFrame(Remote remote, Frame frame) {
-      Registration<?> registration = registrations.get(frame.protocolId());
-      if (registration != null) {
-        Runnable delivery = registration.decodeDelivery(remote.peer(), frame);
-        link.deliverInbound(remote, () -> loop.runTask(delivery));
-      }
+      Runnable delivery = protocols.decodeDelivery(remote.peer(), frame);
+      group.link.deliverInbound(remote, () -> loop.runTask(delivery));
     }
 
     @Override
     public void onRejected(RefusalException reason) {
-      if (serverChannel != null && loop.nanoTime() - nextWarningNanos >= 0) {
-        nextWarningNanos = loop.nanoTime() + WARNING_INTERVAL_NANOS;
-        LOG.warn("{}", reason.getMessage());
-      }
-      loop.execute(() -> rejectionListeners.forEach(listener -> listener.accept(reason)));
+      reportRejection(reason);
     }
 
     @Override
-    public void onClosed(Connection connection, @Nullable Remote remote) {
-      connections.remove(connection);
-      if (remote == null) {
-        return;
-      }
-      if (remote.isNode()) {
-        getRoute(remote.peer().id(), remote.trafficClass()).onClosed(connection);
-      } else {
-        clients.remove(remote.peer().id());
-        reportDisconnect(remote.peer().id(), remote.trafficClass());
-      }
+    public void onClosed(Connection connection, Remote remote) {
+      getRoute(remote.peer().id(), remote.trafficClass()).onClosed(connection);
     }
   }
 }

@@ -29,6 +29,8 @@ final class ClientInputQuotaTest {
                             () -> {
                               served.add(index);
                               quota.chargeFrame(100);
+                              loop.getNettyLoop()
+                                  .executeAfterEventLoopIteration(quota.createRefund());
                             }));
             quota.deferReader(() -> finished.complete(served));
           });

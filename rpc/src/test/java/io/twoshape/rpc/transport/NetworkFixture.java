@@ -81,9 +81,12 @@ abstract class NetworkFixture {
   private final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
   final NettyEventLoop loop = new NettyEventLoop("test", fatalErrors::add);
 
+  final NettyEventLoop ioLoop = new NettyEventLoop("test-io", fatalErrors::add);
+
   @AfterEach
-  void closeLoop() {
+  void closeLoops() {
     loop.close();
+    ioLoop.close();
     assertThat(fatalErrors).isEmpty();
   }
 
@@ -106,7 +109,7 @@ abstract class NetworkFixture {
   }
 
   Endpoint startNode(NodeInfo node, NodeCredentials credentials) {
-    Endpoint endpoint = new Endpoint(NettyNetwork.listen(loop, node, credentials));
+    Endpoint endpoint = new Endpoint(NettyNetwork.listen(loop, List.of(ioLoop), node, credentials));
     loop.execute(endpoint.network::startAccepting);
     return endpoint;
   }

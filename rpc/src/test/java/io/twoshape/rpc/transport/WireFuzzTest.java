@@ -68,6 +68,7 @@ class WireFuzzTest {
   void decodesAStreamUnderAnyFragmentation(@ForAll long seed) {
     assertThat(decodeStream(encodeStream(), new SplittableRandom(seed)))
         .usingRecursiveComparison()
+        .withEqualsForType(Row::equals, Row.class)
         .isEqualTo(MESSAGES);
   }
 

@@ -38,6 +38,9 @@ public final class Node {
 
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
+  /** More would outrun the protocol loop. */
+  private static final int IO_THREAD_COUNT_MAX = 2;
+
   private final NodeRuntime runtime;
   private final NodeService service;
 
@@ -74,7 +77,8 @@ public final class Node {
     DataDirectory data =
         DataDirectory.open(directory.resolveDataDirectory(nodeId), config.clusterId(), nodeId);
     NettyEventLoop loop = new NettyEventLoop("node", FatalErrors::haltNode);
-    NettyNetwork network = NettyNetwork.listen(loop, self.toNodeInfo(), credentials);
+    NettyNetwork network =
+        NettyNetwork.listen(loop, createIoLoops(self, loop), self.toNodeInfo(), credentials);
     LinkEmulation links = new LinkEmulation(directory);
     links.addNetwork(loop, network);
 
@@ -103,6 +107,20 @@ public final class Node {
         directory, config, self, credentials, data, founding, loop, network, raft, links);
   }
 
+  /** Sockets cost more CPU than the protocol, so a node with cores to spare gives them threads. */
+  private static List<NettyEventLoop> createIoLoops(NodeEntry self, NettyEventLoop loop) {
+    int threadCount = Math.min(IO_THREAD_COUNT_MAX, Runtime.getRuntime().availableProcessors() / 3);
+    return self.role() == NodeInfo.Role.STORE && threadCount > 0
+        ? createLoops("io", threadCount)
+        : List.of(loop);
+  }
+
+  private static List<NettyEventLoop> createLoops(String name, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> new NettyEventLoop(name + "-" + index, FatalErrors::haltNode))
+        .toList();
+  }
+
   private void startHttpServer() {
     NodeEntry self = runtime.self();
     HttpRoutes routes = new HttpRoutes();
@@ -121,12 +139,9 @@ public final class Node {
         exchange -> sendHealth(exchange, service::findUnreadyReason));
     int threadCount =
         self.role() == NodeInfo.Role.STORE ? runtime.config().settings().httpThreads() : 1;
-    List<NettyEventLoop> loops =
-        IntStream.range(0, threadCount)
-            .mapToObj(index -> new NettyEventLoop("http-" + index, FatalErrors::haltNode))
-            .toList();
+
     new HttpServer(routes, runtime.credentials(), this::fetchEpoch)
-        .listen(self.host(), self.httpPort(), loops);
+        .listen(self.host(), self.httpPort(), createLoops("http", threadCount));
   }
 
   private void fetchEpoch(Consumer<Epoch> onEpoch) {

@@ -129,16 +129,11 @@ final class WriteHandler {
     }
   }
 
+  /** Omits the columns, because the gateway parses a retry untyped once its shape is retired. */
   private static long computeFingerprint(Call call, Operation.Write write) {
     int hash = Objects.hash(call.request().table(), call.request().shape());
     for (Mutation mutation : write.mutations()) {
-      hash =
-          Objects.hash(
-              hash,
-              mutation.kind().name(),
-              mutation.key(),
-              mutation.columns(),
-              mutation.expectedVersion());
+      hash = Objects.hash(hash, mutation.kind().name(), mutation.key(), mutation.expectedVersion());
     }
     return Integer.toUnsignedLong(hash);
   }

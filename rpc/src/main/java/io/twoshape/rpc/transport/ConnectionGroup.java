@@ -1,0 +1,53 @@
+package io.twoshape.rpc.transport;
+
+import io.twoshape.rpc.loop.NettyEventLoop;
+import java.util.HashSet;
+import java.util.Set;
+
+/** The connections of one network on one thread, and what they share. */
+final class ConnectionGroup {
+  final NettyEventLoop loop;
+  final FrameCodec frames = new FrameCodec();
+  final LinkEmulator link;
+  final OutputBudget budget;
+  final Connection.Listener listener;
+
+  private final Set<Connection> connections = new HashSet<>();
+  private boolean closed;
+
+  ConnectionGroup(
+      NettyEventLoop loop, LocalIdentity self, long outputBytesMax, Connection.Listener listener) {
+    this.loop = loop;
+    this.link = new LinkEmulator(loop, self);
+    this.budget = new OutputBudget(outputBytesMax);
+    this.listener = listener;
+    loop.schedule(LivenessMonitor.TICK_INTERVAL, this::onTick);
+  }
+
+  void addConnection(Connection connection) {
+    connections.add(connection);
+    if (closed) {
+      loop.execute(connection::close);
+    }
+  }
+
+  void removeConnection(Connection connection) {
+    connections.remove(connection);
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  void close() {
+    closed = true;
+    connections.forEach(Connection::close);
+  }
+
+  private void onTick() {
+    if (!closed) {
+      connections.forEach(Connection::onTick);
+      loop.schedule(LivenessMonitor.TICK_INTERVAL, this::onTick);
+    }
+  }
+}
