@@ -3,6 +3,7 @@ package io.twoshape.plan;
 import io.twoshape.plan.input.Suggestions;
 import io.twoshape.plan.input.YamlNode;
 import io.twoshape.plan.spi.Translator;
+import java.util.List;
 import java.util.Map;
 import java.util.ServiceLoader;
 import java.util.TreeMap;
@@ -12,6 +13,11 @@ public final class Translators {
   private static final Map<String, Translator> BY_NAME = loadTranslators();
 
   private Translators() {}
+
+  /** Returns the translators, sorted by name. */
+  public static List<Translator> getAll() {
+    return List.copyOf(BY_NAME.values());
+  }
 
   /** Returns each translator's version, sorted by name. */
   public static Map<String, Integer> getVersions() {

@@ -16,6 +16,7 @@ import io.twoshape.rpc.message.ClientNames;
 import io.twoshape.rpc.security.ClientCredentials;
 import io.twoshape.rpc.security.NodeCredentials;
 import io.twoshape.rpc.transport.FrameCodec.Frame;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -131,6 +132,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
     Objects.requireNonNull(serverChannel, "a client network has no listener")
         .config()
         .setAutoRead(true);
+  }
+
+  /** Returns the bound port, which the system chooses if the node's port is 0. */
+  public int getPort() {
+    return ((InetSocketAddress) Objects.requireNonNull(serverChannel).localAddress()).getPort();
   }
 
   public void setLinkConditions(LinkConditions conditions) {

@@ -72,12 +72,7 @@ final class NodeCommandLine {
     int coreCount = Runtime.getRuntime().availableProcessors();
     if (colocatedCount > 2L * coreCount) {
       // Optimizing compilers and concurrent collectors would take the cores from the nodes.
-      return List.of(
-          "-XX:+UseSerialGC",
-          "-XX:TieredStopAtLevel=1",
-          "-Xms96m",
-          "-Xmn32m",
-          "-D" + RehearsalTrigger.SWITCH_COUNT_PROPERTY + "=4");
+      return List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms96m", "-Xmn32m");
     }
     // ZGC's heap is shared memory, which Linux by default gives no huge pages. See
     // journal/data-path.md.
@@ -95,6 +90,7 @@ final class NodeCommandLine {
         "-XX:MaxInlineLevel=8",
         "-XX:FreqInlineSize=150",
         "-XX:InlineSmallCode=1000",
+        "-D" + RehearsalTrigger.ENABLED_PROPERTY + "=" + (colocatedCount <= 1.1 * coreCount),
         "-Xms" + initialHeapBytes,
         "-XX:ActiveProcessorCount=" + Math.clamp(3L * coreCount / colocatedCount, 1, coreCount));
   }

@@ -21,6 +21,7 @@ import io.twoshape.server.http.EpochView;
 import io.twoshape.server.http.HttpExchange;
 import io.twoshape.server.http.HttpRoutes;
 import io.twoshape.server.http.HttpServer;
+import io.twoshape.server.rehearsal.RehearsalTrigger;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -59,6 +60,11 @@ public final class Node {
     runtime.loop().execute(runtime.network()::startAccepting);
     node.startHttpServer();
     NodeEntry self = runtime.self();
+    new RehearsalTrigger(
+            runtime.data().createSubdirectory("rehearsal"),
+            self.role(),
+            runtime.config().allowsLinkEmulation())
+        .startWhenReady(runtime.loop(), () -> node.service.findUnreadyReason().isEmpty());
     LOG.info(
         "{} node {} of site {} listens on {}:{} and {}",
         self.role(),

@@ -12,7 +12,6 @@ import io.twoshape.server.gateway.Gateway;
 import io.twoshape.server.http.EpochSource;
 import io.twoshape.server.http.HttpRoutes;
 import io.twoshape.server.monitoring.MonitoringApi;
-import io.twoshape.server.rehearsal.RehearsalTrigger;
 import io.twoshape.store.StoreNode;
 import io.twoshape.store.rocks.RocksStores;
 import io.twoshape.store.shard.StoreSettings;
@@ -57,11 +56,6 @@ final class StoreService implements NodeService {
                         runtime.openStateDisk(),
                         runtime.raft(),
                         storage));
-    RehearsalTrigger.watchEpochs(
-        runtime.loop(),
-        store::getEpoch,
-        runtime.self().site(),
-        runtime.data().createSubdirectory("rehearsal"));
   }
 
   @Override

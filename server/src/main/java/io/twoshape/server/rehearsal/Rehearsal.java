@@ -1,66 +1,59 @@
 package io.twoshape.server.rehearsal;
 
-import io.twoshape.core.schema.Table;
+import io.twoshape.orchestrator.api.Status;
 import io.twoshape.rpc.loop.NettyEventLoop;
-import io.twoshape.server.disk.FileTrees;
-import io.twoshape.store.rocks.RocksStores;
+import io.twoshape.rpc.transport.LinkConditions;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.CancellationException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /**
- * Owns the loop, the databases and the files of a {@link RehearsalCluster}. It opens no socket and
- * has no reference to the real node, so it cannot change what that node stores or sends.
+ * One migration of a {@link RehearsalCluster}, on its own loop. It has no reference to the real
+ * node, so it cannot change what that node stores or sends.
  */
 final class Rehearsal {
-  private static final long STORAGE_MEMORY_BYTES = 8 << 20;
-  private static final long TIMEOUT_MINUTES = 5;
+  static final String THREAD_NAME = "rehearsal";
 
-  private final CompletableFuture<Integer> acknowledgedWriteCount = new CompletableFuture<>();
-  private final List<RocksStores> openedStores = new ArrayList<>();
-  private final Table table;
-  private final Path directory;
+  private static final int CLIENT_COUNT = 16;
 
-  Rehearsal(Table table, Path directory) {
-    this.table = table;
-    this.directory = directory;
-  }
+  private Rehearsal() {}
 
   /**
-   * Blocks for {@code switchCount} switches, and returns the number of acknowledged writes.
+   * Blocks until the migration has ended and about {@code requestCount} requests were served,
+   * deletes {@code directory}, and returns the final status.
    *
-   * @throws CancellationException after {@link #cancel}
-   * @throws CompletionException if a task of the rehearsal fails, or after the timeout
+   * @throws CompletionException if a task of the rehearsal fails, or after {@code timeout}
    */
-  int runSwitches(int switchCount) {
-    NettyEventLoop loop =
-        new NettyEventLoop("rehearsal", acknowledgedWriteCount::completeExceptionally);
+  static Status runMigration(
+      Path directory, int requestCount, LinkConditions link, Duration timeout) {
+    CompletableFuture<Status> finalStatus = new CompletableFuture<>();
+    NettyEventLoop loop = new NettyEventLoop(THREAD_NAME, finalStatus::completeExceptionally);
+    RehearsalCluster cluster = new RehearsalCluster(loop, directory);
     try (loop) {
+      cluster.bindPorts();
       loop.execute(
-          () ->
-              new RehearsalCluster(loop, table, directory, this::openStores)
-                  .runSwitches(switchCount, acknowledgedWriteCount::complete));
-      return acknowledgedWriteCount.orTimeout(TIMEOUT_MINUTES, TimeUnit.MINUTES).join();
+          () -> {
+            RehearsalTable table = new RehearsalTable();
+            cluster.startNodes(table.parseSchema(), link);
+            RehearsalWorkload workload =
+                new RehearsalWorkload(
+                    loop,
+                    IntStream.range(0, CLIENT_COUNT)
+                        .mapToObj(index -> cluster.createRouter("client-" + index))
+                        .toList(),
+                    table);
+            new RehearsalOperator(loop, cluster.getControlNodes(), workload, finalStatus::complete)
+                .startMigration(table.formatPlan(), requestCount);
+          });
+      return finalStatus.orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS).join();
     } finally {
-      // Closing a database that a stalled thread still uses would crash the process.
+      // A stalled thread may still use the stores.
       if (loop.isTerminated()) {
-        openedStores.forEach(RocksStores::close);
-        FileTrees.deleteTree(directory);
+        cluster.deleteData();
       }
     }
-  }
-
-  /** Ends {@link #runSwitches} early, from any thread. */
-  void cancel() {
-    acknowledgedWriteCount.cancel(false);
-  }
-
-  private RocksStores openStores(Path storesDirectory) {
-    openedStores.add(RocksStores.open(storesDirectory, STORAGE_MEMORY_BYTES));
-    return openedStores.getLast();
   }
 }

@@ -5,137 +5,144 @@ import io.twoshape.client.routing.RouterSettings;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
-import io.twoshape.core.driver.ShardStatus;
-import io.twoshape.core.epoch.Epoch;
-import io.twoshape.core.epoch.Phase;
-import io.twoshape.core.epoch.Transition;
-import io.twoshape.core.epoch.Transitions;
 import io.twoshape.core.runtime.Disk;
-import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
-import io.twoshape.core.schema.Migration;
+import io.twoshape.core.runtime.Peer;
 import io.twoshape.core.schema.Table;
+import io.twoshape.orchestrator.ControlNode;
+import io.twoshape.orchestrator.ControlSettings;
 import io.twoshape.raft.MultiRaft;
+import io.twoshape.raft.RaftHost;
 import io.twoshape.raft.RaftSettings;
-import io.twoshape.server.disk.FileDisk;
+import io.twoshape.rpc.loop.NettyEventLoop;
+import io.twoshape.rpc.security.NodeCredentials;
+import io.twoshape.rpc.transport.LinkConditions;
+import io.twoshape.rpc.transport.NettyNetwork;
 import io.twoshape.server.disk.FileTrees;
 import io.twoshape.store.StoreNode;
 import io.twoshape.store.control.StoreShardDriver;
+import io.twoshape.store.rocks.RocksStores;
 import io.twoshape.store.shard.StoreSettings;
-import io.twoshape.store.storage.SortedStores;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
-import java.util.function.IntConsumer;
+import java.util.UUID;
+import java.util.stream.IntStream;
 
 /**
- * One shard with one replica at each site, and a client, which switch sites under load. Create and
- * use it on the rehearsal's loop.
+ * Two sites of one control node and three store nodes, in one process. They use the production
+ * transport and storage, since the JIT compiler specializes code for the classes and branches that
+ * it has seen. The sockets are on loopback, with tokens that never leave this object.
  */
 final class RehearsalCluster {
-  private static final Duration ROUND_INTERVAL = Duration.ofMillis(20);
+  private static final int REPLICA_COUNT = 3;
+  private static final int SHARD_COUNT = 3;
+  private static final long STORAGE_MEMORY_BYTES = 8 << 20;
   private static final RaftSettings RAFT_SETTINGS = RaftSettings.DEFAULTS.withLogSize(1 << 20, 8);
-  private static final int CLIENT_ID = -1;
-  private static final NodeInfo CONTROL_NODE = describeNode(1, NodeInfo.Role.CONTROL, Site.A);
-  private static final NodeInfo STORE_A = describeNode(2, NodeInfo.Role.STORE, Site.A);
-  private static final NodeInfo STORE_B = describeNode(3, NodeInfo.Role.STORE, Site.B);
-  private static final ClusterMap MAP =
-      ClusterMap.createInitial(List.of(CONTROL_NODE, STORE_A, STORE_B), 1, 1);
+  private static final ControlSettings CONTROL_SETTINGS =
+      new ControlSettings(
+          Duration.ZERO, Duration.ofMinutes(1), Duration.ofMinutes(1), Duration.ofHours(1));
 
-  private final Map<Integer, InProcessNetwork> networksByPeerId = new HashMap<>();
-  private final EventLoop loop;
-  private final StoreShardDriver driver;
-  private final RehearsalWorkload workload;
-  private Epoch epoch;
-  private int startedSwitchCount;
+  private final NettyEventLoop loop;
+  private final Path directory;
+  private final NodeCredentials credentials =
+      new NodeCredentials("rehearsal", generateToken(), generateToken(), generateToken(), null);
+  private final Map<NodeInfo, NettyNetwork> networks = new LinkedHashMap<>();
+  private final List<ControlNode> controlNodes = new ArrayList<>();
+  private final List<ScopedDisk> disks = new ArrayList<>();
+  private final List<RocksStores> openedStores = new ArrayList<>();
 
-  RehearsalCluster(
-      EventLoop loop, Table table, Path directory, Function<Path, SortedStores> openStores) {
+  RehearsalCluster(NettyEventLoop loop, Path directory) {
     this.loop = loop;
-    Table flipped = table.withStage(Migration.Stage.FLIPPED);
-    epoch =
-        new Epoch(1, Phase.READ_FLIP, Site.A, 0, false, true, Phase.READ_FLIP, List.of(flipped));
-    driver = new StoreShardDriver(loop, createNetwork(CONTROL_NODE.id()));
-    workload =
-        new RehearsalWorkload(
-            new RequestRouter(loop, createNetwork(CLIENT_ID), MAP.nodes(), RouterSettings.DEFAULT),
-            flipped);
-    startStore(STORE_A, directory.resolve("a"), openStores);
-    startStore(STORE_B, directory.resolve("b"), openStores);
+    this.directory = directory;
   }
 
-  /** Reports the number of acknowledged writes once {@code switchCount} switches have ended. */
-  void runSwitches(int switchCount, IntConsumer onFinished) {
-    driver.publishClusterMap(MAP);
-    driver.installEpoch(epoch);
-    driver.startTerm(1, this::handOverIfDrained);
-    advanceRound(switchCount, onFinished);
-  }
-
-  private void advanceRound(int switchCount, IntConsumer onFinished) {
-    if (workload.isIdle()
-        && !epoch.sealed()
-        && hasCurrentEpoch(Site.A)
-        && hasCurrentEpoch(Site.B)) {
-      if (startedSwitchCount == switchCount) {
-        onFinished.accept(workload.getAcknowledgedWriteCount());
-        return;
-      }
-      startedSwitchCount++;
-      workload.startRound();
-      applyTransition(
-          epoch.phase() == Phase.READ_FLIP
-              ? new Transition.Advance(true)
-              : new Transition.Rollback(true, true));
-    }
-    loop.schedule(ROUND_INTERVAL, () -> advanceRound(switchCount, onFinished));
-  }
-
-  private void handOverIfDrained(ShardStatus status) {
-    if (epoch.sealed()
-        && status.site() != epoch.primarySite()
-        && status.epoch() == epoch.number()) {
-      applyTransition(new Transition.HandOver());
+  /** Binds the nodes' ports. It blocks, so call it off the loop. */
+  void bindPorts() {
+    for (Site site : Site.values()) {
+      bindPort(NodeInfo.Role.CONTROL, site);
+      IntStream.range(0, REPLICA_COUNT).forEach(_ -> bindPort(NodeInfo.Role.STORE, site));
     }
   }
 
-  private void applyTransition(Transition transition) {
-    epoch = Transitions.applyTransition(epoch, transition);
-    driver.installEpoch(epoch);
+  void startNodes(List<Table> tables, LinkConditions link) {
+    ClusterMap map =
+        ClusterMap.createInitial(List.copyOf(networks.keySet()), SHARD_COUNT, REPLICA_COUNT);
+    networks.forEach(
+        (node, network) -> {
+          network.updateNodes(map.nodes());
+          network.setLinkConditions(link);
+          startNode(node, network, map, tables);
+          network.startAccepting();
+        });
   }
 
-  private boolean hasCurrentEpoch(Site site) {
-    ShardStatus status = driver.getStatus(site, 0);
-    return status != null && status.epoch() == epoch.number();
+  RequestRouter createRouter(String clientName) {
+    return new RequestRouter(
+        loop,
+        NettyNetwork.createClient(
+            loop, credentials.toClientCredentials(Peer.Role.APP), clientName, Site.A),
+        List.copyOf(networks.keySet()),
+        RouterSettings.DEFAULT);
   }
 
-  private void startStore(NodeInfo node, Path directory, Function<Path, SortedStores> openStores) {
-    Network network = createNetwork(node.id());
-    var _ =
-        new StoreNode(
-            new StoreNode.Config(node, MAP, true, StoreSettings.DEFAULTS),
-            loop,
-            network,
-            createDisk(directory.resolve("state")),
-            MultiRaft.open(
-                node.id(), RAFT_SETTINGS, loop, network, createDisk(directory.resolve("log"))),
-            openStores.apply(directory.resolve("rows")));
+  List<ControlNode> getControlNodes() {
+    return controlNodes;
   }
 
-  private Network createNetwork(int peerId) {
-    InProcessNetwork network = new InProcessNetwork(peerId, loop, networksByPeerId);
-    networksByPeerId.put(peerId, network);
-    return network;
+  /** Call it only after the loop has terminated. */
+  void deleteData() {
+    openedStores.forEach(RocksStores::close);
+    disks.forEach(ScopedDisk::closeFiles);
+    FileTrees.deleteTree(directory);
   }
 
-  private static Disk createDisk(Path directory) {
-    return new FileDisk(FileTrees.createPrivateDirectory(directory));
+  private void bindPort(NodeInfo.Role role, Site site) {
+    int id = networks.size() + 1;
+    String host = "127.0.0.1";
+    NettyNetwork network =
+        NettyNetwork.listen(loop, new NodeInfo(id, role, site, host, 0, 0), credentials);
+    networks.put(new NodeInfo(id, role, site, host, network.getPort(), 0), network);
   }
 
-  private static NodeInfo describeNode(int id, NodeInfo.Role role, Site site) {
-    return new NodeInfo(id, role, site, "rehearsal", 0, 0);
+  private void startNode(NodeInfo node, Network network, ClusterMap map, List<Table> tables) {
+    RaftHost raft =
+        MultiRaft.open(node.id(), RAFT_SETTINGS, loop, network, createDisk(node, "log"));
+    Disk disk = createDisk(node, "state");
+    if (node.role() == NodeInfo.Role.CONTROL) {
+      StoreShardDriver driver = new StoreShardDriver(loop, network);
+      controlNodes.add(
+          new ControlNode(
+              new ControlNode.Genesis(map, tables, true),
+              CONTROL_SETTINGS,
+              loop,
+              disk,
+              raft,
+              driver,
+              driver));
+    } else {
+      openedStores.add(
+          RocksStores.open(directory.resolve("rows-" + node.id()), STORAGE_MEMORY_BYTES));
+      var _ =
+          new StoreNode(
+              new StoreNode.Config(node, map, true, StoreSettings.DEFAULTS),
+              loop,
+              network,
+              disk,
+              raft,
+              openedStores.getLast());
+    }
+  }
+
+  private Disk createDisk(NodeInfo node, String name) {
+    disks.add(new ScopedDisk(directory.resolve(name + "-" + node.id())));
+    return disks.getLast();
+  }
+
+  private static String generateToken() {
+    return UUID.randomUUID().toString();
   }
 }

@@ -1,85 +1,88 @@
 package io.twoshape.server.rehearsal;
 
-import io.twoshape.core.cluster.Site;
-import io.twoshape.core.epoch.Epoch;
-import io.twoshape.core.epoch.Transitions;
+import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.runtime.EventLoop;
-import io.twoshape.core.schema.Table;
+import io.twoshape.rpc.transport.LinkConditions;
 import io.twoshape.server.disk.FileTrees;
+import java.io.PrintStream;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.CancellationException;
-import java.util.function.Supplier;
+import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Starts one {@link Rehearsal} per migration on a standby node, and cancels it at the real seal.
- */
+/** Runs one {@link Rehearsal} in the background, once its node is ready. */
 public final class RehearsalTrigger {
-  /** The system property with the number of switches to rehearse; 0 disables the rehearsal. */
-  public static final String SWITCH_COUNT_PROPERTY = "twoshape.rehearsal.switches";
+  /**
+   * The system property that enables the rehearsal, which shortens the first cutover and the stalls
+   * on entering a phase. The launcher sets it if the machine has about one core per node or more.
+   * With fewer, it would slow them all (journal/first-cutover.md).
+   */
+  public static final String ENABLED_PROPERTY = "twoshape.rehearsal";
 
-  /** Sends enough requests to reach the optimizing compiler's thresholds. */
-  private static final int DEFAULT_SWITCH_COUNT = 200;
+  /** Enough for each kind of request to reach the optimizing compiler's thresholds. */
+  private static final int STORE_REQUEST_COUNT = 60_000;
 
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  /** A control node needs its classes loaded and linked, but no compiled data path. */
+  private static final int CONTROL_REQUEST_COUNT = 100;
+
+  private static final LinkConditions EMULATED_LINK =
+      new LinkConditions(1000, 1_000_000_000, 0, List.of());
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final Duration TIMEOUT = Duration.ofMinutes(3);
   private static final Logger LOG = LoggerFactory.getLogger(RehearsalTrigger.class);
 
-  private final int switchCount = Integer.getInteger(SWITCH_COUNT_PROPERTY, DEFAULT_SWITCH_COUNT);
-  private final Site site;
   private final Path directory;
-  private long lastAttempt;
-  private long lastPrimarySince;
-  private @Nullable Rehearsal rehearsal;
+  private final int requestCount;
+  private final LinkConditions link;
 
-  private RehearsalTrigger(Site site, Path directory) {
-    this.site = site;
+  /** Deletes {@code directory}, which an interrupted rehearsal may have left. */
+  public RehearsalTrigger(Path directory, NodeInfo.Role role, boolean emulatesLink) {
     this.directory = directory;
+    requestCount = role == NodeInfo.Role.STORE ? STORE_REQUEST_COUNT : CONTROL_REQUEST_COUNT;
+    link = emulatesLink ? EMULATED_LINK : LinkConditions.NONE;
+    FileTrees.deleteTree(directory);
   }
 
-  /** Empties {@code directory}, and polls {@code epochs} on the node's {@code loop}. */
-  public static void watchEpochs(
-      EventLoop loop, Supplier<Epoch> epochs, Site site, Path directory) {
-    FileTrees.listChildren(directory).forEach(FileTrees::deleteTree);
-    // Loading a second Network class later would invalidate the node's compiled callers under load.
-    var _ = new InProcessNetwork(0, loop, Map.of());
-    RehearsalTrigger trigger = new RehearsalTrigger(site, directory);
-    loop.scheduleRepeating(POLL_INTERVAL, () -> trigger.observeEpoch(epochs.get()));
-  }
-
-  private void observeEpoch(Epoch epoch) {
-    boolean awaitsCutover =
-        epoch.replicating() && Transitions.isMigrating(epoch) && !epoch.sealed();
-    if (rehearsal != null && (!awaitsCutover || epoch.primarySince() != lastPrimarySince)) {
-      rehearsal.cancel();
-      rehearsal = null;
-    }
-    lastPrimarySince = epoch.primarySince();
-    if (!awaitsCutover) {
+  /** Polls {@code isReady} on the node's {@code loop}, so that start-up and recovery go first. */
+  public void startWhenReady(EventLoop loop, BooleanSupplier isReady) {
+    if (!Boolean.getBoolean(ENABLED_PROPERTY)) {
       return;
     }
-    Table table = Transitions.findChangingTable(epoch).orElseThrow();
-    long attempt = Objects.requireNonNull(table.migration()).attempt();
-    if (attempt != lastAttempt && epoch.primarySite() != site && switchCount > 0) {
-      Rehearsal started = new Rehearsal(table, directory.resolve(Long.toString(attempt)));
-      rehearsal = started;
-      Thread.ofPlatform().name("rehearsal").daemon().start(() -> runRehearsal(started));
-    }
-    lastAttempt = attempt;
+    loop.schedule(
+        POLL_INTERVAL,
+        () -> {
+          if (isReady.getAsBoolean()) {
+            Thread.ofPlatform().name("warm-up").daemon().start(this::runRehearsal);
+          } else {
+            startWhenReady(loop, isReady);
+          }
+        });
   }
 
-  private void runRehearsal(Rehearsal started) {
-    LOG.info("rehearsing {} switches on a temporary store with generated rows", switchCount);
+  private void runRehearsal() {
+    LOG.info("rehearsing a migration on temporary stores with generated rows");
+    hideRehearsalProgress();
     try {
-      LOG.info("the rehearsal ended after {} writes", started.runSwitches(switchCount));
-    } catch (CancellationException e) {
-      LOG.info("a new epoch ended the rehearsal early");
+      var _ = Rehearsal.runMigration(directory, requestCount, link, TIMEOUT);
+      LOG.info("the rehearsal has ended");
     } catch (RuntimeException e) {
       LOG.warn("the rehearsal failed, so the first cutover may pause writes for longer", e);
     }
+  }
+
+  /** In the node's log, the rehearsal's epochs and elections would look like the cluster's own. */
+  private static void hideRehearsalProgress() {
+    System.setErr(
+        new PrintStream(System.err, true, System.err.charset()) {
+          @Override
+          public void println(@Nullable String line) {
+            if (!Thread.currentThread().getName().startsWith(Rehearsal.THREAD_NAME)) {
+              super.println(line);
+            }
+          }
+        });
   }
 }

@@ -3,117 +3,129 @@ package io.twoshape.server.rehearsal;
 import io.twoshape.client.routing.CallOptions;
 import io.twoshape.client.routing.Outcome;
 import io.twoshape.client.routing.RequestRouter;
-import io.twoshape.core.row.Bytes;
+import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.Row;
-import io.twoshape.core.schema.Column;
-import io.twoshape.core.schema.ColumnType;
-import io.twoshape.core.schema.Shape;
-import io.twoshape.core.schema.Table;
-import io.twoshape.plan.RecordMappers;
+import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.rpc.message.Operation;
 import io.twoshape.rpc.message.Result;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 
-/** Inserts generated rows, reads and patches them in every shape, and deletes them. */
+/**
+ * Random reads and writes, in bursts, in the shapes that the phase allows. Use it on the
+ * rehearsal's loop.
+ */
 final class RehearsalWorkload {
-  static final int ROW_COUNT = 32;
+  private static final int BURST_REQUEST_COUNT_MAX = 200;
 
-  private final RequestRouter router;
-  private final Table table;
-  private final List<String> sampleTexts = new ArrayList<>(List.of("1", "sample text"));
-  private int activeRowCount;
-  private int acknowledgedWriteCount;
+  /** The idle time between bursts leaves a share of the core to the node. */
+  private static final Duration BURST_DELAY = Duration.ofMillis(1);
 
-  RehearsalWorkload(RequestRouter router, Table table) {
-    this.router = router;
+  private static final int WRITE_PERCENT = 30;
+
+  private final EventLoop loop;
+  private final RandomGenerator random;
+  private final List<RequestRouter> routers;
+  private final RehearsalTable table;
+  private int outstandingCount;
+  private int keyCount;
+  private int unservedCount;
+
+  RehearsalWorkload(EventLoop loop, List<RequestRouter> routers, RehearsalTable table) {
+    this.loop = loop;
+    this.random = loop.getRandom();
+    this.routers = routers;
     this.table = table;
-    RecordMappers.listTranslators(table)
-        .forEach(translator -> sampleTexts.addAll(translator.getSampleTexts()));
   }
 
-  void startRound() {
-    activeRowCount = ROW_COUNT;
-    for (int rowIndex = 0; rowIndex < ROW_COUNT; rowIndex++) {
-      String key = Integer.toString(rowIndex);
-      writeRow(
-          table.shape(),
-          new Mutation(Mutation.Kind.PUT, key, generateRow(rowIndex), Mutation.ABSENT),
-          () -> updateRow(key, 0));
-    }
+  /** Sends bursts until {@code requestCount} more requests have ended without a refusal. */
+  void startRequests(int requestCount) {
+    unservedCount = requestCount;
+    sendBurst();
   }
 
   boolean isIdle() {
-    return activeRowCount == 0;
+    return unservedCount <= 0 && outstandingCount == 0;
   }
 
-  int getAcknowledgedWriteCount() {
-    return acknowledgedWriteCount;
-  }
-
-  /** Writes the row back in each shape from {@code shapeIndex} on, and then deletes it. */
-  private void updateRow(String key, int shapeIndex) {
-    if (shapeIndex == table.getWritableShapes().size()) {
-      deleteRow(key);
-      return;
+  private void sendBurst() {
+    outstandingCount = 1 + random.nextInt(Math.clamp(unservedCount, 1, BURST_REQUEST_COUNT_MAX));
+    for (int remaining = outstandingCount; remaining > 0; remaining--) {
+      sendRequest(routers.get(random.nextInt(routers.size())));
     }
-    Shape shape = table.getWritableShapes().get(shapeIndex);
-    readRow(
-        shape,
-        key,
-        outcome -> {
-          if (outcome.result() instanceof Result.Found found) {
-            writeRow(
-                shape,
-                new Mutation(Mutation.Kind.PATCH, key, found.columns(), found.version()),
-                () -> updateRow(key, shapeIndex + 1));
-          } else {
-            deleteRow(key); // The plan may refuse a generated row.
-          }
-        });
   }
 
-  private void deleteRow(String key) {
-    writeRow(
-        table.shape(),
-        new Mutation(Mutation.Kind.DELETE, key, Row.EMPTY, Mutation.ANY_VERSION),
-        () -> readRow(table.shape(), key, _ -> activeRowCount--));
-  }
-
-  private void readRow(Shape shape, String key, Consumer<Outcome> onOutcome) {
-    router.read(table.name(), shape.name(), key, CallOptions.DEFAULT, onOutcome);
-  }
-
-  private void writeRow(Shape shape, Mutation mutation, Runnable onAnswered) {
-    router.write(
-        table.name(),
-        shape.name(),
-        List.of(mutation),
-        CallOptions.DEFAULT,
-        outcome -> {
-          if (outcome.result() instanceof Result.Written) {
-            acknowledgedWriteCount++;
-          }
-          onAnswered.run();
-        });
-  }
-
-  private Row generateRow(int rowIndex) {
-    Row.Builder row = Row.builder();
-    for (Column column : table.shape().columns()) {
-      row.set(column.name(), generateValue(column.type(), rowIndex));
+  private void sendRequest(RequestRouter router) {
+    String shape = selectShape(router.getEpoch().phase());
+    if (random.nextInt(100) < WRITE_PERCENT) {
+      router.write(
+          RehearsalTable.NAME,
+          shape,
+          List.of(generateMutation(shape)),
+          CallOptions.DEFAULT,
+          this::onOutcome);
+    } else if (random.nextInt(BURST_REQUEST_COUNT_MAX) == 0) {
+      router.scan(
+          RehearsalTable.NAME,
+          null,
+          0,
+          new Operation.Scan("", 1, false),
+          CallOptions.DEFAULT,
+          this::onOutcome);
+    } else {
+      router.read(RehearsalTable.NAME, shape, selectKey(), CallOptions.DEFAULT, this::onOutcome);
     }
-    return row.build();
   }
 
-  private Object generateValue(ColumnType type, int rowIndex) {
-    return switch (type) {
-      case TEXT -> sampleTexts.get(rowIndex % sampleTexts.size());
-      case INTEGER -> (long) rowIndex;
-      case DOUBLE -> (double) rowIndex;
-      case BOOLEAN -> rowIndex % 2 == 0;
-      case BYTES -> Bytes.copyOf(new byte[rowIndex]);
+  private String selectShape(Phase phase) {
+    boolean useTarget =
+        phase == Phase.CONTRACT || (phase.compareTo(Phase.DUAL_SHAPE) >= 0 && random.nextBoolean());
+    return useTarget ? RehearsalTable.TARGET_SHAPE : RehearsalTable.SOURCE_SHAPE;
+  }
+
+  private Mutation generateMutation(String shape) {
+    return switch (random.nextInt(16)) {
+      case 0 -> new Mutation(Mutation.Kind.DELETE, selectKey(), Row.EMPTY, Mutation.ANY_VERSION);
+      case 1 ->
+          new Mutation(
+              Mutation.Kind.PATCH, selectKey(), table.generatePatch(shape, random), Long.MAX_VALUE);
+      case 2, 3 ->
+          new Mutation(
+              Mutation.Kind.PUT,
+              selectKey(),
+              table.generateRow(shape, random),
+              Mutation.ANY_VERSION);
+      case 4, 5, 6, 7, 8, 9 ->
+          new Mutation(
+              Mutation.Kind.PATCH,
+              selectKey(),
+              table.generatePatch(shape, random),
+              Mutation.ANY_VERSION);
+      default ->
+          new Mutation(
+              Mutation.Kind.PUT,
+              formatKey(keyCount++),
+              table.generateRow(shape, random),
+              Mutation.ABSENT);
     };
+  }
+
+  private String selectKey() {
+    return formatKey(random.nextInt(keyCount + 1));
+  }
+
+  private static String formatKey(int index) {
+    return "rehearsal-" + index;
+  }
+
+  private void onOutcome(Outcome outcome) {
+    if (!(outcome.result() instanceof Result.Refused)) {
+      unservedCount--;
+    }
+    if (--outstandingCount == 0 && unservedCount > 0) {
+      loop.schedule(BURST_DELAY, this::sendBurst);
+    }
   }
 }

@@ -1,6 +1,6 @@
 /**
- * Loads and compiles a standby's serving code before its first cutover. See
- * journal/first-cutover.md.
+ * A private migration that a node runs after its start, so that the JVM has loaded and compiled the
+ * code of every phase before a real one (journal/first-cutover.md).
  */
 @NullMarked
 package io.twoshape.server.rehearsal;

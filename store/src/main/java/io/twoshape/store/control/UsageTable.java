@@ -15,21 +15,26 @@ import java.util.concurrent.TimeUnit;
 final class UsageTable {
   private static final int USER_COUNT_MAX = 10_000;
 
+  /** Each user has counters for each node that it uses. This many take about 90 MiB. */
+  private static final int NODE_COUNTERS_MAX = 1_000_000;
+
+  private record Counts(long readCount, long writeCount, long refusedCount) {}
+
   private record ShapeKey(String table, String shape) {}
 
   private record UserKey(String clientName, String table, String shape) {}
 
   private static final class User {
-    final Map<Integer, ShapeUsage> usageByNode = new HashMap<>();
+    final Map<Integer, Counts> countsByNode = new HashMap<>();
     long lastUseMillis = Long.MIN_VALUE;
     long readCount;
     long writeCount;
     long refusedCount;
 
-    void addCounts(ShapeUsage usage, int sign) {
-      readCount += sign * usage.readCount();
-      writeCount += sign * usage.writeCount();
-      refusedCount += sign * usage.refusedCount();
+    void addCounts(Counts counts, int sign) {
+      readCount += sign * counts.readCount();
+      writeCount += sign * counts.writeCount();
+      refusedCount += sign * counts.refusedCount();
     }
   }
 
@@ -37,6 +42,7 @@ final class UsageTable {
   private final Map<ShapeKey, Long> lastUseMillis = new HashMap<>();
   private final LinkedHashMap<UserKey, User> users =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+  private int nodeCounterCount;
   private long observedSinceMillis = Long.MIN_VALUE;
 
   UsageTable(EventLoop loop) {
@@ -90,13 +96,16 @@ final class UsageTable {
         users.computeIfAbsent(
             new UserKey(usage.clientName(), usage.table(), usage.shape()), _ -> new User());
     user.lastUseMillis = Math.max(user.lastUseMillis, now - usage.idleMillis());
-    user.addCounts(usage, 1);
-    ShapeUsage previous = user.usageByNode.put(nodeId, usage);
-    if (previous != null) {
+    Counts counts = new Counts(usage.readCount(), usage.writeCount(), usage.refusedCount());
+    user.addCounts(counts, 1);
+    Counts previous = user.countsByNode.put(nodeId, counts);
+    if (previous == null) {
+      nodeCounterCount++;
+    } else {
       user.addCounts(previous, -1);
     }
-    if (users.size() > USER_COUNT_MAX) {
-      users.pollFirstEntry();
+    while (users.size() > USER_COUNT_MAX || nodeCounterCount > NODE_COUNTERS_MAX) {
+      nodeCounterCount -= users.pollFirstEntry().getValue().countsByNode.size();
     }
   }
 
