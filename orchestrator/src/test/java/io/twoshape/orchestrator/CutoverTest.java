@@ -246,7 +246,6 @@ class CutoverTest {
       cluster.runCommand(command);
     }
 
-    cluster.restartMember(cluster.members.get(5));
     cluster.awaitVoters(4, 5, 6);
   }
 

@@ -106,6 +106,18 @@ class PlacementTest {
   }
 
   @Test
+  void controlVoterIsNotRemovedWhileItsReplacementIsDown() {
+    NodeInfo replacement = ControlCluster.createNode(7, NodeInfo.Role.CONTROL, Site.A);
+    cluster.runCommand(new Command.AddNode(replacement));
+    CommandRequest removal = cluster.assertBlocked(new Command.RemoveNode(3), "node 3 still holds");
+
+    cluster.addMember(replacement, false);
+
+    cluster.assertDone(removal);
+    cluster.awaitVoters(1, 2, 7);
+  }
+
+  @Test
   void statusExplainsAShardStoppedByADeadAndARecoveringMember() {
     cluster.migrateTo(Phase.EXPAND);
     silenceNodes(21);

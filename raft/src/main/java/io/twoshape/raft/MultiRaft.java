@@ -29,7 +29,6 @@ public final class MultiRaft implements RaftHost {
   private final RemovalChecks removalChecks;
   private final Map<Integer, Replica> replicas = new LinkedHashMap<>();
   private final Set<Integer> deletedGroupIds = new HashSet<>();
-  private long tickNumber;
   private long uncommittedBytes;
 
   private MultiRaft(int nodeId, RaftSettings settings, EventLoop loop, Network network, Disk disk) {
@@ -125,8 +124,8 @@ public final class MultiRaft implements RaftHost {
   }
 
   private void onTick() {
-    tickNumber++;
-    forEachReplica(replica -> replica.onTick(tickNumber));
+    boolean heartbeatDue = node.startTick();
+    forEachReplica(replica -> replica.onTick(heartbeatDue));
     uncommittedBytes = replicas.values().stream().mapToLong(Replica::getUncommittedBytes).sum();
     node.getLog().truncateLog(replicas);
   }

@@ -40,8 +40,9 @@ public interface RaftGroup {
 
   /**
    * Declares, from inside {@link StateMachine#apply}, that the command cannot be applied locally.
-   * The replica applies and checkpoints nothing more until it has installed a snapshot that
-   * includes the command. It still votes and stores entries; if it leads, it hands leadership on.
+   * The replica applies nothing more until it has installed a snapshot that includes the command,
+   * and may checkpoint the state before it. It still votes, and stores entries up to {@link
+   * RaftSettings#backlogBytesMax}. If it leads, it hands leadership on.
    */
   void requireSnapshot();
 

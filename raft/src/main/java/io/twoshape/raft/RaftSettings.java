@@ -39,37 +39,7 @@ public record RaftSettings(
     }
   }
 
-  public RaftSettings withTiming(Duration heartbeatInterval, Duration electionTimeout) {
-    return new RaftSettings(
-        heartbeatInterval,
-        electionTimeout,
-        segmentBytes,
-        retainedSegmentCount,
-        backlogBytesMax,
-        trustDisk);
-  }
-
   public RaftSettings withLogSize(int segmentBytes, int retainedSegmentCount) {
-    return new RaftSettings(
-        heartbeatInterval,
-        electionTimeout,
-        segmentBytes,
-        retainedSegmentCount,
-        backlogBytesMax,
-        trustDisk);
-  }
-
-  public RaftSettings withBacklogBytesMax(int backlogBytesMax) {
-    return new RaftSettings(
-        heartbeatInterval,
-        electionTimeout,
-        segmentBytes,
-        retainedSegmentCount,
-        backlogBytesMax,
-        trustDisk);
-  }
-
-  public RaftSettings withTrustDisk(boolean trustDisk) {
     return new RaftSettings(
         heartbeatInterval,
         electionTimeout,

@@ -7,10 +7,12 @@ import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.simruntime.SimProcess;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Durations here are simulated time, which does not depend on the machine. */
@@ -70,6 +72,50 @@ class ElectionTest {
     cluster.world.runFor(SETTLE_TIME);
 
     assertThat(cluster.awaitLeader().group.getTerm()).isEqualTo(term);
+  }
+
+  @Test
+  void leaderWithLongLoopIterationsKeepsItsTerm() {
+    TestCluster cluster = TestCluster.startGroup(3);
+    long term = cluster.getStatus(1).term();
+
+    stallNodes(cluster, List.of(1), 200, 200, 200, 200);
+
+    assertThat(cluster.getStatus(2).term()).isEqualTo(term);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void growingStallsCauseNoElection(boolean leaderStalls) {
+    TestCluster cluster = TestCluster.startGroup(3);
+    long term = cluster.getStatus(1).term();
+
+    stallNodes(cluster, leaderStalls ? List.of(1) : List.of(2, 3), 180, 180, 300, 460);
+
+    assertThat(cluster.awaitLeader().group.getTerm()).isEqualTo(term);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 600", "6000, 400"})
+  void failoverIsSlowerOnlyShortlyAfterStalls(int healthyMillis, int failoverMillisMax) {
+    TestCluster cluster = TestCluster.startGroup(3);
+    stallNodes(cluster, List.of(1), 180, 180, 300, 460);
+    cluster.world.runFor(Duration.ofMillis(healthyMillis));
+
+    cluster.getNode(1).process.pause();
+
+    assertThat(cluster.runUntil(() -> cluster.findLeader(0).isPresent()))
+        .isLessThan(Duration.ofMillis(failoverMillisMax));
+  }
+
+  /** Runs one loop iteration of the nodes after each stall. */
+  private static void stallNodes(TestCluster cluster, List<Integer> nodeIds, int... stallMillis) {
+    for (int millis : stallMillis) {
+      nodeIds.forEach(id -> cluster.getNode(id).process.pause());
+      cluster.world.runFor(Duration.ofMillis(millis));
+      nodeIds.forEach(id -> cluster.getNode(id).process.resume());
+      cluster.world.runFor(Duration.ofMillis(10));
+    }
   }
 
   @Test

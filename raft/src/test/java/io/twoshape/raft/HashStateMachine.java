@@ -125,7 +125,7 @@ final class HashStateMachine implements StateMachine {
 
   @Override
   public void checkpoint(byte[] raftMetadata, Runnable onDurable) {
-    assertThat(awaitingSnapshot).isFalse();
+    assertThat(installing).isFalse();
     checkpointCount++;
     persist(new Checkpoint(raftMetadata, state), onDurable);
   }

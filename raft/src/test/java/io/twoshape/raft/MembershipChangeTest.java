@@ -76,4 +76,24 @@ class MembershipChangeTest {
     assertThat(cluster.runUntil(() -> cluster.getReplica(3).leading))
         .isLessThan(Duration.ofMillis(10));
   }
+
+  @Test
+  void swapWithTwoFailedLearnersStillToleratesTwoEmptyDisks() {
+    TestCluster sites = new TestCluster(1, RaftSettings.DEFAULTS, 10, 1).bootstrap(5);
+    List<Integer> sourceIds = sites.listNodeIds().subList(0, 5);
+    List<Integer> targetIds = sites.listNodeIds().subList(5, 10);
+    sites.setTarget(new Membership(sourceIds, targetIds), 0);
+    sites.awaitConvergence();
+    List.of(9, 10).forEach(sites.network::isolate);
+    sites.commitCommands(1);
+    sites.world.runFor(SETTLE_TIME);
+
+    sites.setTarget(new Membership(targetIds, sourceIds), 0);
+    sites.runUntil(() -> sites.getStatus(8).membership().voters().equals(targetIds));
+    List.of(6, 7).forEach(id -> sites.getNode(id).restartOn(sites.world.createDisk()));
+    sites.network.heal();
+
+    sites.awaitConvergence();
+    assertThat(sites.getReplica(6).getCommandCount()).isEqualTo(1);
+  }
 }

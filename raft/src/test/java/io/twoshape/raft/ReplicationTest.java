@@ -10,6 +10,7 @@ import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simruntime.SimDisk;
 import io.twoshape.simruntime.SimProcess;
 import io.twoshape.simruntime.SimWorld;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -130,6 +131,35 @@ class ReplicationTest {
     cluster.awaitConvergence();
 
     assertThat(cluster.getHistory(1).getCommandCount()).as("relocated commands").isEqualTo(1);
+  }
+
+  @Test
+  void followerThatAwaitsASnapshotDoesNotPinTheSharedLog() {
+    RaftSettings settings =
+        new RaftSettings(
+            SMALL_LOG.heartbeatInterval(),
+            SMALL_LOG.electionTimeout(),
+            1024,
+            RETAINED_SEGMENT_COUNT,
+            1024,
+            false);
+    TestCluster cluster = new TestCluster(1, settings, 3, 2).bootstrap(3);
+    MessageFilter snapshots =
+        cluster.network.drop(
+            envelope -> envelope.protocol().trafficClass() == Protocol.TrafficClass.BULK);
+    cluster.commitCommands(20);
+    cluster.awaitConvergence();
+    cluster.getReplica(3).refuseNextCommand = true;
+
+    for (int i = 0; i < 1000; i++) {
+      cluster.findLeader(1).orElseThrow().propose(100);
+      cluster.commitCommands(1);
+      cluster.world.runFor(Duration.ofMillis(10));
+      assertThat(cluster.getNode(3).listSegmentFiles()).hasSizeLessThan(4 * RETAINED_SEGMENT_COUNT);
+    }
+
+    snapshots.remove();
+    cluster.awaitConvergence();
   }
 
   private static void commitAndExpectBoundedLog(TestCluster cluster, int commandCount) {

@@ -10,9 +10,14 @@ import io.twoshape.simruntime.Envelope;
 import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simruntime.SimDisk;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RestartRecoveryTest {
   /** Long enough for heartbeats and polls, and too short for any timeout. */
@@ -263,5 +268,101 @@ class RestartRecoveryTest {
     }
 
     assertThat(cluster.awaitLeader().getNodeId()).isEqualTo(2);
+  }
+
+  @Test
+  void holdersThatLoseAnEntryInTurnDoNotLowerTheFloor() {
+    TestCluster cluster = TestCluster.startGroup(5);
+    List<SimDisk> oldDisks = cluster.nodes.stream().map(node -> node.disk.copy()).toList();
+    Set<Integer> laggingIds = new HashSet<>(List.of(4, 5));
+    cluster.network.drop(
+        TestCluster.matchEntry(_ -> true).and(envelope -> laggingIds.contains(envelope.to())));
+    cluster.commitCommands(1);
+
+    // Node 3 polls node 2 while that lacks the entry, and node 1 only once it has lost it too.
+    laggingIds.addAll(List.of(2, 3));
+    cluster.network.cutOneWay(1, 3);
+    cluster.getNode(2).restartOn(oldDisks.get(1));
+    cluster.getNode(3).restartOn(oldDisks.get(2));
+    cluster.world.runFor(EXCHANGE_TIME);
+    MessageFilter laterReplies =
+        cluster.network.drop(
+            TestCluster.matchMessage(RaftMessage.RecoveryReply.class::isInstance)
+                .and(envelope -> envelope.from() == 2));
+    laggingIds.remove(2);
+    cluster.runUntil(cluster.getNode(2)::isRecovered);
+    cluster.getNode(1).restartOn(oldDisks.get(0));
+    cluster.world.runFor(EXCHANGE_TIME);
+    cluster.network.heal();
+    cluster.network.isolate(2);
+    laggingIds.clear();
+    cluster.world.runFor(SETTLE_TIME);
+
+    assertThat(cluster.findLeader(0)).as("leader without the entry").isEmpty();
+    laterReplies.remove();
+    cluster.network.heal();
+    cluster.awaitConvergence();
+  }
+
+  @Test
+  void preVoteFromBeforeARestartDoesNotCountAsAVote() {
+    TestCluster cluster = TestCluster.startGroup(3);
+    SimDisk oldDisk = cluster.getNode(3).disk.copy();
+    long nextTerm = cluster.getStatus(3).term() + 1;
+    MessageFilter requests =
+        cluster.network.drop(
+            envelope ->
+                TestCluster.matchMessage(
+                        message ->
+                            message instanceof RaftMessage.VoteRequest request
+                                && (envelope.from() != 3 || !request.preVote()))
+                    .test(envelope));
+    MessageFilter preVotes =
+        cluster.network.hold(
+            TestCluster.matchMessage(
+                message ->
+                    message instanceof RaftMessage.VoteGranted vote && vote.term() == nextTerm));
+    cluster.getNode(1).process.pause();
+    cluster.runUntil(() -> preVotes.getMatchCount() > 0);
+
+    cluster.getNode(3).restartOn(oldDisk);
+    cluster.getNode(1).process.resume();
+    cluster.awaitConvergence();
+    assertThat(cluster.getStatus(3).term()).isLessThan(nextTerm);
+    cluster.getNode(1).process.pause();
+    cluster.runUntil(() -> cluster.getStatus(3).term() == nextTerm);
+    preVotes.release();
+    cluster.world.runFor(EXCHANGE_TIME);
+
+    assertThat(cluster.getStatus(3).leaderId()).as("leader without a vote").isZero();
+    requests.remove();
+    cluster.commitCommands(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacedVoterOnAnOldDiskDoesNotReviveItsMembership(boolean emptyDisk) {
+    TestCluster cluster = new TestCluster(1, RaftSettings.DEFAULTS, 4, 1).bootstrap(3);
+    SimDisk leaderDisk = emptyDisk ? cluster.world.createDisk() : cluster.getNode(1).disk.copy();
+    SimDisk replacedDisk = cluster.getNode(2).disk.copy();
+    cluster.network.isolate(3);
+    cluster.setTarget(createVoters(1, 3, 4), 0);
+    BooleanSupplier isReplaced = () -> !cluster.getStatus(1).membership().contains(2);
+    assertThat(cluster.world.tryRunUntil(isReplaced, SETTLE_TIME))
+        .as("replaced while node 3 misses the change")
+        .isFalse();
+    cluster.commitCommands(1);
+    cluster.network.heal();
+    cluster.runUntil(isReplaced);
+
+    cluster.pauseAndIsolate(4);
+    cluster.getNode(1).restartOn(leaderDisk);
+    cluster.getNode(2).restartOn(replacedDisk);
+    cluster.world.runFor(SETTLE_TIME);
+
+    assertThat(cluster.findLeader(0)).isEmpty();
+    cluster.network.heal();
+    cluster.getNode(4).process.resume();
+    cluster.awaitConvergence();
   }
 }

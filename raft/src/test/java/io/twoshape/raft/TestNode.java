@@ -57,7 +57,16 @@ final class TestNode {
   void restartOn(SimDisk newDisk, boolean trustDisk) {
     process.crashSilently();
     disk = newDisk;
-    start(cluster.settings.withTrustDisk(trustDisk), null);
+    RaftSettings shared = cluster.settings;
+    start(
+        new RaftSettings(
+            shared.heartbeatInterval(),
+            shared.electionTimeout(),
+            shared.segmentBytes(),
+            shared.retainedSegmentCount(),
+            shared.backlogBytesMax(),
+            trustDisk),
+        null);
   }
 
   void losePower() {

@@ -2,9 +2,7 @@ package io.twoshape.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twoshape.orchestrator.ControlNode;
-import io.twoshape.raft.MultiRaft;
-import io.twoshape.store.StoreNode;
+import java.io.File;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -13,13 +11,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import javax.tools.ToolProvider;
 
-/** Loads a second copy of the server-side classes, in which one source file has been patched. */
+/** Loads a second copy of the project's classes, in which one source file has been patched. */
 final class PatchedClassLoader extends URLClassLoader {
-  private static final List<Class<?>> RELOADED_MODULES =
-      List.of(MultiRaft.class, StoreNode.class, ControlNode.class, Simulation.class);
-
   private PatchedClassLoader(URL[] classPath) {
     super(classPath, PatchedClassLoader.class.getClassLoader());
   }
@@ -54,8 +50,12 @@ final class PatchedClassLoader extends URLClassLoader {
                 patchedFile.toString());
     assertThat(exitStatus).as("the compiler's exit status").isZero();
     List<URL> classPath = new ArrayList<>(List.of(outputDirectory.toUri().toURL()));
-    RELOADED_MODULES.forEach(
-        member -> classPath.add(member.getProtectionDomain().getCodeSource().getLocation()));
+    for (String entry :
+        Pattern.compile(File.pathSeparator)
+            .splitAsStream(System.getProperty("java.class.path"))
+            .toList()) {
+      classPath.add(Path.of(entry).toUri().toURL());
+    }
     return new PatchedClassLoader(classPath.toArray(URL[]::new));
   }
 
@@ -71,8 +71,7 @@ final class PatchedClassLoader extends URLClassLoader {
   @Override
   protected synchronized Class<?> loadClass(String name, boolean resolve)
       throws ClassNotFoundException {
-    if (RELOADED_MODULES.stream()
-        .noneMatch(member -> name.startsWith(member.getPackageName() + "."))) {
+    if (!name.startsWith("io.twoshape.")) {
       return super.loadClass(name, resolve);
     }
     Class<?> loaded = findLoadedClass(name);

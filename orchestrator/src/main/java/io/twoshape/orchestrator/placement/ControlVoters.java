@@ -6,6 +6,7 @@ import io.twoshape.orchestrator.log.ControlState;
 import io.twoshape.raft.GroupStatus;
 import io.twoshape.raft.Membership;
 import io.twoshape.raft.RaftGroup;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -58,9 +59,14 @@ public final class ControlVoters {
     if (2 * candidates.stream().filter(isHealthy).count() <= candidates.size()) {
       return status.membership();
     }
-    // A dead candidate stays a learner until it returns, so that it cannot block the next switch.
+    // A failed candidate stays a learner, unless the group would then have fewer voters than now.
+    Predicate<Integer> isPreferred = isHealthy.or(currentVoters::contains);
     List<Integer> voters =
-        candidates.stream().filter(isHealthy.or(currentVoters::contains)).toList();
+        candidates.stream()
+            .sorted(Comparator.comparing(isPreferred.negate()::test))
+            .limit(Math.max(currentVoters.size(), candidates.stream().filter(isPreferred).count()))
+            .sorted()
+            .toList();
     List<Integer> learners =
         Stream.of(Site.values())
             .flatMap(

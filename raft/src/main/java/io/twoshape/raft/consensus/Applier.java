@@ -91,7 +91,7 @@ final class Applier {
 
   boolean startCheckpoint() {
     boolean useful = checkpointRequested || appliedIndex > log.getCheckpointIndex();
-    if (checkpointing || !hasUsableState() || !useful) {
+    if (checkpointing || closed || !useful) {
       return false;
     }
     checkpointRequested = false;

@@ -71,10 +71,10 @@ final class Elections {
     if (!isSupported(request)) {
       return;
     }
-    if (log.getVotedFor() == 0) {
-      log.storeVote(request.term(), candidateId);
+    if (replica.hardState.getVotedFor() == 0) {
+      replica.hardState.storeVote(request.term(), candidateId);
     }
-    if (log.getVotedFor() == candidateId) {
+    if (replica.hardState.getVotedFor() == candidateId) {
       log.runWhenDurable(() -> node.send(candidateId, createGrant(request)));
     }
   }

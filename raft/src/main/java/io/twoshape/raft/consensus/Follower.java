@@ -18,6 +18,8 @@ final class Follower implements Role {
   private final Applier applier;
   private final Set<Integer> skippedCandidateIds = new HashSet<>();
   private int leaderId;
+
+  /** Starts below zero by the grace period of a leader that has been stalling. */
   private int silentTicks;
 
   /** Kept here and not by the leader, whose record may describe a disk that is gone. */
@@ -89,10 +91,14 @@ final class Follower implements Role {
 
   void onAppend(int senderId, Append append) {
     leaderId = senderId;
-    silentTicks = 0;
+    silentTicks = -replica.node.stalls.getGraceTicks(senderId);
     deferredPreVote = null;
     skippedCandidateIds.clear();
     round = Math.max(round, append.round());
+    if (mustAwaitSnapshot(append)) {
+      sendReply(null);
+      return;
+    }
     LogPosition previous = append.previous();
     if (previous.index() >= log.getBaseIndex()
         && !log.contains(previous.index(), previous.term())) {
@@ -107,6 +113,17 @@ final class Follower implements Role {
     if (!awaitsSync) {
       sendReply(null);
     }
+  }
+
+  /**
+   * Bounds the entries that wait for a snapshot, so that the shared log can relocate them. A leader
+   * that has not committed the snapshot's index may need this replica's acknowledgement to do so.
+   */
+  private boolean mustAwaitSnapshot(Append append) {
+    long snapshotIndex = applier.getRequiredSnapshotIndex();
+    return snapshotIndex != 0
+        && append.commitIndex() >= snapshotIndex
+        && log.countBytes(snapshotIndex, log.getLastIndex()) > replica.node.backlogBytesMax;
   }
 
   private void campaignIfDue() {
@@ -149,7 +166,7 @@ final class Follower implements Role {
         leaderId,
         new RaftMessage.AppendReply(
             replica.groupId,
-            log.getCurrentTerm(),
+            replica.getTerm(),
             replica.recovery.getNonce(),
             replica.recovery.isAdmitted(),
             round,

@@ -23,9 +23,9 @@ final class FollowerHealth {
     this.goalIndex = goalIndex;
   }
 
-  void onReply(RaftMessage.AppendReply reply) {
+  void onReply(RaftMessage.AppendReply reply, int graceTicks) {
     lastReply = reply;
-    silentTicks = 0;
+    silentTicks = -graceTicks;
   }
 
   void onTick(long commitIndex) {

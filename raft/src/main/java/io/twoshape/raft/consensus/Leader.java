@@ -11,9 +11,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** Replicates and commits entries, confirms reads, and changes the membership during one term. */
+/** Replicates and commits entries, and confirms reads, during one term. */
 final class Leader implements Role {
   private final Replica replica;
   private final NodeContext node;
@@ -22,8 +21,8 @@ final class Leader implements Role {
   private final long termStartIndex;
   private final Map<Integer, Progress> followers = new LinkedHashMap<>();
   private final ReadQueue reads = new ReadQueue();
+  private final Reconfigurer reconfigurer;
   private List<Integer> voters = List.of();
-  private @Nullable LeaderTransfer transfer;
   private int syncStallTicks;
   private boolean announced;
   private boolean flushRequested;
@@ -34,6 +33,7 @@ final class Leader implements Role {
     log = replica.log;
     applier = replica.applier;
     termStartIndex = log.getLastIndex() + 1;
+    reconfigurer = new Reconfigurer(replica, this);
   }
 
   void start() {
@@ -59,16 +59,12 @@ final class Leader implements Role {
     followers.values().forEach(follower -> follower.onTick(heartbeatDue));
     if (!Quorum.hasMajority(
         voters, id -> id == node.nodeId || getFollower(id).health.countsForCheckQuorum())) {
-      replica.transitionToFollower(log.getCurrentTerm(), 0);
+      replica.transitionToFollower(replica.getTerm(), 0);
       return;
     }
     syncStallTicks = log.getDurableIndex() < applier.getCommitIndex() ? syncStallTicks + 1 : 0;
     evictEntries();
-    if (transfer != null) {
-      abortTransferIfDue(transfer);
-    } else {
-      pursueGoal();
-    }
+    reconfigurer.onTick();
   }
 
   @Override
@@ -83,10 +79,8 @@ final class Leader implements Role {
   }
 
   void propose(byte[] command) {
-    if (transfer == null) {
-      append(new Entry(log.getCurrentTerm(), command, null));
-    } else {
-      transfer.heldCommands.add(command);
+    if (!reconfigurer.tryHoldCommand(command)) {
+      append(new Entry(replica.getTerm(), command, null));
     }
   }
 
@@ -108,13 +102,13 @@ final class Leader implements Role {
       advanceCommit();
     }
     completeReads();
-    completeTransfer();
+    reconfigurer.completeTransfer();
   }
 
   void onApplied() {
     if (!announced && applier.getAppliedIndex() >= termStartIndex) {
       announced = true;
-      replica.stateMachine.onLeadershipGained(log.getCurrentTerm());
+      replica.stateMachine.onLeadershipGained(replica.getTerm());
     }
     completeReads();
   }
@@ -133,7 +127,23 @@ final class Leader implements Role {
         .orElse(Long.MAX_VALUE);
   }
 
-  private boolean isHealthy(int nodeId) {
+  /** Returns whether an entry of this term and the last configuration are committed. */
+  boolean isSettled() {
+    return applier.getCommitIndex() >= termStartIndex
+        && !log.hasConfigurationAfter(applier.getCommitIndex());
+  }
+
+  void appendConfiguration(Configuration configuration) {
+    append(Entry.createChange(replica.getTerm(), configuration));
+    updateFollowers();
+  }
+
+  /** Returns the last index that member {@code nodeId} has synced. */
+  long getMatchIndex(int nodeId) {
+    return nodeId == node.nodeId ? log.getDurableIndex() : getFollower(nodeId).getMatchIndex();
+  }
+
+  boolean isHealthy(int nodeId) {
     if (nodeId == node.nodeId) {
       return applier.hasUsableState() && syncStallTicks < node.timing.getSyncStallTicks();
     }
@@ -141,12 +151,12 @@ final class Leader implements Role {
     return follower != null && follower.health.isHealthy();
   }
 
-  private Progress getFollower(int nodeId) {
+  Progress getFollower(int nodeId) {
     return Objects.requireNonNull(followers.get(nodeId));
   }
 
   private LogPosition appendNoOp() {
-    append(Entry.createNoOp(log.getCurrentTerm()));
+    append(Entry.createNoOp(replica.getTerm()));
     return log.getLastPosition();
   }
 
@@ -180,10 +190,7 @@ final class Leader implements Role {
   }
 
   private void advanceCommit() {
-    long index =
-        Quorum.findMajorityValue(
-            voters,
-            id -> id == node.nodeId ? log.getDurableIndex() : getFollower(id).getMatchIndex());
+    long index = Quorum.findMajorityValue(voters, this::getMatchIndex);
     // Entries of earlier terms commit only through an entry of this term.
     if (index >= termStartIndex) {
       applier.commitThrough(index);
@@ -206,69 +213,6 @@ final class Leader implements Role {
       sentIndex = Math.min(sentIndex, follower.getSentIndex());
     }
     applier.evictEntries(sentIndex);
-  }
-
-  private void pursueGoal() {
-    if (!isHealthy(node.nodeId) || (!voters.contains(node.nodeId) && isSettled())) {
-      startTransfer(voters, node.timing.electionTicks());
-    } else if (isSettled()) {
-      Configuration current = log.getLastConfiguration();
-      MembershipGoal goal =
-          replica
-              .getGoal()
-              .filter(own -> own.version() >= current.targetVersion())
-              .orElseGet(
-                  () -> new MembershipGoal(current.targetVersion(), current.membership(), 0));
-      Configuration next = goal.planNextChange(current, node.nodeId, this::isHealthy);
-      int stableTicks =
-          goal.target().voters().contains(node.nodeId)
-              ? node.timing.getRebalanceTicks(replica.groupId)
-              : node.timing.electionTicks();
-      if (!startTransfer(goal.listSuccessors(voters, node.nodeId), stableTicks) && next != null) {
-        append(Entry.createChange(log.getCurrentTerm(), next));
-        updateFollowers();
-      }
-    }
-  }
-
-  /** Returns whether an entry of this term and the last configuration are committed. */
-  private boolean isSettled() {
-    return applier.getCommitIndex() >= termStartIndex
-        && !log.hasConfigurationAfter(applier.getCommitIndex());
-  }
-
-  private boolean startTransfer(List<Integer> successorIds, int stableTicks) {
-    for (int successorId : successorIds) {
-      if (successorId != node.nodeId && getFollower(successorId).health.isStable(stableTicks)) {
-        transfer = new LeaderTransfer(successorId, getFollower(successorId), node.timing);
-        completeTransfer();
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /**
-   * Steps down once every appended proposal is committed, so none has an unknown outcome. An
-   * unhealthy leader does not wait: the commit may need its own fsync or a snapshot from it.
-   */
-  private void completeTransfer() {
-    if (transfer != null
-        && replica.hasRole(this)
-        && transfer.successor.getMatchIndex() == log.getLastIndex()
-        && (applier.getCommitIndex() == log.getLastIndex() || !isHealthy(node.nodeId))) {
-      node.send(
-          transfer.successorId, new RaftMessage.TimeoutNow(replica.groupId, log.getCurrentTerm()));
-      replica.transitionToFollower(log.getCurrentTerm(), transfer.successorId);
-    }
-  }
-
-  private void abortTransferIfDue(LeaderTransfer running) {
-    if (running.checkTimeout()) {
-      transfer = null;
-      running.successor.health.resetStability();
-      running.heldCommands.forEach(this::propose);
-    }
   }
 
   private void updateFollowers() {

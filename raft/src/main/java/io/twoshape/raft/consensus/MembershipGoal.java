@@ -25,9 +25,11 @@ record MembershipGoal(long version, Membership target, int preferredLeaderId) {
   /**
    * Returns the next change, or null if none is possible now. Voters are added before any is
    * removed, the leader is never removed, and each step keeps a healthy majority.
+   *
+   * @param holdsCurrent whether a member has synced the entry of {@code current}
    */
   @Nullable Configuration planNextChange(
-      Configuration current, int leaderId, IntPredicate isHealthy) {
+      Configuration current, int leaderId, IntPredicate isHealthy, IntPredicate holdsCurrent) {
     List<Integer> voters = current.getVoters();
     int changingId = current.changingVoterId();
     if (changingId != 0) {
@@ -40,12 +42,13 @@ record MembershipGoal(long version, Membership target, int preferredLeaderId) {
     Stream<Configuration> changes =
         voters.containsAll(target.voters())
             ? voters.stream()
-                .filter(id -> id != leaderId && !target.voters().contains(id))
+                .filter(id -> id != leaderId && canRemove(id, holdsCurrent))
                 .sorted(Comparator.comparing(isHealthy::test))
                 .map(id -> createConfiguration(removeVoter(voters, id), id))
                 .filter(next -> Quorum.hasMajority(next.getVoters(), isHealthy))
             : target.voters().stream()
                 .filter(id -> canPromote(voters, id, isHealthy))
+                .sorted(Comparator.comparing(isHealthy.negate()::test))
                 .map(id -> createConfiguration(voters, id));
     return changes.findFirst().orElse(null);
   }
@@ -59,11 +62,34 @@ record MembershipGoal(long version, Membership target, int preferredLeaderId) {
         .toList();
   }
 
+  /**
+   * A node that leaves the group can return on an old disk that names it a voter. So it leaves only
+   * once more than a majority of the target holds the change: then one of its former peers still
+   * reports the change after any minority has lost its disks (journal/membership-changes.md).
+   */
+  private boolean canRemove(int voterId, IntPredicate holdsCurrent) {
+    if (target.contains(voterId)) {
+      return !target.voters().contains(voterId);
+    }
+    int voterCount = target.voters().size();
+    return target.voters().stream().filter(holdsCurrent::test).count()
+        >= Math.min(voterCount, voterCount / 2 + 2);
+  }
+
   private boolean canPromote(List<Integer> voters, int nodeId, IntPredicate isHealthy) {
     return target.voters().contains(nodeId)
         && !voters.contains(nodeId)
-        && isHealthy.test(nodeId)
+        && (isHealthy.test(nodeId) || canSwapRoles(voters, isHealthy))
         && Quorum.hasMajority(addVoter(voters, nodeId), isHealthy);
+  }
+
+  /**
+   * When voters and learners swap roles, a failed minority of the new voters is promoted too.
+   * Waiting for it would block the swap, and omitting it would leave a smaller group.
+   */
+  private boolean canSwapRoles(List<Integer> voters, IntPredicate isHealthy) {
+    return voters.stream().anyMatch(target.learners()::contains)
+        && Quorum.hasMajority(target.voters(), isHealthy);
   }
 
   private static List<Integer> addVoter(List<Integer> voters, int nodeId) {

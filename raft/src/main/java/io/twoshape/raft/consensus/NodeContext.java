@@ -7,6 +7,7 @@ import io.twoshape.raft.FileTransfer;
 import io.twoshape.raft.RaftSettings;
 import io.twoshape.raft.consensus.RaftMessage.RecoveryReply;
 import io.twoshape.raft.log.GroupLog;
+import io.twoshape.raft.log.HardStateStore;
 import io.twoshape.raft.log.LogSummary;
 import io.twoshape.raft.log.NodeLog;
 import io.twoshape.raft.log.PacedTask;
@@ -19,13 +20,16 @@ public final class NodeContext {
   private static final int OUTBOUND_SNAPSHOTS_MAX = 4;
 
   final int nodeId;
+  final int backlogBytesMax;
   final Timing timing;
+  final PeerStalls stalls;
   final EventLoop loop;
   final FileTransfer fileTransfer;
   final Outbox outbox;
   private final NodeLog log;
   private final PacedTask flushTask;
   private final Queue<Runnable> tasksBeforeFlush = new ArrayDeque<>();
+  private long heartbeatNanos;
   private boolean flushing;
   private int outboundSnapshotCount;
 
@@ -40,6 +44,9 @@ public final class NodeContext {
     this.loop = loop;
     this.fileTransfer = fileTransfer;
     timing = Timing.fromSettings(settings);
+    stalls = new PeerStalls(timing);
+    backlogBytesMax = settings.backlogBytesMax();
+    heartbeatNanos = loop.nanoTime();
     FlushPacer pacer = new FlushPacer();
     outbox = new Outbox(loop, network, pacer, this::requestFlush);
     log = new NodeLog(settings, loop, disk);
@@ -51,21 +58,35 @@ public final class NodeContext {
   }
 
   public void onFrameReceived(int peerId, RaftMessage.Frame frame) {
+    stalls.onFrameReceived(peerId);
     outbox.onFrameReceived(peerId, frame);
+  }
+
+  /**
+   * Counts a tick, and returns whether heartbeats are due. They follow elapsed time, because the
+   * ticks of a busy loop are late while its followers' ticks are not.
+   */
+  public boolean startTick() {
+    stalls.onTick();
+    if (loop.nanoTime() - heartbeatNanos < timing.getHeartbeatGapNanosMin()) {
+      return false;
+    }
+    heartbeatNanos = loop.nanoTime();
+    return true;
   }
 
   /** Answers for a group that is not open: a wiped node may be a voter without knowing it. */
   public void answerWithoutReplica(int senderId, RaftMessage.RecoveryQuery query) {
-    Optional<GroupLog> groupLog = log.findGroupLog(query.groupId());
-    if (groupLog.map(GroupLog::isDeleted).orElse(true)) {
+    Optional<HardStateStore> state = log.findGroupLog(query.groupId()).map(GroupLog::getHardState);
+    if (state.map(HardStateStore::isDeleted).orElse(true)) {
       send(
           senderId,
           new RecoveryReply(
               query.groupId(),
               query.pollId(),
               RecoveryReply.NO_REPLICA,
-              groupLog.map(GroupLog::getCurrentTerm).orElse(0L),
-              groupLog.map(GroupLog::getRemoval).orElse(LogSummary.EMPTY)));
+              state.map(HardStateStore::getTerm).orElse(0L),
+              state.map(HardStateStore::getRemoval).orElse(LogSummary.EMPTY)));
     }
   }
 

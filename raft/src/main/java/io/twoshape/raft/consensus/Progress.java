@@ -102,7 +102,7 @@ final class Progress {
       matchIndex = 0;
       barrier = null;
     }
-    health.onReply(reply);
+    health.onReply(reply, replica.node.stalls.getGraceTicks(followerId));
     if (reply.admitted()) {
       matchIndex = Math.max(matchIndex, reply.durableIndex());
       confirmedRound = Math.max(confirmedRound, reply.round());
@@ -197,7 +197,7 @@ final class Progress {
   private Append createAppend(List<Entry> entries) {
     return new Append(
         replica.groupId,
-        log.getCurrentTerm(),
+        replica.getTerm(),
         log.getPosition(sentIndex),
         entries,
         replica.applier.getCommitIndex(),

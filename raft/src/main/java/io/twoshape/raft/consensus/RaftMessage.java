@@ -80,7 +80,7 @@ public sealed interface RaftMessage {
    * Asks for a vote in {@code term}, or with {@code preVote} whether the next term could be won.
    *
    * @param ballotId a random number, because a candidate that restarts on an old disk can campaign
-   *     in the same term again with a shorter log
+   *     for a term in which it has collected pre-votes, and must not count those as votes
    */
   @Tag(3)
   record VoteRequest(int groupId, long term, boolean preVote, long ballotId, LogPosition last)

@@ -93,7 +93,7 @@ final class Recovery {
     node.send(
         senderId,
         new RecoveryReply(
-            replica.groupId, query.pollId(), nonce, log.getCurrentTerm(), summarizeOwnLog()));
+            replica.groupId, query.pollId(), nonce, replica.getTerm(), summarizeOwnLog()));
   }
 
   void onReply(int senderId, RecoveryReply reply) {
@@ -131,7 +131,7 @@ final class Recovery {
           requiredReplies.stream().mapToLong(RecoveryReply::term).max().orElse(0),
           requiredReplies.stream()
               .map(RecoveryReply::log)
-              .reduce(log.getRemoval(), LogSummary::selectLater)
+              .reduce(replica.hardState.getRemoval(), LogSummary::selectLater)
               .position());
     } else {
       contactIds.forEach(this::sendQuery);
@@ -186,7 +186,7 @@ final class Recovery {
   }
 
   private LogSummary summarizeOwnLog() {
-    return log.getSummary(log.getLastIndex()).selectLater(log.getRemoval());
+    return log.getSummary(log.getLastIndex()).selectLater(replica.hardState.getRemoval());
   }
 
   private LogSummary findBestLog() {

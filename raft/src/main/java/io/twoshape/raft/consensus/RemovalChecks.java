@@ -32,7 +32,10 @@ public final class RemovalChecks {
     PendingCheck check = checksByGroup.get(confirmation.groupId());
     if (check != null && check.queryId() == confirmation.queryId()) {
       checksByGroup.remove(confirmation.groupId());
-      node.getLog().getGroupLog(confirmation.groupId()).storeRemoval(confirmation.committed());
+      node.getLog()
+          .getGroupLog(confirmation.groupId())
+          .getHardState()
+          .storeRemoval(confirmation.committed());
       check.onRemoved().run();
     }
   }

@@ -5,12 +5,10 @@ import io.twoshape.raft.GroupStatus;
 import io.twoshape.raft.Membership;
 import io.twoshape.raft.RaftGroup;
 import io.twoshape.raft.StateMachine;
-import io.twoshape.raft.consensus.RaftMessage.Append;
-import io.twoshape.raft.consensus.RaftMessage.TermMessage;
-import io.twoshape.raft.consensus.RaftMessage.VoteRequest;
 import io.twoshape.raft.log.Configuration;
 import io.twoshape.raft.log.Entry;
 import io.twoshape.raft.log.GroupLog;
+import io.twoshape.raft.log.HardStateStore;
 import io.twoshape.raft.log.LogSummary;
 import io.twoshape.raft.log.NodeLog;
 import java.util.List;
@@ -21,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The local member of one group. It routes messages, and owns these role transitions:
+ * The local member of one group. It owns these role transitions:
  *
  * <ul>
  *   <li>follower or candidate to pre-candidate, on a timeout;
@@ -38,13 +36,15 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
   final int groupId;
   final NodeContext node;
   final GroupLog log;
+  final HardStateStore hardState;
   final StateMachine stateMachine;
   final Applier applier;
   final Recovery recovery;
   final Elections elections;
+  private final SnapshotReceiver snapshots;
+  private final MessageDispatcher dispatcher = new MessageDispatcher(this);
   private Role role;
   private @Nullable MembershipGoal goal;
-  private @Nullable InboundSnapshot inboundSnapshot;
 
   public Replica(
       int groupId,
@@ -56,10 +56,12 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
     this.node = node;
     this.stateMachine = stateMachine;
     log = node.getLog().getGroupLog(groupId);
+    hardState = log.getHardState();
     openLog(bootstrap);
     applier = new Applier(log, stateMachine, this::onApplied);
     recovery = new Recovery(this, node, log, trustDisk);
     elections = new Elections(this, node, log);
+    snapshots = new SnapshotReceiver(stateMachine, applier);
     role = new Follower(this, 0);
   }
 
@@ -67,8 +69,8 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
     log.open(this::onDurable);
     byte[] metadata = stateMachine.loadRaftMetadata();
     log.setCheckpoint(metadata == null ? LogSummary.EMPTY : LogSummary.decodeMetadata(metadata));
-    if (log.getCurrentTerm() < log.getLastPosition().term()) {
-      log.storeVote(log.getLastPosition().term(), node.nodeId);
+    if (hardState.getTerm() < log.getLastPosition().term()) {
+      hardState.storeVote(log.getLastPosition().term(), node.nodeId);
     }
     if (bootstrap != null && log.getLastIndex() == 0) {
       log.storeEntry(1, Entry.createChange(0, new Configuration(bootstrap, 0, 0)));
@@ -82,7 +84,7 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
 
   @Override
   public long getTerm() {
-    return log.getCurrentTerm();
+    return hardState.getTerm();
   }
 
   @Override
@@ -165,8 +167,8 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
         : 0;
   }
 
-  public void onTick(long tickNumber) {
-    role.onTick(tickNumber % Timing.HEARTBEAT_TICKS == 0);
+  public void onTick(boolean heartbeatDue) {
+    role.onTick(heartbeatDue);
     recovery.pollPeers();
     applier.startRequestedCheckpoint();
   }
@@ -178,15 +180,7 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
   }
 
   public void onMessage(int senderId, RaftMessage message) {
-    recovery.addContact(senderId);
-    switch (message) {
-      case TermMessage termMessage -> onTermMessage(senderId, termMessage);
-      case RaftMessage.RecoveryQuery query -> recovery.onQuery(senderId, query);
-      case RaftMessage.RecoveryReply reply -> recovery.onReply(senderId, reply);
-      case RaftMessage.BarrierCommitted barrier -> recovery.onBarrierCommitted(barrier);
-      case RaftMessage.RemovalQuery query -> RemovalChecks.answerQuery(this, senderId, query);
-      case RaftMessage.RemovalConfirmed _ -> {}
-    }
+    dispatcher.dispatchMessage(senderId, message);
   }
 
   /** Returns the sink for an offered snapshot, or null to refuse it. */
@@ -194,25 +188,19 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
     if (header.term() > getTerm()) {
       transitionToFollower(header.term(), senderId);
     }
-    if (header.term() < getTerm()
-        || !applier.canInstall(header.summary())
-        || (inboundSnapshot != null && !inboundSnapshot.canBeReplacedBy(header))) {
-      return null;
-    }
-    discardInboundSnapshot();
-    ChunkSink sink =
-        stateMachine.installSnapshot(
-            header.summary().encodeMetadata(), header.stateMachineHeader());
-    inboundSnapshot = new InboundSnapshot(header, sink, applier);
-    return inboundSnapshot;
+    return header.term() < getTerm() ? null : snapshots.acceptSnapshot(header);
   }
 
   /** Stops the replica, and calls back once the state machine has no running checkpoint. */
   public void close(Runnable onClosed) {
     applier.close();
     transitionToFollower(getTerm(), 0);
-    discardInboundSnapshot();
+    snapshots.discardSnapshot();
     applier.runAfterCheckpoint(onClosed);
+  }
+
+  Role getRole() {
+    return role;
   }
 
   boolean hasRole(Role expected) {
@@ -228,8 +216,8 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
     if (term > getTerm()) {
       transitionToFollower(term, 0);
     }
-    if (log.getVotedFor() == 0) {
-      log.storeVote(getTerm(), node.nodeId);
+    if (hardState.getVotedFor() == 0) {
+      hardState.storeVote(getTerm(), node.nodeId);
     }
     if (role instanceof Follower follower && follower.getLeaderId() == 0) {
       follower.expireLeader();
@@ -266,53 +254,13 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
   }
 
   private void startTerm(long term, int votedFor) {
-    log.storeVote(term, votedFor);
+    hardState.storeVote(term, votedFor);
     elections.onNewTerm();
   }
 
   private void startBallot(Candidate candidate) {
     role = candidate;
     candidate.start();
-  }
-
-  private void onTermMessage(int senderId, TermMessage message) {
-    if (message.term() < getTerm()) {
-      if (message instanceof Append || message instanceof VoteRequest) {
-        node.send(senderId, new RaftMessage.StaleTerm(groupId, getTerm()));
-      }
-      return;
-    }
-    if (message instanceof VoteRequest request && request.preVote()) {
-      elections.onPreVoteRequest(senderId, request, role);
-      return;
-    }
-    if (message.term() > getTerm() || (message instanceof Append && role instanceof Candidate)) {
-      transitionToFollower(message.term(), 0);
-    }
-    switch (message) {
-      case Append append -> onAppend(senderId, append);
-      case RaftMessage.AppendReply reply when role instanceof Leader leader ->
-          leader.onReply(senderId, reply);
-      case VoteRequest request -> elections.onVoteRequest(senderId, request);
-      case RaftMessage.VoteGranted vote when role instanceof Candidate candidate ->
-          candidate.onVoteGranted(senderId, vote.ballotId());
-      case RaftMessage.TimeoutNow _ when elections.canCampaign() -> transitionToCandidate();
-      default -> {}
-    }
-  }
-
-  private void onAppend(int senderId, Append append) {
-    if (!(role instanceof Follower follower)) {
-      throw new IllegalStateException("node %d also leads: %s".formatted(senderId, getStatus()));
-    }
-    elections.onLeaderKnown();
-    follower.onAppend(senderId, append);
-  }
-
-  private void discardInboundSnapshot() {
-    if (inboundSnapshot != null) {
-      inboundSnapshot.discard();
-    }
   }
 
   private void onDurable() {

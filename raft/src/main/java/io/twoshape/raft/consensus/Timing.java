@@ -8,7 +8,7 @@ import java.time.Duration;
  * its peers.
  */
 public record Timing(Duration tickInterval, int electionTicks) {
-  static final int HEARTBEAT_TICKS = 2;
+  private static final int HEARTBEAT_TICKS = 2;
 
   /** The gap between the timeouts of successive ranks. Ticks of two nodes differ by up to one. */
   static final int RANK_TICKS = 3;
@@ -18,6 +18,11 @@ public record Timing(Duration tickInterval, int electionTicks) {
   public static Timing fromSettings(RaftSettings settings) {
     Duration tickInterval = settings.heartbeatInterval().dividedBy(HEARTBEAT_TICKS);
     return new Timing(tickInterval, (int) settings.electionTimeout().dividedBy(tickInterval));
+  }
+
+  /** Returns the heartbeat interval less half a tick, so that timer jitter skips no heartbeat. */
+  long getHeartbeatGapNanosMin() {
+    return tickInterval.toNanos() * HEARTBEAT_TICKS - tickInterval.toNanos() / 2;
   }
 
   /** Returns how long after a leader's message a follower refuses pre-votes. */

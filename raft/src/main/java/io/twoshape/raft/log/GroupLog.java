@@ -6,13 +6,14 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * One group's term, vote and entries. Changes are visible at once and become durable later. Recent
- * entries are cached, and older ones are read back from the write-ahead log.
+ * One group's entries. Changes are visible at once and become durable later. Recent entries are
+ * cached, and older ones are read back from the write-ahead log.
  */
 public final class GroupLog {
   private final int groupId;
   private final WriteAheadLog writeAheadLog;
   private final StoredGroup stored;
+  private final HardStateStore hardState;
   private final EntryIndex entries;
   private final EntryCache cache = new EntryCache();
   private Runnable durableListener = () -> {};
@@ -26,6 +27,7 @@ public final class GroupLog {
     this.groupId = groupId;
     this.writeAheadLog = writeAheadLog;
     this.stored = stored;
+    hardState = new HardStateStore(groupId, writeAheadLog, stored.state);
     entries = stored.entries;
     durableIndex = entries.getLastIndex();
     checkpointIndex = entries.getBaseIndex();
@@ -35,40 +37,17 @@ public final class GroupLog {
   /** Marks the group as present. {@code durableListener} runs whenever more entries are durable. */
   public void open(Runnable durableListener) {
     this.durableListener = durableListener;
-    storeState(new HardState(getCurrentTerm(), getVotedFor(), false, getRemoval()));
+    hardState.storeDeleted(false);
   }
 
   /** Drops all entries and marks the group as absent. */
   public void delete() {
     resetEntries(LogPosition.EMPTY);
-    storeState(new HardState(getCurrentTerm(), getVotedFor(), true, getRemoval()));
+    hardState.storeDeleted(true);
   }
 
-  public boolean isDeleted() {
-    return stored.state.deleted();
-  }
-
-  public long getCurrentTerm() {
-    return stored.state.term();
-  }
-
-  public int getVotedFor() {
-    return stored.state.votedFor();
-  }
-
-  public void storeVote(long term, int votedFor) {
-    storeState(new HardState(term, votedFor, false, getRemoval()));
-  }
-
-  /** Returns the latest committed state known to exclude this node, or an empty summary. */
-  public LogSummary getRemoval() {
-    return stored.state.removal();
-  }
-
-  public void storeRemoval(LogSummary removal) {
-    storeState(
-        new HardState(
-            getCurrentTerm(), getVotedFor(), isDeleted(), getRemoval().selectLater(removal)));
+  public HardStateStore getHardState() {
+    return hardState;
   }
 
   /** Returns the index before the first retained entry. Its term is still known. */
@@ -170,7 +149,7 @@ public final class GroupLog {
     return cache.getEntry(index);
   }
 
-  public long getCachedBytes() {
+  private long getCachedBytes() {
     return countBytes(cache.getFirstIndex() - 1, getLastIndex());
   }
 
@@ -266,10 +245,6 @@ public final class GroupLog {
     entries.dropThrough(index);
   }
 
-  HardState getState() {
-    return stored.state;
-  }
-
   private void writeEntry(long index, Entry entry) {
     writeRecord(new LogRecord.EntryStored(groupId, index, entries.getTerm(index - 1), entry));
     cache.append(entry);
@@ -277,10 +252,6 @@ public final class GroupLog {
       awaitedBatchNumber = writeAheadLog.getBatchNumber();
       writeAheadLog.runWhenDurable(this::advanceDurableIndex);
     }
-  }
-
-  private void storeState(HardState state) {
-    writeRecord(new LogRecord.StateStored(groupId, state));
   }
 
   private void resetEntries(LogPosition base) {

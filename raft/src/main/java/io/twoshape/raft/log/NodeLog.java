@@ -51,7 +51,9 @@ public final class NodeLog {
   }
 
   public List<Integer> getStoredGroupIds() {
-    return logs.keySet().stream().filter(groupId -> !getGroupLog(groupId).isDeleted()).toList();
+    return logs.keySet().stream()
+        .filter(groupId -> !getGroupLog(groupId).getHardState().isDeleted())
+        .toList();
   }
 
   public Optional<GroupLog> findGroupLog(int groupId) {
@@ -92,9 +94,7 @@ public final class NodeLog {
   }
 
   private List<LogRecord> listStateRecords() {
-    return logs.entrySet().stream()
-        .<LogRecord>map(log -> new LogRecord.StateStored(log.getKey(), log.getValue().getState()))
-        .toList();
+    return logs.values().stream().map(log -> log.getHardState().createRecord()).toList();
   }
 
   private void startCheckpoints(Map<Integer, ? extends Reader> readers, int lastSequence) {

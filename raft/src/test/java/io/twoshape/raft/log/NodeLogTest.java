@@ -94,14 +94,14 @@ class NodeLogTest {
     disk.replaceFile("raft-log-notes.txt", new byte[] {1});
     restart();
     appendEntries(5);
-    log.storeVote(2, 3);
+    log.getHardState().storeVote(2, 3);
     log.storeEntry(3, Entry.createNoOp(2));
     world.runFor(Duration.ofMillis(10));
 
     restart();
 
     assertThat(log.getLastPosition()).isEqualTo(new LogPosition(2, 3));
-    assertThat(log.getVotedFor()).isEqualTo(3);
+    assertThat(log.getHardState().getVotedFor()).isEqualTo(3);
     assertThat(disk.listFiles()).contains("raft-log-notes.txt");
   }
 

@@ -84,14 +84,18 @@ public record NodeSettings(
     }
   }
 
-  public RaftSettings toRaftSettings() {
+  public RaftSettings toRaftSettings(boolean trustDisk) {
     // An uncommitted write is on the heap about six times, from its request to the log's buffer.
     long backlogBytesMax =
         Math.min(
             RaftSettings.DEFAULTS.backlogBytesMax(), MemoryBudget.divideCap(this).heapBytes() / 32);
-    return RaftSettings.DEFAULTS
-        .withTiming(RaftSettings.DEFAULTS.heartbeatInterval(), Duration.ofMillis(electionTimeoutMs))
-        .withBacklogBytesMax((int) backlogBytesMax);
+    return new RaftSettings(
+        RaftSettings.DEFAULTS.heartbeatInterval(),
+        Duration.ofMillis(electionTimeoutMs),
+        RaftSettings.DEFAULTS.segmentBytes(),
+        RaftSettings.DEFAULTS.retainedSegmentCount(),
+        (int) backlogBytesMax,
+        trustDisk);
   }
 
   public ControlSettings toControlSettings() {

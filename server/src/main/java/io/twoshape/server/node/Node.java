@@ -97,7 +97,7 @@ public final class Node {
         config.clusterId(),
         founding,
         trustDisk);
-    RaftSettings raftSettings = config.settings().toRaftSettings().withTrustDisk(trustDisk);
+    RaftSettings raftSettings = config.settings().toRaftSettings(trustDisk);
     RaftHost raft =
         loop.call(
             () -> {

@@ -138,14 +138,6 @@ public final class SimNode {
     return null;
   }
 
-  /** Returns whether this is a running store node that holds nothing of {@code group}. */
-  public boolean hasDroppedReplica(Group group) {
-    return process.isAlive()
-        && store != null
-        && store.getClusterMap().version() > 0
-        && findReplica(group.id()) == null;
-  }
-
   /** Returns the status of the running replica of {@code group}, or null. */
   public @Nullable GroupStatus findStatus(Group group) {
     if (group.equals(Group.CONTROL)) {

@@ -75,10 +75,6 @@ final class DataLossFaults {
     if (isCaughtUp(node.findStatus(group), group)) {
       return true;
     }
-    if (!node.hasDroppedReplica(group)) {
-      return false; // A former member on an old disk still counts in the membership that it
-      // remembers.
-    }
     SimNode leader = cluster.findLeader(group);
     GroupStatus status = leader == null ? null : leader.findStatus(group);
     return status != null

@@ -1,0 +1,100 @@
+package io.twoshape.raft.consensus;
+
+import io.twoshape.raft.log.Configuration;
+import io.twoshape.raft.log.GroupLog;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Moves a leader's group toward its goal, by membership changes and leadership transfers. */
+final class Reconfigurer {
+  private final Replica replica;
+  private final Leader leader;
+  private final NodeContext node;
+  private final GroupLog log;
+  private @Nullable LeaderTransfer transfer;
+
+  Reconfigurer(Replica replica, Leader leader) {
+    this.replica = replica;
+    this.leader = leader;
+    node = replica.node;
+    log = replica.log;
+  }
+
+  void onTick() {
+    List<Integer> voters = log.getLastConfiguration().getVoters();
+    if (transfer != null) {
+      abortTransferIfDue(transfer);
+    } else if (!leader.isHealthy(node.nodeId)
+        || (!voters.contains(node.nodeId) && leader.isSettled())) {
+      startTransfer(voters, node.timing.electionTicks());
+    } else if (leader.isSettled()) {
+      pursueGoal();
+    }
+  }
+
+  /** Holds {@code command} and returns true if a transfer is running. */
+  boolean tryHoldCommand(byte[] command) {
+    return transfer != null && transfer.heldCommands.add(command);
+  }
+
+  /**
+   * Steps down once every appended proposal is committed, so none has an unknown outcome. An
+   * unhealthy leader does not wait: the commit may need its own fsync or a snapshot from it.
+   */
+  void completeTransfer() {
+    if (transfer != null
+        && replica.hasRole(leader)
+        && transfer.successor.getMatchIndex() == log.getLastIndex()
+        && (replica.applier.getCommitIndex() == log.getLastIndex()
+            || !leader.isHealthy(node.nodeId))) {
+      node.send(
+          transfer.successorId, new RaftMessage.TimeoutNow(replica.groupId, replica.getTerm()));
+      replica.transitionToFollower(replica.getTerm(), transfer.successorId);
+    }
+  }
+
+  private void pursueGoal() {
+    Configuration current = log.getLastConfiguration();
+    MembershipGoal goal =
+        replica
+            .getGoal()
+            .filter(own -> own.version() >= current.targetVersion())
+            .orElseGet(() -> new MembershipGoal(current.targetVersion(), current.membership(), 0));
+    int stableTicks =
+        goal.target().voters().contains(node.nodeId)
+            ? node.timing.getRebalanceTicks(replica.groupId)
+            : node.timing.electionTicks();
+    if (startTransfer(goal.listSuccessors(current.getVoters(), node.nodeId), stableTicks)) {
+      return;
+    }
+    Configuration next =
+        goal.planNextChange(
+            current,
+            node.nodeId,
+            leader::isHealthy,
+            id -> !log.hasConfigurationAfter(leader.getMatchIndex(id)));
+    if (next != null) {
+      leader.appendConfiguration(next);
+    }
+  }
+
+  private boolean startTransfer(List<Integer> successorIds, int stableTicks) {
+    for (int successorId : successorIds) {
+      if (successorId != node.nodeId
+          && leader.getFollower(successorId).health.isStable(stableTicks)) {
+        transfer = new LeaderTransfer(successorId, leader.getFollower(successorId), node.timing);
+        completeTransfer();
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void abortTransferIfDue(LeaderTransfer running) {
+    if (running.checkTimeout()) {
+      transfer = null;
+      running.successor.health.resetStability();
+      running.heldCommands.forEach(leader::propose);
+    }
+  }
+}
