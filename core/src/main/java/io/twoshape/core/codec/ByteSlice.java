@@ -42,6 +42,11 @@ public final class ByteSlice {
     return Arrays.compareUnsigned(array, offset, offset + length, other, 0, other.length);
   }
 
+  public boolean contentEquals(ByteSlice other) {
+    return Arrays.equals(
+        array, offset, offset + length, other.array, other.offset, other.offset + other.length);
+  }
+
   public ByteReader createReader() {
     return new ByteReader(array, offset, length);
   }

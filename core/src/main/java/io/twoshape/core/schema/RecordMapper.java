@@ -1,6 +1,7 @@
 package io.twoshape.core.schema;
 
 import io.twoshape.core.codec.ByteReader;
+import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.row.Row;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,10 @@ public interface RecordMapper {
     return new ByteReader(record).readVarLong();
   }
 
+  static long readVersion(ByteSlice record) {
+    return record.createReader().readVarLong();
+  }
+
   /** Refuses a key that is empty, too long, or not the canonical text of the key column's type. */
   void validateKey(String key);
 
@@ -42,7 +47,20 @@ public interface RecordMapper {
    * Returns the record converted (backfill) or without its retired shape (purge), at the same
    * version; or null if it needs no change.
    */
-  byte @Nullable [] rewrite(byte[] record);
+  default byte @Nullable [] rewrite(byte[] record) {
+    ByteSlice result = new ByteSlice();
+    return rewrite(ByteSlice.of(record), result) ? result.toByteArray() : null;
+  }
 
-  Finding inspect(byte[] record);
+  /**
+   * As {@link #rewrite(byte[])}, for scans. Returns whether the record changes, and then points
+   * {@code result} at bytes that are valid until this thread next uses a mapper.
+   */
+  boolean rewrite(ByteSlice record, ByteSlice result);
+
+  default Finding inspect(byte[] record) {
+    return inspect(ByteSlice.of(record));
+  }
+
+  Finding inspect(ByteSlice record);
 }

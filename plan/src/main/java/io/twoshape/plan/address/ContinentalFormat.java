@@ -12,7 +12,7 @@ import static io.twoshape.plan.address.TokenClass.PARENTHESIZED;
 import static io.twoshape.plan.address.TokenClass.PARTICLE;
 import static io.twoshape.plan.address.TokenClass.WORD;
 
-import org.jspecify.annotations.Nullable;
+import io.twoshape.plan.spi.TextFields;
 
 /** The continental European format "street number, postal-code city, country". */
 final class ContinentalFormat {
@@ -23,8 +23,8 @@ final class ContinentalFormat {
 
   private ContinentalFormat() {}
 
-  /** Returns the six fields, or null. */
-  static @Nullable String @Nullable [] parse(Tokens tokens) {
+  /** Adds the six fields, or none. */
+  static void parse(Tokens tokens, TextFields fields) {
     int countryStart = skipCountryBackward(tokens);
     int cityEnd = isProvinceCode(tokens, countryStart - 1) ? countryStart - 1 : countryStart;
     int numberEnd = cityEnd;
@@ -36,7 +36,7 @@ final class ContinentalFormat {
     if (tokens.matchesPattern(numberEnd - 1, "9999") && tokens.matchesPattern(numberEnd, "AA")) {
       // Dutch "1012 LG Amsterdam" differs from Swiss "9000 St Gallen" only in its two letters.
       if (tokens.hasClass(numberEnd, PARTICLE) || tokens.hasClass(numberEnd, LIKELY_TYPE)) {
-        return null;
+        return;
       }
       cityStart++;
     }
@@ -44,16 +44,14 @@ final class ContinentalFormat {
     if (postalStart == numberEnd
         || !isCity(tokens, cityStart, cityEnd)
         || !isStreet(tokens, postalStart, hasCountry)) {
-      return null;
+      return;
     }
-    return new @Nullable String[] {
-      tokens.getText(0, postalStart),
-      null,
-      tokens.getText(cityStart, cityEnd),
-      tokens.getText(cityEnd, countryStart),
-      tokens.getText(postalStart, cityStart),
-      tokens.getText(countryStart, tokens.getCount())
-    };
+    tokens.addField(0, postalStart, fields);
+    fields.add(null);
+    tokens.addField(cityStart, cityEnd, fields);
+    tokens.addField(cityEnd, countryStart, fields);
+    tokens.addField(postalStart, cityStart, fields);
+    tokens.addField(countryStart, tokens.getCount(), fields);
   }
 
   /** Returns the start of the country that ends the text, or the token count. */

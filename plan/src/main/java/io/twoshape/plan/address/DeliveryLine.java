@@ -8,15 +8,16 @@ import static io.twoshape.plan.address.TokenClass.UNIT;
 
 import com.google.common.primitives.Ints;
 import io.twoshape.plan.address.StreetGrammar.Match;
-import java.util.Objects;
+import io.twoshape.plan.spi.TextFields;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The street and unit of an address whose house number comes first.
+ * The token ranges of the street and unit of an address whose house number comes first.
  *
- * @param end the index of the first token after them, where the city starts
+ * @param unitHyphen if not 0, the offset in the street's first token of the hyphen that ends the
+ *     unit
  */
-record DeliveryLine(@Nullable String street, @Nullable String unit, int end) {
+record DeliveryLine(int streetStart, int streetEnd, int unitStart, int unitEnd, int unitHyphen) {
   /** In "12-14 King St", numbers this close may be a range of houses instead of unit and house. */
   private static final int HOUSE_RANGE_MAX = 10;
 
@@ -28,7 +29,7 @@ record DeliveryLine(@Nullable String street, @Nullable String unit, int end) {
   static @Nullable DeliveryLine parse(Tokens tokens, int cityEnd, boolean hyphenMarksUnit) {
     int boxEnd = BoxGrammar.skipBox(tokens);
     if (boxEnd > 0) {
-      return new DeliveryLine(tokens.getText(0, Math.min(boxEnd, cityEnd)), null, boxEnd);
+      return new DeliveryLine(0, boxEnd, 0, 0, 0);
     }
     boolean hasSpacedUnit =
         hyphenMarksUnit && tokens.followsHyphen(1) && UnitGrammar.isNumericIdentifier(tokens, 0);
@@ -44,9 +45,28 @@ record DeliveryLine(@Nullable String street, @Nullable String unit, int end) {
     if (line == null || start == 0) {
       return line;
     }
-    return line.unit() == null
-        ? new DeliveryLine(line.street(), tokens.getText(0, start), line.end())
-        : null;
+    return line.hasUnit() ? null : new DeliveryLine(start, line.streetEnd, 0, start, 0);
+  }
+
+  int getCityStart() {
+    return Math.max(streetEnd, unitEnd);
+  }
+
+  /** Adds the street and the unit. */
+  void addFields(Tokens tokens, TextFields fields) {
+    if (unitHyphen == 0) {
+      tokens.addField(streetStart, streetEnd, fields);
+      tokens.addField(unitStart, unitEnd, fields);
+      return;
+    }
+    String unitAndStreet = tokens.getText(streetStart, streetEnd);
+    String designator = hasUnit() ? tokens.getText(unitStart, unitEnd) + " " : "";
+    fields.add(unitAndStreet.substring(unitHyphen + 1));
+    fields.add(designator + unitAndStreet.substring(0, unitHyphen));
+  }
+
+  private boolean hasUnit() {
+    return unitStart < unitEnd;
   }
 
   /** Parses the street at {@code start}, and any unit after it. */
@@ -60,8 +80,7 @@ record DeliveryLine(@Nullable String street, @Nullable String unit, int end) {
     if (unitEnd == streetEnd && isBareUnit(tokens, nameStart, streetEnd)) {
       unitEnd++;
     }
-    return new DeliveryLine(
-        tokens.getText(start, streetEnd), tokens.getText(streetEnd, unitEnd), unitEnd);
+    return new DeliveryLine(start, streetEnd, streetEnd, unitEnd, 0);
   }
 
   private static int findStreetEnd(Tokens tokens, int nameStart, int cityEnd) {
@@ -97,22 +116,21 @@ record DeliveryLine(@Nullable String street, @Nullable String unit, int end) {
   private static @Nullable DeliveryLine parseHyphenatedUnit(
       Tokens tokens, int numberIndex, int cityEnd) {
     DeliveryLine line = parseStreet(tokens, numberIndex, numberIndex + 1, cityEnd);
-    if (line == null || line.unit() != null) {
+    if (line == null || line.hasUnit()) {
       return null;
     }
-    String street = Objects.requireNonNull(line.street());
+    String numbers = tokens.getText(numberIndex, numberIndex + 1);
     int hyphen = tokens.findNumberHyphen(numberIndex);
-    String unit = street.substring(0, hyphen);
-    Integer first = Ints.tryParse(unit);
-    Integer second = Ints.tryParse(street.substring(hyphen + 1, tokens.getLength(numberIndex)));
-    if (numberIndex > 0) {
-      unit = tokens.getText(0, numberIndex) + " " + unit;
-    } else if (first != null
-        && second != null
-        && second > first
-        && second - first <= HOUSE_RANGE_MAX) {
-      return null;
-    }
-    return new DeliveryLine(street.substring(hyphen + 1), unit, line.end());
+    Integer first = Ints.tryParse(numbers.substring(0, hyphen));
+    Integer second = Ints.tryParse(numbers.substring(hyphen + 1, tokens.getLength(numberIndex)));
+    boolean mayBeHouseRange =
+        numberIndex == 0
+            && first != null
+            && second != null
+            && second > first
+            && second - first <= HOUSE_RANGE_MAX;
+    return mayBeHouseRange
+        ? null
+        : new DeliveryLine(numberIndex, line.streetEnd, 0, numberIndex, hyphen);
   }
 }

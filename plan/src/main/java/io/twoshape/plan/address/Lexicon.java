@@ -96,7 +96,7 @@ final class Lexicon {
   /** Hashes a phrase whose words are joined by '_'. */
   static long hashPhrase(String phrase) {
     int separator = phrase.lastIndexOf('_');
-    long wordHash = hashWord(phrase, separator + 1, phrase.length());
+    long wordHash = hashWord(phrase.toCharArray(), separator + 1, phrase.length());
     return separator < 0
         ? wordHash
         : appendWord(hashPhrase(phrase.substring(0, separator)), wordHash);
@@ -120,10 +120,10 @@ final class Lexicon {
     }
   }
 
-  static long hashWord(String text, int start, int end) {
+  static long hashWord(char[] text, int start, int end) {
     long hash = 0;
     for (int i = start; i < end; i++) {
-      hash = appendCharacter(hash, text.charAt(i));
+      hash = appendCharacter(hash, text[i]);
     }
     return hash;
   }

@@ -10,7 +10,7 @@ import static io.twoshape.plan.address.TokenClass.UK_REGION;
 import static io.twoshape.plan.address.TokenClass.US_COUNTRY;
 import static io.twoshape.plan.address.TokenClass.US_REGION;
 
-import org.jspecify.annotations.Nullable;
+import io.twoshape.plan.spi.TextFields;
 
 /**
  * The format "number street, unit, city, region postal-code, country". The closed vocabularies are
@@ -24,8 +24,8 @@ record NumberFirstFormat(TokenClass countries, TokenClass regions, PostalCodeFor
   static final NumberFirstFormat UK =
       new NumberFirstFormat(UK_COUNTRY, UK_REGION, PostalCodeFormat.UK);
 
-  /** Returns the six fields, or null. */
-  @Nullable String @Nullable [] parse(Tokens tokens) {
+  /** Adds the six fields, or adds none and returns false. */
+  boolean parse(Tokens tokens, TextFields fields) {
     int countryEnd = tokens.getCount();
     int countryStart = tokens.skipPhraseBackward(countryEnd, countries);
     int postalEnd = countryStart;
@@ -39,27 +39,25 @@ record NumberFirstFormat(TokenClass countries, TokenClass regions, PostalCodeFor
     int cityEnd = tokens.skipPhraseBackward(regionEnd, regions);
     boolean hasPostalCode = postalStart < postalEnd;
     if (regions == UK_REGION ? !hasPostalCode : cityEnd == regionEnd) {
-      return null;
+      return false;
     }
     DeliveryLine line = DeliveryLine.parse(tokens, cityEnd, regions == CANADIAN_REGION);
     if (line == null
-        || !CityGrammar.isCity(tokens, line.end(), cityEnd)
-        || mayIncludeLocality(tokens, line.end(), cityEnd)) {
-      return null;
+        || !CityGrammar.isCity(tokens, line.getCityStart(), cityEnd)
+        || mayIncludeLocality(tokens, line.getCityStart(), cityEnd)) {
+      return false;
     }
     if (!hasPostalCode
         && countryStart == countryEnd
-        && !isCertainRegion(tokens, line.end(), cityEnd)) {
-      return null;
+        && !isCertainRegion(tokens, line.getCityStart(), cityEnd)) {
+      return false;
     }
-    return new @Nullable String[] {
-      line.street(),
-      line.unit(),
-      removeFinalPeriod(tokens.getText(line.end(), cityEnd)),
-      tokens.getText(cityEnd, regionEnd),
-      removeFinalPeriod(tokens.getText(postalStart, postalEnd)),
-      tokens.getText(countryStart, countryEnd)
-    };
+    line.addFields(tokens, fields);
+    tokens.addFieldWithoutFinalPeriod(line.getCityStart(), cityEnd, fields);
+    tokens.addField(cityEnd, regionEnd, fields);
+    tokens.addFieldWithoutFinalPeriod(postalStart, postalEnd, fields);
+    tokens.addField(countryStart, countryEnd, fields);
+    return true;
   }
 
   /** A UK address often has a village before its post town, and no field holds that. */
@@ -75,9 +73,5 @@ record NumberFirstFormat(TokenClass countries, TokenClass regions, PostalCodeFor
     return !tokens.hasClass(regionStart, COUNTRY_OR_REGION)
         && (tokens.hasClass(regionStart, DELIMITED)
             || tokens.isPhrase(cityStart, regionStart, CITY));
-  }
-
-  private static @Nullable String removeFinalPeriod(@Nullable String field) {
-    return field != null && field.endsWith(".") ? field.substring(0, field.length() - 1) : field;
   }
 }

@@ -1,6 +1,9 @@
 package io.twoshape.plan.address;
 
+import io.twoshape.core.codec.ByteSlice;
+import io.twoshape.plan.spi.TextFields;
 import io.twoshape.plan.spi.Translator;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
@@ -10,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  * A text is split only if every token belongs to exactly one field; anything else is unparsed.
  */
 public final class PostalAddressTranslator implements Translator {
-  private static final List<NumberFirstFormat> FORMATS =
-      List.of(NumberFirstFormat.US, NumberFirstFormat.CANADA, NumberFirstFormat.UK);
+  private static final NumberFirstFormat[] FORMATS = {
+    NumberFirstFormat.US, NumberFirstFormat.CANADA, NumberFirstFormat.UK
+  };
 
   @Override
   public String getName() {
@@ -49,17 +53,25 @@ public final class PostalAddressTranslator implements Translator {
 
   @Override
   public @Nullable String @Nullable [] split(String text) {
+    TextFields fields = new TextFields();
+    ByteSlice utf8 = encodeUtf8(text);
+    splitUtf8(utf8, fields);
+    // Encoding replaces an unpaired surrogate, which no field may lose.
+    return fields.hasText() && utf8.decodeUtf8().equals(text) ? fields.toStrings() : null;
+  }
+
+  @Override
+  public void splitUtf8(ByteSlice text, TextFields fields) {
     Tokens tokens = Tokenizer.tokenize(text);
     if (tokens == null) {
-      return null;
+      return;
     }
     for (NumberFirstFormat format : FORMATS) {
-      @Nullable String[] fields = format.parse(tokens);
-      if (fields != null) {
-        return fields;
+      if (format.parse(tokens, fields)) {
+        return;
       }
     }
-    return ContinentalFormat.parse(tokens);
+    ContinentalFormat.parse(tokens, fields);
   }
 
   @Override
@@ -76,8 +88,12 @@ public final class PostalAddressTranslator implements Translator {
   }
 
   private static boolean isContinental(@Nullable String country) {
-    Tokens tokens = country == null ? null : Tokenizer.tokenize(country);
+    Tokens tokens = country == null ? null : Tokenizer.tokenize(encodeUtf8(country));
     return tokens != null && ContinentalFormat.skipCountryBackward(tokens) < tokens.getCount();
+  }
+
+  private static ByteSlice encodeUtf8(String text) {
+    return ByteSlice.of(text.getBytes(StandardCharsets.UTF_8));
   }
 
   private static String joinParts(String separator, @Nullable String... parts) {

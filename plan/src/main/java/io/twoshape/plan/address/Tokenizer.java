@@ -5,12 +5,13 @@ import static io.twoshape.plan.address.TokenClass.NUMERIC;
 import static io.twoshape.plan.address.TokenClass.PARENTHESIZED;
 import static io.twoshape.plan.address.TokenClass.WORD;
 
+import io.twoshape.core.codec.ByteSlice;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Scans a text once into {@link Tokens}. */
 final class Tokenizer {
-  private static final int TEXT_LENGTH_MAX = 400;
+  private static final ThreadLocal<Tokens> TOKENS = ThreadLocal.withInitial(Tokens::new);
 
   // Character kinds, as bits so that a token's kinds can be accumulated.
   private static final int LETTER = 1;
@@ -25,25 +26,34 @@ final class Tokenizer {
 
   private Tokenizer() {}
 
-  /** Returns null if {@code text} is too long to be one address. */
-  static @Nullable Tokens tokenize(String text) {
-    if (text.length() > TEXT_LENGTH_MAX) {
+  /**
+   * Returns tokens that this thread's next call reuses, or null if {@code utf8} is too long to be
+   * one address.
+   */
+  static @Nullable Tokens tokenize(ByteSlice utf8) {
+    Tokens tokens = TOKENS.get();
+    DecodedText text = tokens.clear();
+    if (!text.decode(utf8) || !addTokens(text.getCharacters(), text.getLength(), tokens)) {
       return null;
     }
-    Tokens tokens = new Tokens(text);
+    tokens.lookUpWords();
+    return tokens;
+  }
+
+  private static boolean addTokens(char[] text, int length, Tokens tokens) {
     long delimited = 0;
     boolean parenthesized = false;
     int offset = 0;
-    while (offset < text.length()) {
-      if (text.charAt(offset) == ' ') {
+    while (offset < length) {
+      if (text[offset] == ' ') {
         offset++;
         continue;
       }
       int start = offset;
       int kinds = 0;
       long hash = 0;
-      for (; offset < text.length(); offset++) {
-        char character = text.charAt(offset);
+      for (; ; offset++) {
+        char character = text[offset];
         int kind = getKind(character);
         if (kind >= SPACE || (character == '#' && offset > start)) {
           break;
@@ -51,7 +61,7 @@ final class Tokenizer {
         kinds |= kind;
         hash = Lexicon.appendCharacter(hash, character);
       }
-      char first = text.charAt(start);
+      char first = text[start];
       if (offset == start || (offset == start + 1 && "-–—/.".indexOf(first) >= 0)) {
         delimited |= getKind(first) == SPACE ? 0 : DELIMITED.getMask();
         parenthesized = first == '(' || (parenthesized && first != ')');
@@ -63,10 +73,10 @@ final class Tokenizer {
           delimited | (parenthesized ? PARENTHESIZED.getMask() : classifyToken(kinds)))) {
         delimited = 0;
       } else {
-        return null;
+        return false;
       }
     }
-    return tokens;
+    return true;
   }
 
   static boolean isWhitespace(char character) {

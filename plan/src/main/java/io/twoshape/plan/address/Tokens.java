@@ -7,7 +7,8 @@ import static io.twoshape.plan.address.TokenClass.PHRASE_START;
 import static io.twoshape.plan.address.TokenClass.REMARK;
 import static io.twoshape.plan.address.TokenClass.WORD;
 
-import org.jspecify.annotations.Nullable;
+import io.twoshape.plan.spi.TextFields;
+import java.util.Arrays;
 
 /**
  * The classified tokens of one text. Ranges are half-open. An index outside the text belongs to no
@@ -16,15 +17,26 @@ import org.jspecify.annotations.Nullable;
 final class Tokens {
   private static final int COUNT_MAX = 24;
 
-  private final String text;
-  private final short[] starts = new short[COUNT_MAX];
-  private final short[] ends = new short[COUNT_MAX];
+  /**
+   * Grammars look at most a few tokens past either end, and those indexes wrap to unused entries.
+   */
+  private static final int INDEX_MASK = 31;
+
+  private final DecodedText text = new DecodedText();
+  private final char[] characters = text.getCharacters();
+  private final int[] starts = new int[COUNT_MAX];
+  private final int[] ends = new int[COUNT_MAX];
   private final long[] hashes = new long[COUNT_MAX];
-  private final long[] masks = new long[COUNT_MAX];
+  private final int[] lengths = new int[INDEX_MASK + 1];
+  private final long[] masks = new long[INDEX_MASK + 1];
   private int count;
 
-  Tokens(String text) {
-    this.text = text;
+  /** Removes the tokens, and returns the text for the next ones. */
+  DecodedText clear() {
+    Arrays.fill(masks, 0);
+    Arrays.fill(lengths, 0);
+    count = 0;
+    return text;
   }
 
   /** Appends a token, or returns false if the text has too many to be one address. */
@@ -32,11 +44,19 @@ final class Tokens {
     if (count == COUNT_MAX) {
       return false;
     }
-    starts[count] = (short) start;
-    ends[count] = (short) end;
+    starts[count] = start;
+    ends[count] = end;
+    lengths[count] = end - start - (characters[end - 1] == '.' ? 1 : 0);
     hashes[count] = hash;
-    masks[count++] = classMask | Lexicon.getClassMask(hash);
+    masks[count++] = classMask;
     return true;
+  }
+
+  /** Adds the classes that the lexicon lists. In a pass of their own, the cache misses overlap. */
+  void lookUpWords() {
+    for (int i = 0; i < count; i++) {
+      masks[i] |= Lexicon.getClassMask(hashes[i]);
+    }
   }
 
   int getCount() {
@@ -44,7 +64,7 @@ final class Tokens {
   }
 
   boolean hasClass(int index, TokenClass tokenClass) {
-    return index >= 0 && index < count && (masks[index] & tokenClass.getMask()) != 0;
+    return (masks[index & INDEX_MASK] & tokenClass.getMask()) != 0;
   }
 
   boolean containsClass(int start, int end, TokenClass tokenClass) {
@@ -122,7 +142,7 @@ final class Tokens {
    * Returns whether the token's characters from {@code from} to {@code to} are a word of the class.
    */
   boolean hasPart(int index, int from, int to, TokenClass tokenClass) {
-    long hash = Lexicon.hashWord(text, starts[index] + from, starts[index] + to);
+    long hash = Lexicon.hashWord(characters, starts[index] + from, starts[index] + to);
     return (Lexicon.getClassMask(hash) & tokenClass.getMask()) != 0;
   }
 
@@ -160,14 +180,11 @@ final class Tokens {
 
   /** Returns the token's length without a final period, or 0 if there is no such token. */
   int getLength(int index) {
-    if (index < 0 || index >= count) {
-      return 0;
-    }
-    return ends[index] - starts[index] - (text.charAt(ends[index] - 1) == '.' ? 1 : 0);
+    return lengths[index & INDEX_MASK];
   }
 
   char getCharacter(int index, int offset) {
-    return text.charAt(starts[index] + offset);
+    return characters[starts[index] + offset];
   }
 
   int countLeadingDigits(int index) {
@@ -183,20 +200,42 @@ final class Tokens {
     return hasClass(index, NUMERIC) && countLeadingDigits(index) == getLength(index);
   }
 
-  /**
-   * Returns the range as typed, with single spaces and ", " for a delimiter; null if it is empty.
-   */
-  @Nullable String getText(int start, int end) {
+  /** Adds the range's {@link #getText} as the next field; null if the range is empty. */
+  void addField(int start, int end, TextFields fields) {
+    addShortenedField(start, end, 0, fields);
+  }
+
+  void addFieldWithoutFinalPeriod(int start, int end, TextFields fields) {
+    addShortenedField(
+        start, end, start < end && characters[ends[end - 1] - 1] == '.' ? 1 : 0, fields);
+  }
+
+  private void addShortenedField(int start, int end, int removedLength, TextFields fields) {
     if (start >= end) {
-      return null;
+      fields.add(null);
+    } else if (findVerbatimEnd(start, end) == end) {
+      text.addField(starts[start], ends[end - 1] - removedLength, fields);
+    } else {
+      String field = getText(start, end);
+      fields.add(field.substring(0, field.length() - removedLength));
     }
+  }
+
+  /** Returns the end of the range's first tokens that single spaces separate. */
+  private int findVerbatimEnd(int start, int end) {
     int verbatimEnd = start + 1;
     while (verbatimEnd < end
         && starts[verbatimEnd] == ends[verbatimEnd - 1] + 1
-        && text.charAt(ends[verbatimEnd - 1]) == ' ') {
+        && characters[ends[verbatimEnd - 1]] == ' ') {
       verbatimEnd++;
     }
-    String head = text.substring(starts[start], ends[verbatimEnd - 1]);
+    return verbatimEnd;
+  }
+
+  /** Returns a non-empty range as typed, with single spaces and ", " for a delimiter. */
+  String getText(int start, int end) {
+    int verbatimEnd = findVerbatimEnd(start, end);
+    String head = text.getSubstring(starts[start], ends[verbatimEnd - 1]);
     return verbatimEnd == end
         ? head
         : head + getSeparatorBefore(verbatimEnd) + getText(verbatimEnd, end);
@@ -216,7 +255,7 @@ final class Tokens {
   boolean followsHyphen(int index) {
     return index > 0
         && hasClass(index, DELIMITED)
-        && text.indexOf('-', ends[index - 1], starts[index]) >= 0;
+        && text.getSubstring(ends[index - 1], starts[index]).contains("-");
   }
 
   private String getSeparatorBefore(int index) {

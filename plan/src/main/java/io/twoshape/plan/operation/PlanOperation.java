@@ -104,12 +104,18 @@ public abstract class PlanOperation {
   public final @Nullable Object[] translate(Direction direction, @Nullable Object[] inputs) {
     try {
       return direction == Direction.UP ? translateUp(inputs) : translateDown(inputs);
-    } catch (RefusalException e) {
-      throw createFailure(direction, e.getMessage());
     } catch (RuntimeException | StackOverflowError | LinkageError | AssertionError e) {
-      // A user's translator must not stop the node, and its message may quote the value.
-      throw createFailure(direction, "the translator threw " + e.getClass().getName());
+      throw createFailure(direction, e);
     }
+  }
+
+  /** A user's translator must not stop the node, and its message may quote the value. */
+  final RefusalException createFailure(Direction direction, Throwable cause) {
+    return createFailure(
+        direction,
+        cause instanceof RefusalException refusal
+            ? refusal.getMessage()
+            : "the translator threw " + cause.getClass().getName());
   }
 
   public final RefusalException createFailure(Direction direction, String reason) {

@@ -1,11 +1,14 @@
 package io.twoshape.plan.operation;
 
+import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.schema.Column;
 import io.twoshape.core.schema.UnparsedConstraint;
 import io.twoshape.plan.input.YamlNode;
+import io.twoshape.plan.spi.TextFields;
 import io.twoshape.plan.spi.Translator;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -14,7 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** {@code split_column} with a translator. Text that it cannot split goes to the last target. */
-final class SplitColumn extends PlanOperation {
+public final class SplitColumn extends PlanOperation {
   private final Translator translator;
   private final int fieldCount;
 
@@ -80,20 +83,44 @@ final class SplitColumn extends PlanOperation {
             targetIds.getLast(), List.copyOf(targetIds.subList(0, fieldCount)), requiredIds));
   }
 
+  /**
+   * As {@link #translate} upward, on UTF-8. Replaces {@code targets} by a value per target column.
+   */
+  public void translateText(ByteSlice text, TextFields targets) {
+    try {
+      splitText(text, targets);
+    } catch (RuntimeException | StackOverflowError | LinkageError | AssertionError e) {
+      throw createFailure(Direction.UP, e);
+    }
+  }
+
   @Override
   @Nullable Object[] translateUp(@Nullable Object[] sourceValues) {
-    @Nullable Object[] values = new Object[fieldCount + 1];
     String text = castToText(sourceValues[0]);
-    @Nullable String[] fields = text == null ? null : translator.split(text);
-    if (fields == null || isAllNull(fields)) {
-      values[fieldCount] = text;
-    } else if (fields.length == fieldCount) {
-      System.arraycopy(fields, 0, values, 0, fieldCount);
+    if (text == null) {
+      return new Object[fieldCount + 1];
+    }
+    TextFields targets = new TextFields();
+    splitText(ByteSlice.of(text.getBytes(StandardCharsets.UTF_8)), targets);
+    return targets.toStrings();
+  }
+
+  private void splitText(ByteSlice text, TextFields targets) {
+    targets.clear();
+    translator.splitUtf8(text, targets);
+    if (!targets.hasText()) {
+      targets.clear();
+      for (int i = 0; i < fieldCount; i++) {
+        targets.add(null);
+      }
+      targets.add(text.getArray(), text.getOffset(), text.getLength());
+    } else if (targets.getCount() == fieldCount) {
+      targets.add(null);
     } else {
       throw new RefusalException(
-          ErrorCode.TRANSLATION_FAILED, "the translator returned " + fields.length + " fields");
+          ErrorCode.TRANSLATION_FAILED,
+          "the translator returned " + targets.getCount() + " fields");
     }
-    return values;
   }
 
   @Override

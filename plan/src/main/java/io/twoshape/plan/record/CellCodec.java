@@ -1,5 +1,6 @@
 package io.twoshape.plan.record;
 
+import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.core.row.Bytes;
 import io.twoshape.core.schema.ColumnType;
@@ -14,15 +15,16 @@ import org.jspecify.annotations.Nullable;
 final class CellCodec {
   private CellCodec() {}
 
-  static void write(ByteWriter output, @Nullable Object value) {
-    switch (value) {
-      case null -> output.writeByte(0);
-      case String text -> writeContent(output, text.getBytes(StandardCharsets.UTF_8));
+  /** Writes {@code value}, and returns the length of its content. */
+  static int write(ByteWriter output, @Nullable Object value) {
+    return switch (value) {
+      case null -> writeContent(output, null);
+      case String text -> writeContent(output, ByteSlice.of(text.getBytes(StandardCharsets.UTF_8)));
       case Long number -> writeInteger(output, number);
       case Double number -> writeInteger(output, Double.doubleToRawLongBits(number));
       case Boolean flag -> writeInteger(output, flag ? 1 : 0);
-      default -> writeContent(output, ((Bytes) value).toByteArray());
-    }
+      default -> writeContent(output, ByteSlice.of(((Bytes) value).toByteArray()));
+    };
   }
 
   /** Decodes the content of a non-null cell. */
@@ -36,19 +38,26 @@ final class CellCodec {
     };
   }
 
-  private static void writeContent(ByteWriter output, byte[] content) {
-    output.writeVarLong(content.length + 1L);
-    output.writeRaw(content, 0, content.length);
+  /** As {@link #write}, for a value whose content is already encoded. */
+  static int writeContent(ByteWriter output, @Nullable ByteSlice content) {
+    if (content == null) {
+      output.writeByte(0);
+      return 0;
+    }
+    output.writeVarLong(content.getLength() + 1L);
+    output.writeRaw(content.getArray(), content.getOffset(), content.getLength());
+    return content.getLength();
   }
 
   /** Writes the shortest big-endian two's complement form. */
-  private static void writeInteger(ByteWriter output, long value) {
+  private static int writeInteger(ByteWriter output, long value) {
     int length =
         (Long.SIZE - Long.numberOfLeadingZeros(value < 0 ? ~value : value)) / Byte.SIZE + 1;
     output.writeByte(length + 1);
     for (int i = length - 1; i >= 0; i--) {
       output.writeByte((int) (value >> (i * Byte.SIZE)));
     }
+    return length;
   }
 
   private static long readInteger(byte[] record, int start, int end) {

@@ -5,6 +5,7 @@ import io.twoshape.core.schema.Column;
 import io.twoshape.plan.format.ColumnValues;
 import io.twoshape.plan.operation.Direction;
 import io.twoshape.plan.operation.PlanOperation;
+import io.twoshape.plan.operation.SplitColumn;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
@@ -18,6 +19,7 @@ final class CellGroup {
   private final int[] sourceSlots;
   private final int[] targetSlots;
   private final BitSet allSlots = new BitSet();
+  private final @Nullable SplitCells split;
 
   CellGroup(PlanOperation operation, SlotIndex index, ShapeView source, ShapeView target) {
     this.operation = operation;
@@ -25,6 +27,10 @@ final class CellGroup {
     sourceSlots = source.getSlots(operation.getInputNames(Direction.UP));
     targetSlots = target.getSlots(operation.getOutputNames(Direction.UP));
     IntStream.concat(Arrays.stream(sourceSlots), Arrays.stream(targetSlots)).forEach(allSlots::set);
+    split =
+        operation instanceof SplitColumn column
+            ? new SplitCells(column, sourceSlots[0], targetSlots)
+            : null;
   }
 
   boolean containsAny(BitSet slots) {
@@ -44,14 +50,18 @@ final class CellGroup {
   /** Marks all target cells as written, including those that a patch did not name. */
   void markTargetWritten(Cells cells) {
     for (int slot : targetSlots) {
-      if (cells.isPresent(slot) && cells.isDerived(slot)) {
-        cells.set(slot, cells.get(slot), false);
+      if (cells.isPresent(slot)) {
+        cells.clearDerived(slot);
       }
     }
   }
 
   /** Replaces the outputs of {@code direction}. A failed translation changes no cell. */
   void deriveOutputs(Cells cells, Direction direction) {
+    if (split != null && split.appliesTo(cells, direction)) {
+      split.deriveTargets(cells);
+      return;
+    }
     int[] outputSlots = getOutputSlots(direction);
     @Nullable Object[] outputs = translate(cells, direction);
     boolean hasInput = hasInput(cells, direction);
@@ -89,6 +99,9 @@ final class CellGroup {
   private boolean matchesOutputs(Cells cells, Direction direction) {
     @Nullable Object[] expected;
     try {
+      if (split != null && split.appliesTo(cells, direction)) {
+        return split.matchesTargets(cells);
+      }
       expected = translate(cells, direction);
     } catch (RefusalException e) {
       return false;

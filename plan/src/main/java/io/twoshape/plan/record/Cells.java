@@ -1,13 +1,18 @@
 package io.twoshape.plan.record;
 
 import io.twoshape.core.codec.ByteReader;
+import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.core.codec.MalformedDataException;
+import io.twoshape.core.row.RowEncoder;
+import io.twoshape.core.schema.ColumnType;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An editable view of one stored record. A cell is decoded only when it is read, and an unchanged
- * cell is copied as bytes.
+ * An editable copy of one stored record. A cell is decoded only when it is read, and an unchanged
+ * cell is copied as bytes. Each thread reuses one instance, so a record costs no allocation.
  *
  * <pre>
  * record = version:varint format:byte attempt:varint cell*     (cells in order of column id)
@@ -18,36 +23,56 @@ import org.jspecify.annotations.Nullable;
  * record, or is 0. {@code derived} marks a value that a translation produced.
  */
 final class Cells {
-  private static final ThreadLocal<ByteWriter> BUFFER = ThreadLocal.withInitial(ByteWriter::new);
+  private static final ThreadLocal<Cells> INSTANCE = ThreadLocal.withInitial(Cells::new);
   private static final int FORMAT_VERSION = 1;
   private static final byte[] EMPTY_RECORD = {0, FORMAT_VERSION, 0};
 
-  // Each slot has three offsets into the record. START is 0 if absent; CONTENT is 0 if null.
+  // Each slot has three offsets into the buffer. All are 0 if absent; CONTENT is 0 if null.
   private static final int START = 0;
   private static final int CONTENT = 1;
   private static final int END = 2;
   private static final int OFFSETS_PER_SLOT = 3;
 
-  /** An edit to a slot. */
-  private record Edit(boolean present, @Nullable Object value, boolean derived) {}
+  /** The record, followed by the cells that were set since. */
+  private final ByteWriter buffer = new ByteWriter();
 
-  private static final Edit REMOVAL = new Edit(false, null, false);
-
-  private final SlotIndex index;
-  private final byte[] record;
-  private final int[] offsets;
-  private final @Nullable Edit[] edits;
-  private final long version;
-  private final long attempt;
+  private final ByteWriter output = new ByteWriter();
+  private final ByteSlice contentSlice = new ByteSlice();
+  private SlotIndex index = new SlotIndex(List.of());
+  private int[] offsets = new int[0];
+  private long version;
+  private long attempt;
   private boolean hasRetiredCells;
 
-  /** Indexes {@code stored}, which is null for a row that does not exist yet. */
-  Cells(SlotIndex index, byte @Nullable [] stored) {
-    this.index = index;
-    record = stored == null ? EMPTY_RECORD : stored;
-    offsets = new int[index.getSlotCount() * OFFSETS_PER_SLOT];
-    edits = new Edit[index.getSlotCount()];
-    ByteReader input = new ByteReader(record);
+  private Cells() {}
+
+  /**
+   * Indexes {@code record}, which is null for a row that does not exist yet. The result is valid
+   * until this thread's next load.
+   */
+  static Cells load(SlotIndex index, byte @Nullable [] record) {
+    byte[] bytes = record == null ? EMPTY_RECORD : record;
+    return INSTANCE.get().indexRecord(index, bytes, 0, bytes.length);
+  }
+
+  static Cells load(SlotIndex index, ByteSlice record) {
+    return INSTANCE
+        .get()
+        .indexRecord(index, record.getArray(), record.getOffset(), record.getLength());
+  }
+
+  private Cells indexRecord(SlotIndex newIndex, byte[] array, int offset, int length) {
+    index = newIndex;
+    int offsetCount = index.getSlotCount() * OFFSETS_PER_SLOT;
+    if (offsets.length < offsetCount) {
+      offsets = new int[offsetCount];
+    }
+    Arrays.fill(offsets, 0, offsetCount, 0);
+    hasRetiredCells = false;
+    buffer.clear();
+    buffer.writeRaw(array, offset, length);
+
+    ByteReader input = new ByteReader(buffer.getBuffer(), 0, length);
     version = input.readVarLong();
     int format = input.readByte();
     if (format != FORMAT_VERSION) {
@@ -57,6 +82,7 @@ final class Cells {
     while (input.hasRemaining()) {
       indexCell(input);
     }
+    return this;
   }
 
   private void indexCell(ByteReader input) {
@@ -66,11 +92,9 @@ final class Cells {
     int content = length < 0 ? 0 : input.skip(length);
     if (slot < 0) {
       hasRetiredCells = true;
-      return;
+    } else {
+      setOffsets(slot, start, content, input.getOffset());
     }
-    offsets[slot * OFFSETS_PER_SLOT + START] = start;
-    offsets[slot * OFFSETS_PER_SLOT + CONTENT] = content;
-    offsets[slot * OFFSETS_PER_SLOT + END] = input.getOffset();
   }
 
   long getVersion() {
@@ -87,66 +111,117 @@ final class Cells {
   }
 
   boolean isPresent(int slot) {
-    Edit edit = edits[slot];
-    return edit == null ? getOffset(slot, START) != 0 : edit.present();
+    return getOffset(slot, START) != 0;
   }
 
   /** Returns whether a present cell was produced by a translation. */
   boolean isDerived(int slot) {
-    Edit edit = edits[slot];
-    return edit == null ? (record[getOffset(slot, START)] & 1) != 0 : edit.derived();
+    return (buffer.getBuffer()[getOffset(slot, START)] & 1) != 0;
+  }
+
+  /** Marks a present cell as written by a client. */
+  void clearDerived(int slot) {
+    buffer.getBuffer()[getOffset(slot, START)] &= (byte) ~1;
   }
 
   /** Returns whether the cell is neither absent nor null. */
   boolean hasValue(int slot) {
-    Edit edit = edits[slot];
-    return edit == null ? getOffset(slot, CONTENT) != 0 : edit.value() != null;
+    return getOffset(slot, CONTENT) != 0;
   }
 
   /** Returns the cell's value, or null if it is null or absent. */
   @Nullable Object get(int slot) {
-    Edit edit = edits[slot];
-    if (edit != null) {
-      return edit.value();
-    }
-    int content = getOffset(slot, CONTENT);
-    return content == 0
-        ? null
-        : CellCodec.read(index.getColumn(slot).type(), record, content, getOffset(slot, END));
+    return hasValue(slot)
+        ? CellCodec.read(
+            index.getColumn(slot).type(),
+            buffer.getBuffer(),
+            getOffset(slot, CONTENT),
+            getOffset(slot, END))
+        : null;
   }
 
-  /** Returns the size of the cell in the record, before any edit. */
+  /** Returns the content of a cell that has a value, in a slice that the next call reuses. */
+  ByteSlice getContent(int slot) {
+    contentSlice.wrap(
+        buffer.getBuffer(),
+        getOffset(slot, CONTENT),
+        getOffset(slot, END) - getOffset(slot, CONTENT));
+    return contentSlice;
+  }
+
+  /** Returns whether the cell is present with {@code content}, which is null for a null value. */
+  boolean hasContent(int slot, @Nullable ByteSlice content) {
+    return hasValue(slot)
+        ? content != null && getContent(slot).contentEquals(content)
+        : content == null && isPresent(slot);
+  }
+
+  /** Adds a present cell to {@code row}, as the column whose UTF-8 name is {@code name}. */
+  void copyToRow(int slot, byte[] name, RowEncoder row) {
+    if (hasValue(slot) && index.getColumn(slot).type() == ColumnType.TEXT) {
+      int content = getOffset(slot, CONTENT);
+      row.addText(name, buffer.getBuffer(), content, getOffset(slot, END) - content);
+    } else {
+      row.addValue(name, get(slot));
+    }
+  }
+
   int getStoredSize(int slot) {
     return getOffset(slot, END) - getOffset(slot, START);
   }
 
   void set(int slot, @Nullable Object value, boolean derived) {
-    edits[slot] = new Edit(true, value, derived);
+    int start = beginCell(slot, derived);
+    int contentLength = CellCodec.write(buffer, value);
+    setOffsets(slot, start, value == null ? 0 : buffer.size() - contentLength, buffer.size());
+  }
+
+  /** As {@link #set} for a derived cell, from its encoded content. */
+  void setDerivedContent(int slot, @Nullable ByteSlice content) {
+    int start = beginCell(slot, true);
+    CellCodec.writeContent(buffer, content);
+    setOffsets(
+        slot, start, content == null ? 0 : buffer.size() - content.getLength(), buffer.size());
   }
 
   void remove(int slot) {
-    edits[slot] = REMOVAL;
+    setOffsets(slot, 0, 0, 0);
   }
 
-  byte[] encode(long newVersion, long newAttempt) {
-    ByteWriter output = BUFFER.get();
+  /** Returns the edited record, in a buffer that this thread's next call reuses. */
+  ByteWriter encode(long newVersion, long newAttempt) {
     output.clear();
     output.writeVarLong(newVersion);
     output.writeByte(FORMAT_VERSION);
     output.writeVarLong(newAttempt);
-    for (int slot = 0; slot < edits.length; slot++) {
-      Edit edit = edits[slot];
-      if (edit == null) {
-        output.writeRaw(record, getOffset(slot, START), getStoredSize(slot));
-      } else if (edit.present()) {
-        output.writeVarLong(((long) index.getColumn(slot).id() << 1) | (edit.derived() ? 1 : 0));
-        CellCodec.write(output, edit.value());
+    // Cells that are adjacent in the buffer are copied as one run.
+    int runStart = 0;
+    int runEnd = 0;
+    for (int slot = 0; slot < index.getSlotCount(); slot++) {
+      if (getOffset(slot, START) != runEnd) {
+        output.writeRaw(buffer.getBuffer(), runStart, runEnd - runStart);
+        runStart = getOffset(slot, START);
       }
+      runEnd = getOffset(slot, END);
     }
-    return output.toByteArray();
+    output.writeRaw(buffer.getBuffer(), runStart, runEnd - runStart);
+    return output;
+  }
+
+  /** Appends a cell's header, and returns its offset. */
+  private int beginCell(int slot, boolean derived) {
+    int start = buffer.size();
+    buffer.writeVarLong(((long) index.getColumn(slot).id() << 1) | (derived ? 1 : 0));
+    return start;
   }
 
   private int getOffset(int slot, int field) {
     return offsets[slot * OFFSETS_PER_SLOT + field];
+  }
+
+  private void setOffsets(int slot, int start, int content, int end) {
+    offsets[slot * OFFSETS_PER_SLOT + START] = start;
+    offsets[slot * OFFSETS_PER_SLOT + CONTENT] = content;
+    offsets[slot * OFFSETS_PER_SLOT + END] = end;
   }
 }

@@ -1,9 +1,11 @@
 package io.twoshape.plan.record;
 
 import io.twoshape.core.row.Row;
+import io.twoshape.core.row.RowEncoder;
 import io.twoshape.core.schema.Column;
 import io.twoshape.core.schema.Shape;
 import io.twoshape.plan.format.ColumnValues;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -13,8 +15,11 @@ import java.util.Objects;
 
 /** Reads and writes the cells of one shape, and enforces its types and constraints. */
 final class ShapeView {
+  private static final ThreadLocal<RowEncoder> ENCODER = ThreadLocal.withInitial(RowEncoder::new);
+
   private final Shape shape;
   private final Column[] columns;
+  private final byte[][] encodedNames;
   private final int[] slots;
   private final Map<String, Integer> indexesByName = new HashMap<>();
   private final UnparsedGuard[] guards;
@@ -22,6 +27,10 @@ final class ShapeView {
   ShapeView(Shape shape, SlotIndex index) {
     this.shape = shape;
     columns = shape.columns().toArray(Column[]::new);
+    encodedNames =
+        shape.getColumnNames().stream()
+            .map(name -> name.getBytes(StandardCharsets.UTF_8))
+            .toArray(byte[][]::new);
     slots = new int[columns.length];
     for (int i = 0; i < columns.length; i++) {
       slots[i] = index.findSlot(columns[i].id());
@@ -42,10 +51,10 @@ final class ShapeView {
   }
 
   Row readRow(Cells cells) {
-    Row.Builder row = Row.builder();
+    RowEncoder row = ENCODER.get();
     for (int i = 0; i < slots.length; i++) {
       if (cells.isPresent(slots[i])) {
-        row.set(columns[i].name(), cells.get(slots[i]));
+        cells.copyToRow(slots[i], encodedNames[i], row);
       }
     }
     return row.build();

@@ -1,5 +1,7 @@
 package io.twoshape.plan.record;
 
+import io.twoshape.core.codec.ByteSlice;
+import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Limits;
 import io.twoshape.core.row.RefusalException;
@@ -76,7 +78,7 @@ public final class TableMapper implements RecordMapper {
 
   @Override
   public Row read(byte[] record, String shape) {
-    Cells cells = new Cells(index, record);
+    Cells cells = Cells.load(index, record);
     if (isSource(shape)) {
       refreshSource(cells);
       return source.readRow(cells);
@@ -96,21 +98,23 @@ public final class TableMapper implements RecordMapper {
   }
 
   @Override
-  public byte @Nullable [] rewrite(byte[] record) {
-    Cells cells = new Cells(index, record);
+  public boolean rewrite(ByteSlice record, ByteSlice result) {
+    Cells cells = Cells.load(index, record);
     if (!needsRewrite(cells)) {
-      return null;
+      return false;
     }
     convertCells(cells);
     if (contracted) {
       removeSource(cells);
     }
-    return requireBoundedSize(cells.encode(cells.getVersion(), attempt));
+    ByteWriter rewritten = requireBoundedSize(cells.encode(cells.getVersion(), attempt));
+    result.wrap(rewritten.getBuffer(), 0, rewritten.size());
+    return true;
   }
 
   @Override
-  public Finding inspect(byte[] record) {
-    Cells cells = new Cells(index, record);
+  public Finding inspect(ByteSlice record) {
+    Cells cells = Cells.load(index, record);
     if (needsRewrite(cells)) {
       return Finding.NEEDS_REWRITE;
     }
@@ -124,7 +128,7 @@ public final class TableMapper implements RecordMapper {
 
   private byte[] write(
       byte @Nullable [] previous, String shape, Row row, boolean replace, long version) {
-    Cells cells = new Cells(index, previous);
+    Cells cells = Cells.load(index, previous);
     boolean inSource = isSource(shape);
     boolean converted = true;
     if (inSource) {
@@ -132,14 +136,13 @@ public final class TableMapper implements RecordMapper {
     } else {
       writeTarget(cells, row, replace, previous == null);
     }
-    byte[] record = cells.encode(version, converted ? attempt : 0);
-    if (record.length > Limits.ROW_BYTES_MAX
-        && (inSource ? source : target).getStoredSize(new Cells(index, record))
-            > Limits.ROW_BYTES_MAX) {
+    ByteWriter record = cells.encode(version, converted ? attempt : 0);
+    if (record.size() > Limits.ROW_BYTES_MAX
+        && (inSource ? source : target).getStoredSize(cells) > Limits.ROW_BYTES_MAX) {
       throw new RefusalException(
           ErrorCode.TOO_LARGE, "the row exceeds the limit of " + Limits.ROW_BYTES_MAX + " bytes");
     }
-    return requireBoundedSize(record);
+    return requireBoundedSize(record).toByteArray();
   }
 
   /** Applies a source-shape write, and returns whether the record is now converted. */
@@ -234,8 +237,8 @@ public final class TableMapper implements RecordMapper {
     return shape.equals(source.getName());
   }
 
-  private static byte[] requireBoundedSize(byte[] record) {
-    if (record.length > RECORD_BYTES_MAX) {
+  private static ByteWriter requireBoundedSize(ByteWriter record) {
+    if (record.size() > RECORD_BYTES_MAX) {
       throw new RefusalException(
           ErrorCode.TOO_LARGE,
           "the row's two shapes exceed the limit of " + RECORD_BYTES_MAX + " bytes");

@@ -1,5 +1,6 @@
 package io.twoshape.plan.spi;
 
+import io.twoshape.core.codec.ByteSlice;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,19 @@ public interface Translator {
 
   /** Returns one value per field, or null to keep {@code text} whole in the unparsed column. */
   @Nullable String @Nullable [] split(String text);
+
+  /**
+   * As {@link #split}, from UTF-8 to the empty {@code fields}, which stay empty if the text is
+   * unparsed. Backfill calls it for every row, so an override that builds no String shortens it.
+   */
+  default void splitUtf8(ByteSlice text, TextFields fields) {
+    @Nullable String[] values = split(text.decodeUtf8());
+    if (values != null) {
+      for (String value : values) {
+        fields.add(value);
+      }
+    }
+  }
 
   /** Returns the text for {@code fields}, of which at least one is not null. */
   String join(@Nullable String[] fields);

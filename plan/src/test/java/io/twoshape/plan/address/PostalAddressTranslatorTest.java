@@ -11,12 +11,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -98,12 +100,32 @@ class PostalAddressTranslatorTest {
     assertKeepsTokens(text);
   }
 
-  /** Splices, truncates and corrupts labelled addresses, which reaches deep into the grammars. */
   @Test
   void keepsEveryTokenOfFuzzedAddresses() {
+    assertThat(fuzzAddresses().stream().filter(text -> assertKeepsTokens(text)).count())
+        .isGreaterThan(10_000);
+  }
+
+  /**
+   * Nodes with equal versions must derive equal values, so a changed result needs a new version.
+   */
+  @Test
+  void resultsChangeOnlyWithTheVersion() {
+    CRC32C checksum = new CRC32C();
+    Stream.concat(ALL.stream().map(Example::text), fuzzAddresses().stream())
+        .map(text -> new String(text.getBytes(StandardCharsets.UTF_8), StandardCharsets.UTF_8))
+        .forEach(
+            text -> checksum.update((splitText(text) + "\n").getBytes(StandardCharsets.UTF_8)));
+
+    assertThat(Map.entry(TRANSLATOR.getVersion(), checksum.getValue()))
+        .isEqualTo(Map.entry(2, 3_860_185_831L));
+  }
+
+  /** Splices, truncates and corrupts labelled addresses, which reaches deep into the grammars. */
+  private static List<String> fuzzAddresses() {
     SplittableRandom random = new SplittableRandom(1);
     String alphabet = " ,\n#-./()'&:019AaÉß\u0000\ud83d";
-    int splitCount = 0;
+    List<String> texts = new ArrayList<>();
     for (int i = 0; i < 200_000; i++) {
       StringBuilder text = new StringBuilder(ALL.get(random.nextInt(ALL.size())).text());
       for (int edits = random.nextInt(1, 4); edits > 0; edits--) {
@@ -115,9 +137,9 @@ class PostalAddressTranslatorTest {
             start + random.nextInt(1 << random.nextInt(7)),
             donor.substring(from, Math.min(donor.length(), from + random.nextInt(8))));
       }
-      splitCount += assertKeepsTokens(text.toString()) ? 1 : 0;
+      texts.add(text.toString());
     }
-    assertThat(splitCount).isGreaterThan(10_000);
+    return texts;
   }
 
   private static boolean assertKeepsTokens(String text) {
