@@ -1,29 +1,69 @@
 package io.twoshape.client.routing;
 
-/** One request of a call to one node. */
-final class Attempt {
+import io.twoshape.rpc.message.ClientMessage.Reply;
+import org.jspecify.annotations.Nullable;
+
+/** One request of a call to one node. While it is in flight, it is in that node's list. */
+final class Attempt extends IntrusiveList.Element<Attempt> implements PendingRequest {
+  final ShardRouter shard;
+  final Call call;
   final NodeState node;
   final long epoch;
   final long sentNanos;
-  private final long timeoutNanos;
-  private final int disconnectCount;
-  long callId;
+
+  /** The call's previous attempt, to any node. */
+  final @Nullable Attempt earlier;
+
+  private final long callId;
   boolean answered;
 
-  Attempt(NodeState node, long epoch, long sentNanos, long timeoutNanos) {
+  /** When the current loss timeout started. */
+  long timeoutStartNanos;
+
+  /**
+   * How many more loss timeouts pass before the request is repeated. The total doubles with each
+   * loss.
+   */
+  int extraTimeoutCount;
+
+  Attempt(long callId, ShardRouter shard, Call call, NodeState node, long epoch, long sentNanos) {
+    this.callId = callId;
+    this.shard = shard;
+    this.call = call;
     this.node = node;
     this.epoch = epoch;
     this.sentNanos = sentNanos;
-    this.timeoutNanos = timeoutNanos;
-    disconnectCount = node.getDisconnectCount();
+    timeoutStartNanos = sentNanos;
+    earlier = call.getLatestAttempt();
+    for (Attempt attempt = earlier; attempt != null; attempt = attempt.earlier) {
+      if (!attempt.answered && attempt.node.id == node.id) {
+        extraTimeoutCount = 2 * extraTimeoutCount + 1;
+      }
+    }
+  }
+
+  @Override
+  public long callId() {
+    return callId;
+  }
+
+  @Override
+  public void onReply(Reply reply) {
+    answered = true;
+    node.attempts.remove(this);
+    node.onRequestAnswered(sentNanos);
+    shard.onReply(this, reply);
   }
 
   /**
    * Returns whether a reply is still expected, so that repeating the request would only add load.
    */
-  boolean isInFlight(long nowNanos) {
-    return !answered
-        && disconnectCount == node.getDisconnectCount()
-        && nowNanos - sentNanos < timeoutNanos;
+  boolean isInFlight() {
+    return linked;
+  }
+
+  /** Returns whether the call has a later attempt at the same site. */
+  boolean isSuperseded() {
+    return !equals(call.findLatestAttempt(node.site));
   }
 }

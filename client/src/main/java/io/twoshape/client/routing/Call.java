@@ -5,50 +5,62 @@ import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.rpc.message.ClientMessage;
 import io.twoshape.rpc.message.Result;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** One operation of the application, over all its attempts. */
-final class Call {
-  /** Just above the second for which a leader may hold a request. */
-  private static final long ATTEMPT_TIMEOUT_NANOS = 1_200_000_000;
-
-  private static final long BACKOFF_NANOS_MIN = 10_000_000;
-  private static final long BACKOFF_NANOS_MAX = 200_000_000;
-
+/**
+ * One operation of the application, over all its attempts. Until it ends, it is in its shard's
+ * list.
+ */
+final class Call extends IntrusiveList.Element<Call> {
   /**
    * Replicas with outdated hints can redirect in a cycle, so further redirects wait for a backoff.
    */
   private static final int IMMEDIATE_REDIRECT_COUNT_MAX = 4;
 
-  /** What the caller specified, apart from the operation. */
-  record Parameters(
-      String table,
-      @Nullable String shape,
-      CallOptions options,
-      long deadlineNanos,
-      Consumer<Outcome> onOutcome) {}
+  /** The call's relation to its shard's {@link RetryQueue}. */
+  enum RetryState {
+    NEVER_DEFERRED,
+    DEFERRED,
+    RELEASED
+  }
 
-  final Parameters parameters;
+  final String table;
+  final @Nullable String shape;
   final Payload payload;
-  final List<Attempt> attempts = new ArrayList<>(2);
+  final CallOptions options;
+  RetryState retryState = RetryState.NEVER_DEFERRED;
+  private final Consumer<Outcome> onOutcome;
   private long deadlineNanos;
-  private long backoffNanos;
-  private long backoffEndNanos;
-  private boolean backingOff;
+  private @Nullable Attempt latestAttempt;
+  private int attemptCount;
   private int redirectCount;
   private @Nullable ErrorCode lastRetryCode;
 
   /** A leader that steps down answers NOT_LEADER for writes that its successor may commit. */
   private boolean mayBeInLog;
 
-  Call(Parameters parameters, Payload payload) {
-    this.parameters = parameters;
+  Call(
+      String table,
+      @Nullable String shape,
+      Payload payload,
+      CallOptions options,
+      long deadlineNanos,
+      Consumer<Outcome> onOutcome) {
+    this.table = table;
+    this.shape = shape;
     this.payload = payload;
-    deadlineNanos = parameters.deadlineNanos;
+    this.options = options;
+    this.deadlineNanos = deadlineNanos;
+    this.onOutcome = onOutcome;
+  }
+
+  boolean isOutstanding() {
+    return linked;
+  }
+
+  void reportOutcome(Result result, EpochSummary epoch) {
+    onOutcome.accept(new Outcome(result, epoch, attemptCount));
   }
 
   /**
@@ -56,55 +68,38 @@ final class Call {
    * decision.
    */
   long computeStamp(EpochSummary shardEpoch) {
-    if (parameters.options.hasFixedEpoch()) {
-      return parameters.options.fixedEpoch();
+    if (options.hasFixedEpoch()) {
+      return options.fixedEpoch();
     }
     return shardEpoch.sealed() ? shardEpoch.number() + 1 : shardEpoch.number();
   }
 
-  @Nullable Attempt findLatestAttempt(Site site) {
-    for (int i = attempts.size() - 1; i >= 0; i--) {
-      if (attempts.get(i).node.site == site) {
-        return attempts.get(i);
-      }
-    }
-    return null;
+  @Nullable Attempt getLatestAttempt() {
+    return latestAttempt;
   }
 
-  /** Adds an attempt whose timeout grows with the number that {@code node} has left unanswered. */
-  Attempt addAttempt(NodeState node, long epoch, long nowNanos) {
-    long timeoutNanos = ATTEMPT_TIMEOUT_NANOS;
-    for (Attempt earlier : attempts) {
-      if (!earlier.answered && earlier.node.id == node.id) {
-        timeoutNanos += ATTEMPT_TIMEOUT_NANOS;
-      }
+  @Nullable Attempt findLatestAttempt(Site site) {
+    Attempt attempt = latestAttempt;
+    while (attempt != null && attempt.node.site != site) {
+      attempt = attempt.earlier;
     }
-    Attempt attempt = new Attempt(node, epoch, nowNanos, timeoutNanos);
-    attempts.add(attempt);
     return attempt;
+  }
+
+  void addAttempt(Attempt attempt) {
+    latestAttempt = attempt;
+    attemptCount++;
   }
 
   ClientMessage.Request createRequest(long callId, int shard, long epoch) {
     return new ClientMessage.Request(
-        callId,
-        shard,
-        epoch,
-        parameters.table,
-        parameters.shape,
-        payload.createOperation(),
-        parameters.options.callerName());
+        callId, shard, epoch, table, shape, payload.createOperation(), options.callerName());
   }
 
   /** Builds a read at epoch 0, which no replica holds. */
   ClientMessage.Request createProbe(long callId, int shard) {
     return new ClientMessage.Request(
-        callId,
-        shard,
-        0,
-        parameters.table,
-        parameters.shape,
-        payload.createProbe(),
-        parameters.options.callerName());
+        callId, shard, 0, table, shape, payload.createProbe(), options.callerName());
   }
 
   /**
@@ -114,10 +109,10 @@ final class Call {
   Result.@Nullable Refused onRetry(ErrorCode code, long shardEpoch) {
     lastRetryCode = code;
     mayBeInLog |= code == ErrorCode.NOT_LEADER;
-    if (!parameters.options.hasFixedEpoch()) {
+    if (!options.hasFixedEpoch()) {
       return null;
     }
-    long stamp = parameters.options.fixedEpoch();
+    long stamp = options.fixedEpoch();
     String message =
         switch (code) {
           case STALE_EPOCH -> "epoch " + stamp + " is stale; the current epoch is " + shardEpoch;
@@ -127,29 +122,24 @@ final class Call {
           default -> null;
         };
     // Only STALE_EPOCH also rules out the other attempts.
-    boolean conclusive =
-        code == ErrorCode.STALE_EPOCH
-            || (!mayBeInLog && attempts.stream().allMatch(attempt -> attempt.answered));
+    boolean conclusive = code == ErrorCode.STALE_EPOCH || (!mayBeInLog && !hasUnansweredAttempt());
     return message != null && conclusive ? new Result.Refused(code, message, 0) : null;
+  }
+
+  private boolean hasUnansweredAttempt() {
+    Attempt attempt = latestAttempt;
+    while (attempt != null && attempt.answered) {
+      attempt = attempt.earlier;
+    }
+    return attempt != null;
   }
 
   boolean tryRedirect() {
     return ++redirectCount <= IMMEDIATE_REDIRECT_COUNT_MAX;
   }
 
-  void startBackoff(long nowNanos, RandomGenerator random) {
-    backoffNanos = Math.min(BACKOFF_NANOS_MAX, Math.max(BACKOFF_NANOS_MIN, 2 * backoffNanos));
-    backoffEndNanos = nowNanos + random.nextLong(backoffNanos / 2, backoffNanos);
-    backingOff = true;
-  }
-
-  void cancelBackoff() {
-    backingOff = false;
+  void resetRedirectCount() {
     redirectCount = 0;
-  }
-
-  boolean isBackingOff(long nowNanos) {
-    return backingOff && nowNanos - backoffEndNanos < 0;
   }
 
   boolean isExpired(long nowNanos) {
@@ -171,7 +161,7 @@ final class Call {
   Result.Refused createAbandonedResult(String reason) {
     String message =
         lastRetryCode == null ? reason : reason + " (last answer: " + lastRetryCode + ")";
-    return payload instanceof Payload.Write && !attempts.isEmpty()
+    return payload instanceof Payload.Write && attemptCount > 0
         ? new Result.Refused(ErrorCode.OUTCOME_UNKNOWN, message + "; the write may have applied", 0)
         : new Result.Refused(ErrorCode.UNAVAILABLE, message, 0);
   }

@@ -24,6 +24,9 @@ final class ClusterView {
   private static final long REFRESH_INTERVAL_NANOS = 250_000_000;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
 
+  /** Longer than a healthy cutover, and shorter than the election or deadline that aborts one. */
+  private static final long RECENT_SEAL_NANOS = 300_000_000;
+
   private record Waiter(long deadlineNanos, Consumer<Optional<ClusterDescription>> onResult) {}
 
   private final EventLoop loop;
@@ -34,6 +37,13 @@ final class ClusterView {
   private List<NodeInfo> contacts;
   private ClusterMap map = new ClusterMap(0, List.of(), List.of(), List.of());
   private EpochSummary epoch = Epoch.INITIAL.summarize();
+
+  // Copies of the map's fields, which save each request two cache misses.
+  private long mapVersion;
+  private int shardCount;
+
+  private boolean sealTimerRunning;
+  private long epochObservedNanos;
   private int lastContactId;
   private long nextRefreshNanos;
   private boolean polling;
@@ -55,11 +65,39 @@ final class ClusterView {
   }
 
   boolean isReady() {
-    return map.getShardCount() > 0 && epoch.number() > 0;
+    return shardCount > 0 && epoch.number() > 0;
   }
 
   ClusterMap getMap() {
     return map;
+  }
+
+  long getEpochObservedNanos() {
+    return epochObservedNanos;
+  }
+
+  long getMapVersion() {
+    return mapVersion;
+  }
+
+  int getShardCount() {
+    return shardCount;
+  }
+
+  /**
+   * Returns whether a cutover has just begun. Its target will almost certainly win the decision, so
+   * calls wait there alone, which halves the burst at the opening.
+   */
+  boolean isSealRecent() {
+    return sealTimerRunning && epoch.sealed();
+  }
+
+  /** Returns true once per seal, when it has ended or is no longer recent. */
+  boolean expireRecentSeal(long nowNanos) {
+    boolean expired =
+        sealTimerRunning && (!epoch.sealed() || nowNanos - epochObservedNanos >= RECENT_SEAL_NANOS);
+    sealTimerRunning &= !expired;
+    return expired;
   }
 
   EpochSummary getEpoch() {
@@ -73,11 +111,13 @@ final class ClusterView {
   void observeEpoch(EpochSummary observed) {
     if (observed.number() > epoch.number()) {
       epoch = observed;
+      epochObservedNanos = loop.nanoTime();
+      sealTimerRunning |= observed.sealed();
     }
   }
 
   void observeMapVersion(int nodeId, long version) {
-    if (version > map.version()) {
+    if (version > mapVersion) {
       refreshFrom(nodeId);
     }
   }
@@ -127,6 +167,8 @@ final class ClusterView {
   void onDescription(ClusterDescription description) {
     if (description.map().version() > map.version()) {
       map = description.map();
+      mapVersion = map.version();
+      shardCount = map.getShardCount();
       network.updateNodes(map.nodes());
       List<NodeInfo> storeNodes = selectStoreNodes(map.nodes());
       storeNodes.forEach(
@@ -142,10 +184,6 @@ final class ClusterView {
   void onDisconnect(int nodeId) {
     if (nodeId == lastContactId) {
       nextRefreshNanos = loop.nanoTime();
-    }
-    NodeState node = nodes.get(nodeId);
-    if (node != null) {
-      node.onDisconnect();
     }
   }
 

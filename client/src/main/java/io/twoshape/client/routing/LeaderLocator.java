@@ -37,6 +37,11 @@ final class LeaderLocator {
   private final BiConsumer<NodeState, Reply> onProbeReply;
   private final Queue<Long> probeCallIds = new ArrayDeque<>(0);
   private @Nullable NodeState leader;
+
+  /** The first replica in version {@code mapVersion} of the cluster map. */
+  private @Nullable NodeState preferredLeader;
+
+  private long mapVersion;
   private boolean searching;
   private long searchStartNanos;
   private long nextProbeNanos;
@@ -72,10 +77,12 @@ final class LeaderLocator {
   /** Replaces the presumed leader, and returns whether it changed. */
   boolean updateLeader(@Nullable NodeState node) {
     boolean changed = !Objects.equals(leader, node);
-    if (changed && leader != null) {
-      leader.onReplaced();
+    if (changed) {
+      if (leader != null) {
+        leader.onReplaced();
+      }
+      leader = node;
     }
-    leader = node;
     searching &= !hasResponsiveLeader();
     return changed;
   }
@@ -109,10 +116,10 @@ final class LeaderLocator {
     nextProbeNanos = nowNanos + intervalNanos;
     // A silent leader may only be overloaded, and probes would keep it so.
     if (leader != null && leader.tryAcquireProbe(nowNanos, PROBE_INTERVAL_NANOS_MAX)) {
-      sendProbe(leader, call);
+      sendProbe(leader, call, nowNanos);
     }
     if (leader == null || leader.tryAcquireSuccessorProbe(nowNanos, intervalNanos)) {
-      probeNextReplica(call);
+      probeNextReplica(call, nowNanos);
     }
     if (elapsedNanos >= REFRESH_AFTER_NANOS) {
       cluster.refreshFromAnyNode();
@@ -128,22 +135,26 @@ final class LeaderLocator {
     if (preferred != null
         && preferred.isSuspected()
         && preferred.tryAcquireProbe(nowNanos, PROBE_INTERVAL_NANOS_MAX)) {
-      sendProbe(preferred, call);
+      sendProbe(preferred, call, nowNanos);
     }
   }
 
   private @Nullable NodeState findPreferredLeader() {
-    List<Integer> replicas = cluster.getMap().getReplicas(site, shard);
-    return replicas.isEmpty() ? null : cluster.findNode(replicas.get(0));
+    if (mapVersion != cluster.getMapVersion()) {
+      mapVersion = cluster.getMapVersion();
+      List<Integer> replicas = cluster.getMap().getReplicas(site, shard);
+      preferredLeader = replicas.isEmpty() ? null : cluster.findNode(replicas.get(0));
+    }
+    return preferredLeader;
   }
 
-  private void probeNextReplica(Call call) {
+  private void probeNextReplica(Call call, long nowNanos) {
     List<Integer> replicas = cluster.getMap().getReplicas(site, shard);
     for (int i = 0; i < replicas.size(); i++) {
       replicaIndex = (replicaIndex + 1) % replicas.size();
       NodeState replica = cluster.findNode(replicas.get(replicaIndex));
       if (replica != null && !isLeader(replica)) {
-        sendProbe(replica, call);
+        sendProbe(replica, call, nowNanos);
         if (!replica.isSuspected()) {
           return;
         }
@@ -151,14 +162,17 @@ final class LeaderLocator {
     }
   }
 
-  private void sendProbe(NodeState node, Call call) {
+  void sendProbe(NodeState node, Call call, long nowNanos) {
     if (probeCallIds.size() == OUTSTANDING_PROBE_COUNT_MAX) {
-      messenger.cancelRequest(probeCallIds.remove());
+      messenger.removeRequest(probeCallIds.remove());
     }
     probeCallIds.add(
         messenger.sendRequest(
             node.id,
             callId -> call.createProbe(callId, shard),
-            reply -> onProbeReply.accept(node, reply)));
+            reply -> {
+              node.onRequestAnswered(nowNanos);
+              onProbeReply.accept(node, reply);
+            }));
   }
 }

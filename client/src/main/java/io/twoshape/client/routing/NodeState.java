@@ -7,42 +7,42 @@ import io.twoshape.core.cluster.Site;
 final class NodeState {
   final int id;
   final Site site;
+
+  /** The attempts in flight, in the order of their timeouts. */
+  final IntrusiveList<Attempt> attempts = new IntrusiveList<>();
+
+  /** Whether the node is in the list of the {@link FailureDetector}. */
+  boolean monitored;
+
+  /** The consecutive ticks with an attempt in flight and no reply. */
+  int silentTickCount;
+
   private boolean suspected;
-  private int disconnectCount;
-  private long lastReplyNanos;
+  private boolean failureConfirmed;
+  private long newestAnsweredSentNanos;
   private long lastProbeNanos;
   private long lastSuccessorProbeNanos;
-  private boolean failureConfirmed;
 
   NodeState(NodeInfo node, long nowNanos) {
     id = node.id();
     site = node.site();
-    lastSuccessorProbeNanos = nowNanos;
-    lastReplyNanos = nowNanos;
+    newestAnsweredSentNanos = nowNanos;
     lastProbeNanos = nowNanos;
+    lastSuccessorProbeNanos = nowNanos;
   }
 
-  /** Returns whether the node has disconnected or been silent, and has not replied since. */
+  /** Returns whether the node has disconnected or ignored a ping, and has not replied since. */
   boolean isSuspected() {
     return suspected;
   }
 
-  int getDisconnectCount() {
-    return disconnectCount;
+  void onPingTimeout() {
+    suspected = true;
   }
 
-  void onReply(long nowNanos) {
-    suspected = false;
-    failureConfirmed = false;
-    lastReplyNanos = nowNanos;
-  }
-
-  /**
-   * Returns since when the node has sent nothing although a request of {@code sentNanos} is
-   * outstanding.
-   */
-  long getSilenceStartNanos(long sentNanos) {
-    return lastReplyNanos - sentNanos > 0 ? lastReplyNanos : sentNanos;
+  void onDisconnect() {
+    failureConfirmed = true;
+    suspected = true;
   }
 
   /** Records that the node has lost the leadership of some shard. */
@@ -50,30 +50,23 @@ final class NodeState {
     failureConfirmed = true;
   }
 
-  /**
-   * A silent node may only be overloaded, so one of its shards asks for a successor per interval,
-   * until one is found.
-   */
-  boolean tryAcquireSuccessorProbe(long nowNanos, long intervalNanos) {
-    if (!failureConfirmed && nowNanos - lastSuccessorProbeNanos < intervalNanos) {
-      return false;
+  void onReply() {
+    suspected = false;
+    failureConfirmed = false;
+    silentTickCount = 0;
+  }
+
+  void onRequestAnswered(long sentNanos) {
+    if (!hasAnsweredRequestSince(sentNanos)) {
+      newestAnsweredSentNanos = sentNanos;
     }
-    lastSuccessorProbeNanos = nowNanos;
-    return true;
-  }
-
-  void onDisconnect() {
-    failureConfirmed = true;
-    suspected = true;
-    disconnectCount++;
   }
 
   /**
-   * Suspects the node unless it replied after {@code sinceNanos}. An overloaded node still replies,
-   * so it causes no probes.
+   * Returns whether the node has answered a request that was sent at or after {@code sentNanos}.
    */
-  void suspectIfSilentSince(long sinceNanos) {
-    suspected |= lastReplyNanos - sinceNanos <= 0;
+  boolean hasAnsweredRequestSince(long sentNanos) {
+    return newestAnsweredSentNanos - sentNanos >= 0;
   }
 
   /**
@@ -85,6 +78,18 @@ final class NodeState {
       return false;
     }
     lastProbeNanos = nowNanos;
+    return true;
+  }
+
+  /**
+   * A silent node may only be overloaded, so one of its shards asks for a successor per interval,
+   * until one is found.
+   */
+  boolean tryAcquireSuccessorProbe(long nowNanos, long intervalNanos) {
+    if (!failureConfirmed && nowNanos - lastSuccessorProbeNanos < intervalNanos) {
+      return false;
+    }
+    lastSuccessorProbeNanos = nowNanos;
     return true;
   }
 }

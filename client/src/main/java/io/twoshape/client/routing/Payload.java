@@ -1,18 +1,55 @@
 package io.twoshape.client.routing;
 
+import io.twoshape.core.cluster.ClusterMap;
+import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
+import io.twoshape.core.row.RefusalException;
 import io.twoshape.rpc.message.Operation;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** The operation of a call, which for a write depends on the state of its session. */
+/** The operation of a call. */
 sealed interface Payload {
+  /** Validates the operation and returns its shard, or throws a RefusalException. */
+  int selectShard(int shardCount);
+
   Operation createOperation();
 
   /** Returns a small read of the same shard, whose reply identifies the leader. */
   Operation createProbe();
 
-  /** A get or a scan. */
-  record Read(Operation operation) implements Payload {
+  /** A read of one row. */
+  record Get(String key) implements Payload {
+    @Override
+    public int selectShard(int shardCount) {
+      RequestValidator.validateKey(key);
+      return ClusterMap.computeShard(key, shardCount);
+    }
+
+    @Override
+    public Operation createOperation() {
+      return new Operation.Get(key);
+    }
+
+    @Override
+    public Operation createProbe() {
+      return createOperation();
+    }
+  }
+
+  /** A read of one page. */
+  record Scan(int shard, Operation.Scan operation) implements Payload {
+    @Override
+    public int selectShard(int shardCount) {
+      RequestValidator.validateKey(operation.afterKey());
+      if (shard < 0 || shard >= shardCount) {
+        throw new RefusalException(
+            ErrorCode.BAD_REQUEST, "shard " + shard + " is not in 0.." + (shardCount - 1));
+      }
+      return shard;
+    }
+
     @Override
     public Operation createOperation() {
       return operation;
@@ -20,17 +57,50 @@ sealed interface Payload {
 
     @Override
     public Operation createProbe() {
-      return operation instanceof Operation.Scan scan
-          ? new Operation.Scan(scan.afterKey(), 1, false)
-          : operation;
+      return new Operation.Scan(operation.afterKey(), 1, false);
     }
   }
 
   /** A write, bound to one session and sequence for all its attempts. */
-  record Write(Session session, long sequence, List<Mutation> mutations) implements Payload {
+  final class Write implements Payload {
+    private final List<Mutation> mutations;
+    private @Nullable Session session;
+    private long sequence;
+
+    Write(List<Mutation> mutations) {
+      this.mutations = List.copyOf(mutations);
+    }
+
+    @Override
+    public int selectShard(int shardCount) {
+      RequestValidator.validateMutations(mutations);
+      int shard = ClusterMap.computeShard(mutations.get(0).key(), shardCount);
+      for (int i = 1; i < mutations.size(); i++) {
+        if (ClusterMap.computeShard(mutations.get(i).key(), shardCount) != shard) {
+          throw new RefusalException(
+              ErrorCode.BAD_REQUEST,
+              "the keys of mutations 0 and " + i + " belong to different shards");
+        }
+      }
+      return shard;
+    }
+
+    void joinSession(Session joined) {
+      session = joined;
+      sequence = joined.allocateSequence();
+    }
+
+    Session getSession() {
+      return Objects.requireNonNull(session, "the write has no session");
+    }
+
+    long getSequence() {
+      return sequence;
+    }
+
     @Override
     public Operation createOperation() {
-      return session.createWrite(sequence, mutations);
+      return getSession().createWrite(sequence, mutations);
     }
 
     @Override

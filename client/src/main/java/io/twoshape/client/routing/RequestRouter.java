@@ -1,6 +1,5 @@
 package io.twoshape.client.routing;
 
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.row.ErrorCode;
@@ -8,20 +7,15 @@ import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
-import io.twoshape.core.runtime.Peer;
 import io.twoshape.rpc.message.ClientMessage;
 import io.twoshape.rpc.message.ClientMessage.ClusterDescription;
 import io.twoshape.rpc.message.ClientMessage.Reply;
 import io.twoshape.rpc.message.Operation;
 import io.twoshape.rpc.message.Result;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,26 +26,14 @@ import org.jspecify.annotations.Nullable;
  * and never inside the method that it was passed to.
  */
 public final class RequestRouter {
-  /**
-   * One timer serves all deadlines, backoffs and probes. It runs only while calls are outstanding.
-   */
-  private static final Duration TICK_INTERVAL = Duration.ofMillis(25);
-
   private static final String CLOSED_MESSAGE = "the client is closed";
 
   private final EventLoop loop;
   private final RouterSettings settings;
   private final ClusterView cluster;
   private final Messenger messenger;
-  private final @Nullable ShardRouter[] shards = new ShardRouter[ClusterMap.SHARD_COUNT_MAX];
-
-  /** The shards that have calls. */
-  private final BitSet activeShards = new BitSet();
-
-  private final List<Runnable> eventsWhileFrozen = new ArrayList<>();
+  private final Dispatcher dispatcher;
   private int outstandingCallCount;
-  private boolean tickScheduled;
-  private boolean frozen;
   private boolean closed;
 
   /**
@@ -64,8 +46,7 @@ public final class RequestRouter {
     this.settings = settings;
     cluster = new ClusterView(loop, network, seeds);
     messenger = new Messenger(network, loop.getRandom());
-    network.register(ClientMessage.PROTOCOL, this::onMessage);
-    network.addDisconnectListener(this::onDisconnect);
+    dispatcher = new Dispatcher(loop, network, cluster, messenger);
   }
 
   /** Returns the newest epoch seen, which is number 0 before the first reply. */
@@ -92,13 +73,7 @@ public final class RequestRouter {
       String key,
       CallOptions options,
       Consumer<Outcome> onOutcome) {
-    submitCall(
-        createParameters(table, shape, options, onOutcome),
-        () -> {
-          RequestValidator.validateKey(key);
-          return computeShard(key);
-        },
-        sessions -> new Payload.Read(new Operation.Get(key)));
+    submitCall(table, shape, new Payload.Get(key), options, onOutcome);
   }
 
   /** Reads one page of {@code shard}. */
@@ -109,18 +84,7 @@ public final class RequestRouter {
       Operation.Scan scan,
       CallOptions options,
       Consumer<Outcome> onOutcome) {
-    submitCall(
-        createParameters(table, shape, options, onOutcome),
-        () -> {
-          RequestValidator.validateKey(scan.afterKey());
-          int shardCount = cluster.getMap().getShardCount();
-          if (shard < 0 || shard >= shardCount) {
-            throw new RefusalException(
-                ErrorCode.BAD_REQUEST, "shard " + shard + " is not in 0.." + (shardCount - 1));
-          }
-          return shard;
-        },
-        sessions -> new Payload.Read(scan));
+    submitCall(table, shape, new Payload.Scan(shard, scan), options, onOutcome);
   }
 
   /** Applies {@code mutations} atomically. Their keys must belong to one shard. */
@@ -130,14 +94,7 @@ public final class RequestRouter {
       List<Mutation> mutations,
       CallOptions options,
       Consumer<Outcome> onOutcome) {
-    List<Mutation> batch = List.copyOf(mutations);
-    submitCall(
-        createParameters(table, shape, options, onOutcome),
-        () -> {
-          RequestValidator.validateMutations(batch);
-          return computeBatchShard(batch);
-        },
-        sessions -> sessions.allocateWrite(options.session(), batch));
+    submitCall(table, shape, new Payload.Write(mutations), options, onOutcome);
   }
 
   /**
@@ -162,7 +119,7 @@ public final class RequestRouter {
     loop.schedule(
         timeout,
         () -> {
-          if (messenger.cancelRequest(sentCallId)) {
+          if (messenger.removeRequest(sentCallId) != null) {
             onReply.accept(Optional.empty());
           }
         });
@@ -173,7 +130,7 @@ public final class RequestRouter {
    * nothing.
    */
   public void freeze() {
-    frozen = true;
+    dispatcher.freeze();
   }
 
   /**
@@ -181,62 +138,52 @@ public final class RequestRouter {
    * timeouts.
    */
   public void thaw() {
-    frozen = false;
-    forEachActiveShard(shard -> shard.resetDeadlines(computeDeadlineNanos()));
-    dispatchCalls();
-    List<Runnable> events = List.copyOf(eventsWhileFrozen);
-    eventsWhileFrozen.clear();
-    events.forEach(Runnable::run);
-    scheduleTick();
+    dispatcher.thaw(computeDeadlineNanos());
   }
 
   /** Ends the outstanding calls as a timeout would, and refuses new ones. */
   public void close() {
     closed = true;
     cluster.completeWaiters(Optional.empty());
-    forEachActiveShard(shard -> shard.abandonCalls(call -> true, () -> CLOSED_MESSAGE));
+    dispatcher.abandonCalls(CLOSED_MESSAGE);
   }
 
-  private Call.Parameters createParameters(
-      String table, @Nullable String shape, CallOptions options, Consumer<Outcome> onOutcome) {
-    return new Call.Parameters(
-        table,
-        shape,
-        options,
-        computeDeadlineNanos(),
-        outcome -> {
-          outstandingCallCount--;
-          onOutcome.accept(outcome);
-        });
-  }
-
-  /**
-   * Admits a call. {@code selectShard} runs once the map is known, and may throw a
-   * RefusalException.
-   */
   private void submitCall(
-      Call.Parameters parameters,
-      IntSupplier selectShard,
-      Function<SessionAllocator, Payload> createPayload) {
+      String table,
+      @Nullable String shape,
+      Payload payload,
+      CallOptions options,
+      Consumer<Outcome> onOutcome) {
     outstandingCallCount++;
+    Call call =
+        new Call(
+            table,
+            shape,
+            payload,
+            options,
+            computeDeadlineNanos(),
+            outcome -> {
+              outstandingCallCount--;
+              onOutcome.accept(outcome);
+            });
     if (closed) {
-      refuseCall(parameters, ErrorCode.UNAVAILABLE, CLOSED_MESSAGE);
+      refuseCall(call, ErrorCode.UNAVAILABLE, CLOSED_MESSAGE);
     } else if (outstandingCallCount > settings.outstandingCallCountMax()) {
       refuseCall(
-          parameters,
+          call,
           ErrorCode.OVERLOADED,
           "the client already has " + settings.outstandingCallCountMax() + " outstanding requests");
     } else if (cluster.isReady()) {
-      startCall(parameters, selectShard, createPayload);
+      startCall(call);
     } else {
       cluster.awaitDescription(
-          parameters.deadlineNanos(),
+          call.getDeadlineNanos(),
           description -> {
             if (description.isPresent() && !closed) {
-              startCall(parameters, selectShard, createPayload);
+              startCall(call);
             } else {
               refuseCall(
-                  parameters,
+                  call,
                   ErrorCode.UNAVAILABLE,
                   closed ? CLOSED_MESSAGE : "no seed node answered before the timeout");
             }
@@ -244,112 +191,23 @@ public final class RequestRouter {
     }
   }
 
-  private void startCall(
-      Call.Parameters parameters,
-      IntSupplier selectShard,
-      Function<SessionAllocator, Payload> createPayload) {
-    int shardIndex;
+  private void startCall(Call call) {
+    int shard;
     try {
-      RequestValidator.validateNames(parameters);
-      shardIndex = selectShard.getAsInt();
+      RequestValidator.validateNames(call);
+      shard = call.payload.selectShard(cluster.getShardCount());
     } catch (RefusalException e) {
-      refuseCall(parameters, e.getCode(), e.getMessage());
+      refuseCall(call, e.getCode(), e.getMessage());
       return;
     }
-    ShardRouter shard = getShard(shardIndex);
-    Call call = new Call(parameters, createPayload.apply(shard.getSessions()));
-    shard.addCall(call);
-
-    if (!frozen) {
-      shard.dispatchCall(call);
-      scheduleTick();
-    }
+    dispatcher.startCall(shard, call);
   }
 
-  private void refuseCall(Call.Parameters parameters, ErrorCode code, String message) {
-    Outcome outcome = new Outcome(new Result.Refused(code, message, 0), getEpoch(), 0);
-    loop.execute(() -> parameters.onOutcome().accept(outcome));
-  }
-
-  private int computeShard(String key) {
-    return ClusterMap.computeShard(key, cluster.getMap().getShardCount());
-  }
-
-  private int computeBatchShard(List<Mutation> mutations) {
-    int shard = computeShard(mutations.get(0).key());
-    for (int i = 1; i < mutations.size(); i++) {
-      if (computeShard(mutations.get(i).key()) != shard) {
-        throw new RefusalException(
-            ErrorCode.BAD_REQUEST,
-            "the keys of mutations 0 and " + i + " belong to different shards");
-      }
-    }
-    return shard;
+  private void refuseCall(Call call, ErrorCode code, String message) {
+    loop.execute(() -> call.reportOutcome(new Result.Refused(code, message, 0), getEpoch()));
   }
 
   private long computeDeadlineNanos() {
     return loop.nanoTime() + settings.timeout().toNanos();
-  }
-
-  private void onMessage(Peer sender, ClientMessage message) {
-    if (frozen) {
-      eventsWhileFrozen.add(() -> onMessage(sender, message));
-    } else if (message instanceof ClusterDescription description) {
-      cluster.onDescription(description);
-    } else if (message instanceof Reply reply) {
-      NodeState node = cluster.findNode(sender.id());
-      boolean recovered = node != null && node.isSuspected();
-      if (node != null) {
-        node.onReply(loop.nanoTime());
-      }
-      messenger.onReply(reply);
-      if (recovered) {
-        dispatchCalls();
-      }
-    }
-  }
-
-  private void onDisconnect(int nodeId) {
-    cluster.onDisconnect(nodeId);
-    dispatchCalls();
-  }
-
-  private void dispatchCalls() {
-    if (!frozen) {
-      forEachActiveShard(ShardRouter::dispatchCalls);
-    }
-  }
-
-  private void scheduleTick() {
-    if (!tickScheduled && !activeShards.isEmpty()) {
-      tickScheduled = true;
-      loop.schedule(TICK_INTERVAL, this::onTick);
-    }
-  }
-
-  private void onTick() {
-    tickScheduled = false;
-    if (!frozen) {
-      long now = loop.nanoTime();
-      forEachActiveShard(shard -> shard.onTick(now));
-      scheduleTick();
-    }
-  }
-
-  private void forEachActiveShard(Consumer<ShardRouter> action) {
-    for (int index = activeShards.nextSetBit(0);
-        index >= 0;
-        index = activeShards.nextSetBit(index + 1)) {
-      action.accept(getShard(index));
-    }
-  }
-
-  private ShardRouter getShard(int index) {
-    ShardRouter shard = shards[index];
-    if (shard == null) {
-      shard = new ShardRouter(loop, cluster, messenger, index, activeShards);
-      shards[index] = shard;
-    }
-    return shard;
   }
 }

@@ -31,15 +31,15 @@ final class RequestValidator {
 
   private RequestValidator() {}
 
-  static void validateNames(Call.Parameters parameters) {
-    String shape = parameters.shape();
-    if (parameters.table().length() > NAME_LENGTH_MAX
+  static void validateNames(Call call) {
+    String shape = call.shape;
+    if (call.table.length() > NAME_LENGTH_MAX
         || (shape != null && shape.length() > NAME_LENGTH_MAX)) {
       throw new RefusalException(
           ErrorCode.BAD_REQUEST,
           "table or shape is longer than " + NAME_LENGTH_MAX + " characters");
     }
-    String callerName = parameters.options().callerName();
+    String callerName = call.options.callerName();
     if (callerName != null && !ClientNames.isValid(callerName)) {
       throw new RefusalException(ErrorCode.BAD_REQUEST, ClientNames.RULE);
     }

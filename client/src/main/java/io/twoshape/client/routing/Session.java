@@ -53,7 +53,7 @@ final class Session {
     }
     do {
       completedBelow++;
-    } while (completedOutOfOrder.remove(completedBelow));
+    } while (completedBelow < nextSequence && completedOutOfOrder.remove(completedBelow));
   }
 
   /** Records a committed write. Attempts that the shard never logged do not postpone eviction. */

@@ -1,11 +1,9 @@
 package io.twoshape.client.routing;
 
 import io.twoshape.core.row.ErrorCode;
-import io.twoshape.core.row.Mutation;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.rpc.message.Result;
 import io.twoshape.rpc.message.SessionId;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,13 +20,12 @@ final class SessionAllocator {
   }
 
   /**
-   * Binds {@code mutations} to the first sequence of {@code callerSession} or, if that is null, to
-   * the next of the client's own.
+   * Binds {@code write} to the first sequence of {@code callerSession} or, if that is null, to the
+   * next of the client's own.
    */
-  Payload.Write allocateWrite(@Nullable SessionId callerSession, List<Mutation> mutations) {
-    Session session =
-        callerSession == null ? getUsableSession() : new Session(callerSession, loop.nanoTime());
-    return new Payload.Write(session, session.allocateSequence(), mutations);
+  void assignSession(Payload.Write write, @Nullable SessionId callerSession) {
+    write.joinSession(
+        callerSession == null ? getUsableSession() : new Session(callerSession, loop.nanoTime()));
   }
 
   private Session getUsableSession() {
@@ -41,13 +38,13 @@ final class SessionAllocator {
   }
 
   void completeWrite(Payload.Write write, Result result) {
-    write.session().completeSequence(write.sequence());
+    write.getSession().completeSequence(write.getSequence());
     if (result instanceof Result.Written) {
-      write.session().markUsed(loop.nanoTime());
+      write.getSession().markUsed(loop.nanoTime());
     } else if (result instanceof Result.Refused refused
         && refused.code() == ErrorCode.OUTCOME_UNKNOWN
         && refused.detail() > 0) {
-      write.session().markExpired();
+      write.getSession().markExpired();
       watermarkMillis = Math.max(watermarkMillis, refused.detail());
     }
   }

@@ -1,6 +1,5 @@
 package io.twoshape.client.routing;
 
-import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.row.ErrorCode;
@@ -8,125 +7,120 @@ import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.rpc.message.ClientMessage.Reply;
 import io.twoshape.rpc.message.Result;
 import java.util.BitSet;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Set;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Drives the calls of one shard to their outcomes. Every event ends in {@link #dispatchCall}, which
  * is idempotent: it sends only what the current epoch and leaders require and is not yet in flight.
+ * All calls are visited only when a leader or the epoch has changed.
  */
 final class ShardRouter {
-  /**
-   * Below an election timeout, so the search is running when a frozen leader's successor appears.
-   */
-  private static final long SILENCE_NANOS_MAX = 200_000_000;
+  /** After a hold of this length, repeating the request at once cannot spin. */
+  private static final long LONG_HOLD_NANOS = 200_000_000;
 
-  /**
-   * How often an unchanged announcement reopens the connection to the standby, should it have
-   * closed.
-   */
-  private static final long WARM_UP_INTERVAL_NANOS = 1_000_000_000;
+  private static final long NOT_STALLED = -1;
 
   private final EventLoop loop;
   private final ClusterView cluster;
   private final Messenger messenger;
+  private final FailureDetector detector;
   private final int shard;
   private final BitSet activeShards;
+
+  /** In the order of their deadlines. */
+  private final IntrusiveList<Call> calls = new IntrusiveList<>();
+
+  private final ShardView view;
   private final SessionAllocator sessions;
-  private final LeaderLocator locatorA;
-  private final LeaderLocator locatorB;
-  private final Set<Call> calls = new LinkedHashSet<>();
-  private int announcedLeaderId;
-  private long nextWarmUpNanos;
 
-  /** Until then no call needs attention, so a backlog adds no work to each tick. */
-  private long nextCheckNanos;
+  /** Null until the first backoff, since a client may use thousands of shards. */
+  private @Nullable RetryQueue retries;
 
-  /** The shard's own epoch, while it is known to be unable to reach the cluster's newest. */
-  private @Nullable EpochSummary fallbackEpoch;
+  /** The epoch in which a call first found no responsive leader. */
+  private long stalledEpoch = NOT_STALLED;
 
   /** Creates a router that keeps its bit in {@code activeShards} set while it has calls. */
   ShardRouter(
-      EventLoop loop, ClusterView cluster, Messenger messenger, int shard, BitSet activeShards) {
-    this.activeShards = activeShards;
+      EventLoop loop,
+      ClusterView cluster,
+      Messenger messenger,
+      FailureDetector detector,
+      int shard,
+      BitSet activeShards) {
     this.loop = loop;
     this.cluster = cluster;
     this.messenger = messenger;
+    this.detector = detector;
     this.shard = shard;
+    this.activeShards = activeShards;
+    view = new ShardView(loop, cluster, messenger, shard, this::dispatchCalls);
     sessions = new SessionAllocator(loop);
-    locatorA = new LeaderLocator(cluster, messenger, shard, Site.A, this::onProbeReply);
-    locatorB = new LeaderLocator(cluster, messenger, shard, Site.B, this::onProbeReply);
-  }
-
-  SessionAllocator getSessions() {
-    return sessions;
   }
 
   void addCall(Call call) {
-    if (calls.isEmpty()) {
-      activeShards.set(shard);
-      nextCheckNanos = call.getDeadlineNanos();
+    if (call.payload instanceof Payload.Write write) {
+      sessions.assignSession(write, call.options.session());
     }
-    calls.add(call);
+    activeShards.set(shard);
+    calls.addLast(call);
   }
 
   void dispatchCalls() {
+    stalledEpoch = NOT_STALLED;
     calls.forEach(this::dispatchCall);
+  }
+
+  void onNodeRecovered(NodeState node) {
+    if (stalledEpoch != NOT_STALLED && view.getLocator(node.site).isLeader(node)) {
+      dispatchCalls();
+    }
   }
 
   void resetDeadlines(long deadlineNanos) {
     calls.forEach(call -> call.setDeadlineNanos(deadlineNanos));
   }
 
-  void abandonCalls(Predicate<Call> filter, Supplier<String> reason) {
-    for (Call call : List.copyOf(calls)) {
-      if (filter.test(call)) {
-        completeCall(call, call.createAbandonedResult(reason.get()), cluster.getEpoch());
-      }
+  void abandonCalls(String reason) {
+    for (Call call = calls.peekFirst(); call != null; call = calls.peekFirst()) {
+      completeCall(call, call.createAbandonedResult(reason), cluster.getEpoch());
     }
   }
 
-  /** Detects silent nodes, retries and enforces deadlines. */
+  /** Enforces deadlines, and continues the search for a leader and the deferred retries. */
   void onTick(long nowNanos) {
-    if (nowNanos - nextCheckNanos < 0) {
+    Call oldest = calls.peekFirst();
+    for (; oldest != null && oldest.isExpired(nowNanos); oldest = calls.peekFirst()) {
+      String reason = "shard " + shard + " did not serve the request before the timeout";
+      completeCall(oldest, oldest.createAbandonedResult(reason), cluster.getEpoch());
+    }
+    if (oldest == null) {
       return;
     }
-    nextCheckNanos = nowNanos + SILENCE_NANOS_MAX;
-    boolean anyExpired = false;
-    long silenceStartNanos = nowNanos - SILENCE_NANOS_MAX;
-    for (Call call : calls) {
-      for (Attempt attempt : call.attempts) {
-        if (attempt.isInFlight(nowNanos) && attempt.sentNanos - silenceStartNanos <= 0) {
-          attempt.node.suspectIfSilentSince(silenceStartNanos);
-        }
-      }
-      dispatchCall(call);
-      anyExpired |= call.isExpired(nowNanos);
+    if (stalledEpoch == view.getEpoch().number()) {
+      view.searchLeaders(oldest, nowNanos);
+    } else if (stalledEpoch != NOT_STALLED) {
+      dispatchCalls();
     }
-    if (anyExpired) {
-      abandonCalls(
-          call -> call.isExpired(nowNanos),
-          () -> "shard " + shard + " did not serve the request before the timeout");
+    if (retries != null) {
+      retries.onTick(nowNanos);
     }
+  }
+
+  void pingNode(NodeState node, Call call, long nowNanos) {
+    view.getLocator(node.site).sendProbe(node, call, nowNanos);
   }
 
   void dispatchCall(Call call) {
     long now = loop.nanoTime();
-    if (call.isBackingOff(now) || call.isExpired(now)) {
-      requireCheckBy(now);
+    if (call.retryState == Call.RetryState.DEFERRED || call.isExpired(now)) {
       return;
     }
-    requireCheckBy(call.getDeadlineNanos());
-    EpochSummary epoch = getEpoch();
+    EpochSummary epoch = view.getEpoch();
     long stamp = call.computeStamp(epoch);
-    // Either site may win the decision. Both hold the request, so it completes as soon as one
-    // opens.
     boolean awaitsDecision = epoch.sealed() && stamp > epoch.number();
-    dispatchToSite(call, epoch.primarySite(), stamp, awaitsDecision, now);
+    if (!awaitsDecision || !cluster.isSealRecent()) {
+      dispatchToSite(call, epoch.primarySite(), stamp, awaitsDecision, now);
+    }
     if (awaitsDecision) {
       dispatchToSite(call, epoch.primarySite().getOther(), stamp, awaitsDecision, now);
     }
@@ -134,12 +128,12 @@ final class ShardRouter {
 
   private void dispatchToSite(
       Call call, Site site, long stamp, boolean awaitsDecision, long nowNanos) {
-    LeaderLocator locator = getLocator(site);
-    if (!locator.hasResponsiveLeader()) {
-      locator.searchLeader(call, nowNanos);
-      requireCheckBy(nowNanos);
-    } else {
+    LeaderLocator locator = view.getLocator(site);
+    if (locator.hasResponsiveLeader()) {
       locator.probePreferredLeader(call, nowNanos);
+    } else {
+      locator.searchLeader(call, nowNanos);
+      stalledEpoch = stalledEpoch == NOT_STALLED ? view.getEpoch().number() : stalledEpoch;
     }
     NodeState leader = locator.getLeader();
     if (leader == null) {
@@ -148,41 +142,43 @@ final class ShardRouter {
     Attempt latest = call.findLatestAttempt(site);
     boolean due;
     if (latest != null && locator.isLeader(latest.node) && latest.epoch == stamp) {
-      due = !leader.isSuspected() && !latest.isInFlight(nowNanos);
+      due = !leader.isSuspected() && !latest.isInFlight();
     } else {
       // The suspicion of a standby node may be old, and a probe would add a round trip to the
       // cutover.
       due = !leader.isSuspected() || awaitsDecision;
     }
-    requireCheckBy(
-        leader.getSilenceStartNanos(due || latest == null ? nowNanos : latest.sentNanos)
-            + SILENCE_NANOS_MAX);
     if (due) {
-      Attempt attempt = call.addAttempt(leader, stamp, nowNanos);
-      attempt.callId =
-          messenger.sendRequest(
-              leader.id,
-              callId -> call.createRequest(callId, shard, stamp),
-              reply -> onReply(call, attempt, reply));
+      Attempt attempt =
+          new Attempt(messenger.allocateCallId(), this, call, leader, stamp, nowNanos);
+      call.addAttempt(attempt);
+      detector.monitorAttempt(attempt);
+      messenger.sendAttempt(attempt, call.createRequest(attempt.callId(), shard, stamp));
     }
   }
 
-  private void requireCheckBy(long nanos) {
-    if (nanos - nextCheckNanos < 0) {
-      nextCheckNanos = nanos;
+  void onReply(Attempt attempt, Reply reply) {
+    Call call = attempt.call;
+    // Outdated hints would move the leader back and forth, and each move resends every call.
+    boolean outdated = reply.result() instanceof Result.Retry && attempt.isSuperseded();
+    boolean leaderChanged = !outdated && view.observeLeaders(attempt.node, reply);
+    view.observeVersions(attempt.node, reply);
+    Result result = reply.result();
+    if (result instanceof Result.Retry retry) {
+      result = call.onRetry(retry.code(), reply.epoch().number());
+      if (!outdated) {
+        view.observeRefusal(attempt.node, retry.code(), reply.epoch());
+      }
+      if (result == null && !outdated && needsBackoff(attempt, retry.code())) {
+        deferCall(call);
+      }
     }
-  }
-
-  private void onReply(Call call, Attempt attempt, Reply reply) {
-    attempt.answered = true;
-    boolean leaderChanged = observeReply(attempt.node, reply);
-    Result result =
-        reply.result() instanceof Result.Retry retry
-            ? prepareRetry(call, attempt, retry.code(), reply.epoch())
-            : reply.result();
     if (result == null) {
       dispatchCall(call);
     } else {
+      if (retries != null) {
+        retries.onCallServed(call);
+      }
       completeCall(call, result, reply.epoch());
     }
     if (leaderChanged) {
@@ -190,84 +186,44 @@ final class ShardRouter {
     }
   }
 
-  /** Decides when the call is sent again. Returns a refusal if it must end instead. */
-  private @Nullable Result prepareRetry(
-      Call call, Attempt attempt, ErrorCode code, EpochSummary replyEpoch) {
-    boolean fromPrimary = attempt.node.site == getEpoch().primarySite();
-    if (code == ErrorCode.EPOCH_AHEAD
-        && fromPrimary
-        && replyEpoch.number() > 0
-        && replyEpoch.number() < cluster.getEpoch().number()) {
-      fallbackEpoch = replyEpoch;
-    }
-    EpochSummary epoch = getEpoch();
+  /** Returns false if the next attempt differs from {@code attempt} in its stamp or its node. */
+  private boolean needsBackoff(Attempt attempt, ErrorCode code) {
+    Call call = attempt.call;
+    EpochSummary epoch = view.getEpoch();
     boolean siteChanged = !epoch.sealed() && attempt.node.site != epoch.primarySite();
     if (siteChanged || call.computeStamp(epoch) != attempt.epoch) {
-      call.cancelBackoff();
-    } else if (getLocator(attempt.node.site).isLeader(attempt.node) || !call.tryRedirect()) {
-      // After a long hold, repeating the request at once cannot spin.
-      if (code == ErrorCode.OVERLOADED || loop.nanoTime() - attempt.sentNanos < SILENCE_NANOS_MAX) {
-        call.startBackoff(loop.nanoTime(), loop.getRandom());
-      }
-    }
-    return call.onRetry(code, replyEpoch.number());
-  }
-
-  private void onProbeReply(NodeState sender, Reply reply) {
-    observeReply(sender, reply);
-    dispatchCalls();
-  }
-
-  /** Learns epochs and routes from a reply, and returns whether a leader changed. */
-  private boolean observeReply(NodeState sender, Reply reply) {
-    boolean leaderChanged = getLocator(sender.site).observeResult(sender, reply.result());
-    leaderChanged |= observeStandbyLeader(reply.otherSiteLeaderId());
-    cluster.observeEpoch(reply.epoch());
-    cluster.observeMapVersion(sender.id, reply.mapVersion());
-    if (fallbackEpoch != null && reply.epoch().number() > fallbackEpoch.number()) {
-      fallbackEpoch = null;
-    }
-    return leaderChanged;
-  }
-
-  /** Prepares the route that a cutover would use, and returns whether its leader changed. */
-  private boolean observeStandbyLeader(int nodeId) {
-    if (nodeId == NodeInfo.NO_NODE
-        || (nodeId == announcedLeaderId && loop.nanoTime() - nextWarmUpNanos < 0)) {
+      call.resetRedirectCount();
       return false;
     }
-    NodeState node = cluster.findNode(nodeId);
-    // The primary site's own replicas know their leader better than the standby does.
-    if (node == null || node.site == getEpoch().primarySite()) {
+    if (!view.getLocator(attempt.node.site).isLeader(attempt.node) && call.tryRedirect()) {
       return false;
     }
-    announcedLeaderId = nodeId;
-    nextWarmUpNanos = loop.nanoTime() + WARM_UP_INTERVAL_NANOS;
-    messenger.openConnection(nodeId);
-    return getLocator(node.site).updateLeader(node);
+    return code == ErrorCode.OVERLOADED || loop.nanoTime() - attempt.sentNanos < LONG_HOLD_NANOS;
+  }
+
+  private void deferCall(Call call) {
+    if (retries == null) {
+      retries = new RetryQueue(loop.getRandom(), this::dispatchCall);
+    }
+    retries.deferCall(call, loop.nanoTime());
   }
 
   private void completeCall(Call call, Result result, EpochSummary epoch) {
-    if (!calls.remove(call)) {
-      return; // The callback of an earlier call closed the router.
+    calls.remove(call);
+    if (calls.isEmpty()) {
+      activeShards.clear(shard);
+      stalledEpoch = NOT_STALLED;
+      retries = null;
     }
-    activeShards.set(shard, !calls.isEmpty());
-    for (Attempt attempt : call.attempts) {
+    for (Attempt attempt = call.getLatestAttempt(); attempt != null; attempt = attempt.earlier) {
       if (!attempt.answered) {
-        messenger.cancelRequest(attempt.callId);
+        attempt.node.attempts.remove(attempt);
+        messenger.removeRequest(attempt.callId());
       }
     }
     if (call.payload instanceof Payload.Write write) {
       sessions.completeWrite(write, result);
     }
-    call.parameters.onOutcome().accept(new Outcome(result, epoch, call.attempts.size()));
-  }
-
-  private EpochSummary getEpoch() {
-    return fallbackEpoch == null ? cluster.getEpoch() : fallbackEpoch;
-  }
-
-  private LeaderLocator getLocator(Site site) {
-    return site == Site.A ? locatorA : locatorB;
+    call.reportOutcome(result, epoch);
   }
 }

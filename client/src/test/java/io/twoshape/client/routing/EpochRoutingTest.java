@@ -27,13 +27,52 @@ class EpochRoutingTest extends RouterFixture {
 
   @ParameterizedTest
   @EnumSource(Site.class)
-  void waitsAtBothSitesForTheDecision(Site decidedSite) {
+  void waitsAtTheTargetAloneDuringAShortSeal(Site decidedSite) {
     installEpoch(6, Site.A, true);
     submitWrite(CallOptions.DEFAULT);
-    runForMillis(24);
+    runForMillis(70);
     assertThat(deliveries)
         .extracting(Delivery::nodeId, delivery -> delivery.request().epoch())
-        .containsExactly(tuple(1, 5L), tuple(1, 7L), tuple(5, 7L));
+        .containsExactly(tuple(1, 5L), tuple(5, 7L));
+
+    installEpoch(7, decidedSite, false);
+    runForMillis(24);
+    assertThat(outcomes)
+        .extracting(Outcome::result)
+        .containsExactly(new Result.Written(1, 7, decidedSite));
+    assertThat(deliveries).hasSize(decidedSite == Site.B ? 2 : 3);
+  }
+
+  @Test
+  void returnsToTheSourceAfterAnAbortThatTheTargetDoesNotReport() {
+    installEpoch(6, Site.A, true);
+    submitWrite(CallOptions.DEFAULT);
+    runForMillis(30);
+    nodes.get(5).pause();
+    installEpoch(7, Site.A, false);
+    runForMillis(310);
+    assertThat(outcomes)
+        .extracting(Outcome::result)
+        .containsExactly(new Result.Written(1, 7, Site.A));
+  }
+
+  @Test
+  void contactsNoFollowerWhileLeadersHoldRequests() {
+    installEpoch(6, Site.A, true);
+    submitWrite(CallOptions.DEFAULT);
+    runForMillis(1500);
+    assertThat(deliveries).extracting(Delivery::nodeId).containsOnly(1, 5);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Site.class)
+  void waitsAtBothSitesDuringALongSeal(Site decidedSite) {
+    installEpoch(6, Site.A, true);
+    submitWrite(CallOptions.DEFAULT);
+    runForMillis(340);
+    assertThat(getWriteDeliveries())
+        .extracting(Delivery::nodeId, delivery -> delivery.request().epoch())
+        .containsExactly(tuple(1, 5L), tuple(5, 7L), tuple(1, 7L));
 
     installEpoch(7, decidedSite, false);
     Outcome outcome = awaitOutcome();

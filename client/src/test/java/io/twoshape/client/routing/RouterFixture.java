@@ -62,6 +62,11 @@ abstract class RouterFixture {
   /** Replaces the answer of the primary's leader when it is not null. */
   Result scriptedResult;
 
+  /** How long each request occupies the cluster, which serves one at a time. */
+  Duration serviceTime = Duration.ZERO;
+
+  private long busyUntilNanos = client.getLoop().nanoTime();
+
   @BeforeEach
   void startCluster() {
     world.getNetwork().setRoundTrips(Duration.ofMillis(1), Duration.ofMillis(30));
@@ -78,7 +83,7 @@ abstract class RouterFixture {
             (sender, message) -> {
               if (message instanceof Request request) {
                 deliveries.add(new Delivery(nodeId, request));
-                serveRequest(new Delivery(nodeId, request));
+                enqueueRequest(new Delivery(nodeId, request));
               } else {
                 node.getNetwork()
                     .send(
@@ -138,6 +143,16 @@ abstract class RouterFixture {
 
   static ErrorCode getRefusalCode(Outcome outcome) {
     return ((Result.Refused) outcome.result()).code();
+  }
+
+  private void enqueueRequest(Delivery delivery) {
+    if (serviceTime.isZero()) {
+      serveRequest(delivery);
+    } else {
+      long now = client.getLoop().nanoTime();
+      busyUntilNanos = Math.max(busyUntilNanos, now) + serviceTime.toNanos();
+      world.schedule(Duration.ofNanos(busyUntilNanos - now), () -> serveRequest(delivery));
+    }
   }
 
   private void serveRequest(Delivery delivery) {

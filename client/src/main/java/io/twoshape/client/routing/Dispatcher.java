@@ -1,0 +1,155 @@
+package io.twoshape.client.routing;
+
+import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.core.runtime.Network;
+import io.twoshape.core.runtime.Peer;
+import io.twoshape.rpc.message.ClientMessage;
+import io.twoshape.rpc.message.ClientMessage.ClusterDescription;
+import io.twoshape.rpc.message.ClientMessage.Reply;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Passes new calls, network events and timer ticks to the shards that they concern. */
+final class Dispatcher {
+  /**
+   * One timer serves all deadlines, backoffs and probes. It runs only while calls are outstanding.
+   */
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(25);
+
+  private final EventLoop loop;
+  private final ClusterView cluster;
+  private final Messenger messenger;
+  private final FailureDetector detector;
+
+  /** The shards that have calls. */
+  private final BitSet activeShards = new BitSet();
+
+  private final List<Runnable> eventsWhileFrozen = new ArrayList<>();
+  private @Nullable ShardRouter[] shards = new ShardRouter[0];
+  private boolean tickScheduled;
+  private boolean frozen;
+
+  Dispatcher(EventLoop loop, Network network, ClusterView cluster, Messenger messenger) {
+    this.loop = loop;
+    this.cluster = cluster;
+    this.messenger = messenger;
+    detector = new FailureDetector(cluster);
+    network.register(ClientMessage.PROTOCOL, this::onMessage);
+    network.addDisconnectListener(this::onDisconnect);
+  }
+
+  void startCall(int shardIndex, Call call) {
+    ShardRouter shard = getShard(shardIndex);
+    shard.addCall(call);
+    if (!frozen) {
+      shard.dispatchCall(call);
+      scheduleTick();
+    }
+  }
+
+  void abandonCalls(String reason) {
+    forEachActiveShard(shard -> shard.abandonCalls(reason));
+  }
+
+  void freeze() {
+    frozen = true;
+  }
+
+  void thaw(long deadlineNanos) {
+    frozen = false;
+    forEachActiveShard(shard -> shard.resetDeadlines(deadlineNanos));
+    forEachActiveShard(ShardRouter::dispatchCalls);
+    List<Runnable> events = List.copyOf(eventsWhileFrozen);
+    eventsWhileFrozen.clear();
+    events.forEach(Runnable::run);
+    scheduleTick();
+  }
+
+  private void onMessage(Peer sender, ClientMessage message) {
+    if (frozen) {
+      eventsWhileFrozen.add(() -> onMessage(sender, message));
+    } else if (message instanceof Reply reply) {
+      onReply(sender, reply);
+    } else if (message instanceof ClusterDescription description) {
+      cluster.onDescription(description);
+    }
+  }
+
+  private void onReply(Peer sender, Reply reply) {
+    PendingRequest request = messenger.removeRequest(reply.callId());
+    NodeState node =
+        request instanceof Attempt attempt ? attempt.node : cluster.findNode(sender.id());
+    boolean recovered = node != null && node.isSuspected();
+    if (node != null) {
+      node.onReply();
+    }
+    if (request != null) {
+      request.onReply(reply);
+    }
+    if (recovered) {
+      forEachActiveShard(shard -> shard.onNodeRecovered(Objects.requireNonNull(node)));
+    }
+  }
+
+  private void onDisconnect(int nodeId) {
+    cluster.onDisconnect(nodeId);
+    NodeState node = cluster.findNode(nodeId);
+    if (node == null) {
+      return;
+    }
+    node.onDisconnect();
+    for (Attempt attempt : node.attempts.copyElements()) {
+      node.attempts.remove(attempt);
+      if (!frozen) {
+        attempt.shard.dispatchCall(attempt.call);
+      }
+    }
+  }
+
+  private void scheduleTick() {
+    if (!tickScheduled && !activeShards.isEmpty()) {
+      tickScheduled = true;
+      loop.schedule(TICK_INTERVAL, this::onTick);
+    }
+  }
+
+  private void onTick() {
+    tickScheduled = false;
+    if (frozen) {
+      return;
+    }
+    long now = loop.nanoTime();
+    if (cluster.expireRecentSeal(now)) {
+      forEachActiveShard(ShardRouter::dispatchCalls);
+    }
+    detector.onTick(now);
+    forEachActiveShard(shard -> shard.onTick(now));
+    scheduleTick();
+  }
+
+  private void forEachActiveShard(Consumer<ShardRouter> action) {
+    for (int index = activeShards.nextSetBit(0);
+        index >= 0;
+        index = activeShards.nextSetBit(index + 1)) {
+      action.accept(getShard(index));
+    }
+  }
+
+  private ShardRouter getShard(int index) {
+    if (index >= shards.length) {
+      shards = Arrays.copyOf(shards, cluster.getShardCount());
+    }
+    ShardRouter shard = shards[index];
+    if (shard == null) {
+      shard = new ShardRouter(loop, cluster, messenger, detector, index, activeShards);
+      shards[index] = shard;
+    }
+    return shard;
+  }
+}

@@ -1,0 +1,74 @@
+package io.twoshape.client.routing;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A doubly linked list whose links are fields of its elements, so that adding and removing need no
+ * allocation or hashing. An element is in at most one list.
+ */
+final class IntrusiveList<E extends IntrusiveList.Element<E>> {
+  /** The links of one element. */
+  abstract static class Element<E> {
+    @Nullable E previous;
+    @Nullable E next;
+    boolean linked;
+  }
+
+  private @Nullable E first;
+  private @Nullable E last;
+
+  @Nullable E peekFirst() {
+    return first;
+  }
+
+  boolean isEmpty() {
+    return first == null;
+  }
+
+  void addLast(E element) {
+    element.linked = true;
+    element.previous = last;
+    if (last == null) {
+      first = element;
+    } else {
+      last.next = element;
+    }
+    last = element;
+  }
+
+  /** Removes {@code element}, unless it has been removed already. */
+  void remove(E element) {
+    if (!element.linked) {
+      return;
+    }
+    if (element.previous == null) {
+      first = element.next;
+    } else {
+      element.previous.next = element.next;
+    }
+    if (element.next == null) {
+      last = element.previous;
+    } else {
+      element.next.previous = element.previous;
+    }
+    element.linked = false;
+    element.previous = null;
+    element.next = null;
+  }
+
+  /** Visits the elements in order. {@code action} must not remove any. */
+  void forEach(Consumer<E> action) {
+    for (E element = first; element != null; element = element.next) {
+      action.accept(element);
+    }
+  }
+
+  List<E> copyElements() {
+    List<E> elements = new ArrayList<>();
+    forEach(elements::add);
+    return elements;
+  }
+}

@@ -1,0 +1,10 @@
+package io.twoshape.client.routing;
+
+import io.twoshape.rpc.message.ClientMessage.Reply;
+
+/** A request that has been sent and awaits its reply. */
+interface PendingRequest {
+  long callId();
+
+  void onReply(Reply reply);
+}

@@ -1,0 +1,113 @@
+package io.twoshape.client.routing;
+
+import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.EpochSummary;
+import io.twoshape.core.row.ErrorCode;
+import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.rpc.message.ClientMessage.Reply;
+import org.jspecify.annotations.Nullable;
+
+/** The epoch of one shard and its leader at each site, as replies have reported them. */
+final class ShardView {
+  /**
+   * How often an unchanged announcement reopens the connection to the standby, should it have
+   * closed.
+   */
+  private static final long WARM_UP_INTERVAL_NANOS = 1_000_000_000;
+
+  private final EventLoop loop;
+  private final ClusterView cluster;
+  private final Messenger messenger;
+  private final Runnable onProbeChangedLeader;
+  private final LeaderLocator locatorA;
+  private final LeaderLocator locatorB;
+  private int announcedLeaderId;
+  private long nextWarmUpNanos;
+
+  /** The shard's own epoch, while it is known to be unable to reach the cluster's newest. */
+  private @Nullable EpochSummary fallbackEpoch;
+
+  ShardView(
+      EventLoop loop,
+      ClusterView cluster,
+      Messenger messenger,
+      int shard,
+      Runnable onProbeChangedLeader) {
+    this.loop = loop;
+    this.cluster = cluster;
+    this.messenger = messenger;
+    this.onProbeChangedLeader = onProbeChangedLeader;
+    locatorA = new LeaderLocator(cluster, messenger, shard, Site.A, this::onProbeReply);
+    locatorB = new LeaderLocator(cluster, messenger, shard, Site.B, this::onProbeReply);
+  }
+
+  EpochSummary getEpoch() {
+    return fallbackEpoch == null ? cluster.getEpoch() : fallbackEpoch;
+  }
+
+  LeaderLocator getLocator(Site site) {
+    return site == Site.A ? locatorA : locatorB;
+  }
+
+  /** Probes for each missing leader that {@code call} may need: in a seal, at both sites. */
+  void searchLeaders(Call call, long nowNanos) {
+    EpochSummary epoch = getEpoch();
+    for (Site site : Site.values()) {
+      if ((epoch.sealed() || site == epoch.primarySite())
+          && !getLocator(site).hasResponsiveLeader()) {
+        getLocator(site).searchLeader(call, nowNanos);
+      }
+    }
+  }
+
+  /** Learns routes from a reply, and returns whether a leader changed. */
+  boolean observeLeaders(NodeState sender, Reply reply) {
+    boolean leaderChanged = getLocator(sender.site).observeResult(sender, reply.result());
+    return observeStandbyLeader(reply.otherSiteLeaderId()) || leaderChanged;
+  }
+
+  /** Learns the epoch and the version of the cluster map from a reply. */
+  void observeVersions(NodeState sender, Reply reply) {
+    cluster.observeEpoch(reply.epoch());
+    cluster.observeMapVersion(sender.id, reply.mapVersion());
+    if (fallbackEpoch != null && reply.epoch().number() > fallbackEpoch.number()) {
+      fallbackEpoch = null;
+    }
+  }
+
+  /** Falls back to {@code shardEpoch} if the primary's leader could not reach a newer one. */
+  void observeRefusal(NodeState sender, ErrorCode code, EpochSummary shardEpoch) {
+    if (code == ErrorCode.EPOCH_AHEAD
+        && sender.site == getEpoch().primarySite()
+        && shardEpoch.number() > 0
+        && shardEpoch.number() < cluster.getEpoch().number()) {
+      fallbackEpoch = shardEpoch;
+    }
+  }
+
+  private void onProbeReply(NodeState sender, Reply reply) {
+    boolean leaderChanged = observeLeaders(sender, reply);
+    observeVersions(sender, reply);
+    if (leaderChanged) {
+      onProbeChangedLeader.run();
+    }
+  }
+
+  /** Prepares the route that a cutover would use, and returns whether its leader changed. */
+  private boolean observeStandbyLeader(int nodeId) {
+    if (nodeId == NodeInfo.NO_NODE
+        || (nodeId == announcedLeaderId && loop.nanoTime() - nextWarmUpNanos < 0)) {
+      return false;
+    }
+    NodeState node = cluster.findNode(nodeId);
+    // The primary site's own replicas know their leader better than the standby does.
+    if (node == null || node.site == getEpoch().primarySite()) {
+      return false;
+    }
+    announcedLeaderId = nodeId;
+    nextWarmUpNanos = loop.nanoTime() + WARM_UP_INTERVAL_NANOS;
+    messenger.openConnection(nodeId);
+    return getLocator(node.site).updateLeader(node);
+  }
+}
