@@ -6,12 +6,12 @@ import io.twoshape.core.codec.ByteReader;
 import io.twoshape.core.codec.MalformedDataException;
 import java.util.function.BiConsumer;
 
-/** Decodes one block of a {@link BlockEncoder}. */
+/** Decodes one block of a {@link BlockAssembler}. */
 final class BlockDecoder {
   private final HistoryModel model;
   private final ByteReader input;
   private final long clockErrorMicros;
-  private long previousSentMicros;
+  private long sentMicros;
 
   BlockDecoder(HistoryModel model, byte[] block, long clockErrorMicros) {
     this.model = model;
@@ -21,15 +21,17 @@ final class BlockDecoder {
 
   void decodeEntries(BiConsumer<String, Entry> consumer) {
     while (input.hasRemaining()) {
+      long zigzag = input.readVarLong();
+      sentMicros += (zigzag >>> 1) ^ -(zigzag & 1);
       int type = input.readByte();
       ShapeModel shape = model.getShape(input.readVarInt());
       String key = input.readString();
       consumer.accept(
           key,
           switch (type) {
-            case BlockEncoder.LOAD ->
+            case EntryEncoder.LOAD ->
                 new Entry.Load(shape, input.readVarLong() - 1, input.readBytes());
-            case BlockEncoder.AUDIT_ROW ->
+            case EntryEncoder.AUDIT_ROW ->
                 new Entry.AuditRow(
                     shape, input.readVarInt(), input.readVarLong(), input.readFixedLong());
             default -> decodeCall(type, shape);
@@ -39,12 +41,10 @@ final class BlockDecoder {
 
   private Entry decodeCall(int type, ShapeModel shape) {
     int client = input.readVarInt();
-    long zigzag = input.readVarLong();
-    previousSentMicros += (zigzag >>> 1) ^ -(zigzag & 1);
-    long sent = previousSentMicros - clockErrorMicros;
-    long completed = previousSentMicros + input.readVarLong() + clockErrorMicros;
+    long sent = sentMicros - clockErrorMicros;
+    long completed = sentMicros + input.readVarLong() + clockErrorMicros;
     return switch (type) {
-      case BlockEncoder.READ ->
+      case EntryEncoder.READ ->
           new Entry.Observation(
               Entry.Observation.Source.READ,
               shape,
@@ -53,20 +53,20 @@ final class BlockDecoder {
               completed,
               input.readVarLong(),
               input.readFixedLong());
-      case BlockEncoder.REFUSED_READ ->
+      case EntryEncoder.REFUSED_READ ->
           new Entry.RefusedRead(shape, client, sent, completed, input.readVarLong());
-      case BlockEncoder.WRITE ->
+      case EntryEncoder.WRITE ->
           new Entry.Write(
               shape,
               client,
               sent,
               completed,
               input.readVarLong() - 1,
-              BlockEncoder.KIND_CODEC.read(input),
+              EntryEncoder.KIND_CODEC.read(input),
               input.readVarLong() - 1,
               input.readBytes(),
-              BlockEncoder.OUTCOME_CODEC.read(input),
-              input.readBoolean() ? BlockEncoder.PROBE_CODEC.read(input) : null);
+              EntryEncoder.OUTCOME_CODEC.read(input),
+              input.readBoolean() ? EntryEncoder.PROBE_CODEC.read(input) : null);
       default -> throw new MalformedDataException("unknown entry type " + type);
     };
   }

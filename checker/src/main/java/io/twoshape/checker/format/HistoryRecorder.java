@@ -11,24 +11,28 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one binary history file. It is thread-safe, so a process needs only one. */
 public final class HistoryRecorder implements Closeable {
-  private static final int BLOCK_BYTES = 32 << 10;
+  private static final int BATCH_BYTES = 128 << 10;
 
-  // 64 MiB absorb a disk stall of several seconds at full load before callers have to wait.
-  private static final int QUEUED_BLOCK_COUNT_MAX = 2048;
+  // 128 MiB absorb a disk stall of several seconds at full load before callers have to wait.
+  private static final int QUEUED_BATCH_COUNT_MAX = 1024;
+
+  private static final int STRIPE_COUNT = 64;
+
+  /** What a thread records into, under the stripe's lock. Threads rarely share one. */
+  private record Stripe(EntryEncoder encoder, Map<EpochAtSite, EpochWrites> epochWrites) {}
 
   private record EpochAtSite(long epoch, Site site) {}
 
@@ -36,10 +40,10 @@ public final class HistoryRecorder implements Closeable {
   private final HistoryModel model;
   private final BlockAppender appender;
   private final @Nullable ExecutorService appenderThread;
-  private final BlockEncoder[] encoders = new BlockEncoder[History.PARTITION_COUNT];
-  private final List<Event.Step> steps = new ArrayList<>();
-  private final List<Event.Audit> audits = new ArrayList<>();
-  private final Map<EpochAtSite, EpochWrites> epochWrites = new LinkedHashMap<>();
+  private final BlockAssembler assembler;
+  private final Stripe[] stripes = new Stripe[STRIPE_COUNT];
+  private final List<Event.Step> steps = new CopyOnWriteArrayList<>();
+  private final List<Event.Audit> audits = new CopyOnWriteArrayList<>();
   private volatile boolean closed;
 
   HistoryRecorder(
@@ -51,7 +55,8 @@ public final class HistoryRecorder implements Closeable {
     this.model = model;
     this.appender = new BlockAppender(output);
     this.appenderThread = appenderThread;
-    Arrays.setAll(encoders, partition -> new BlockEncoder(model));
+    assembler = new BlockAssembler(appender);
+    Arrays.setAll(stripes, _ -> new Stripe(new EntryEncoder(model), new LinkedHashMap<>()));
   }
 
   /** Creates or replaces {@code file}. It can be checked only after {@link #close}. */
@@ -67,7 +72,7 @@ public final class HistoryRecorder implements Closeable {
             1,
             0,
             TimeUnit.SECONDS,
-            new ArrayBlockingQueue<>(QUEUED_BLOCK_COUNT_MAX),
+            new ArrayBlockingQueue<>(QUEUED_BATCH_COUNT_MAX),
             Thread.ofPlatform().name("history-appender").daemon().factory(),
             new ThreadPoolExecutor.CallerRunsPolicy()));
   }
@@ -93,21 +98,18 @@ public final class HistoryRecorder implements Closeable {
     if (closed) {
       throw new IllegalStateException("the history recorder is closed");
     }
-    switch (event) {
-      case Event.Read read -> encodeEntry(read.key(), read, BlockEncoder::encodeRead);
-      case Event.Write write -> {
-        encodeEntry(write.mutation().key(), write, BlockEncoder::encodeWrite);
-        if (write.outcome() instanceof Outcome.Acknowledged reply) {
-          addEpochWrites(
-              new EpochWrites(
-                  reply.epoch(), reply.site(), 1, write.completedMicros(), write.sentMicros()));
-        }
+    Stripe stripe = stripes[(int) (Thread.currentThread().threadId() % STRIPE_COUNT)];
+    synchronized (stripe) {
+      switch (event) {
+        case Event.Read read -> stripe.encoder.encodeRead(read);
+        case Event.Write write -> recordWrite(stripe, write);
+        case Event.Load load -> stripe.encoder.encodeLoad(load);
+        case Event.AuditRow row -> stripe.encoder.encodeAuditRow(row);
+        case Event.RefusedRead read -> stripe.encoder.encodeRefusedRead(read);
+        case Event.Step step -> addStep(step);
+        case Event.Audit audit -> addAudit(audit);
       }
-      case Event.Load load -> encodeEntry(load.key(), load, BlockEncoder::encodeLoad);
-      case Event.AuditRow row -> encodeEntry(row.key(), row, BlockEncoder::encodeAuditRow);
-      case Event.RefusedRead read -> encodeEntry(read.key(), read, BlockEncoder::encodeRefusedRead);
-      case Event.Step step -> addStep(step);
-      case Event.Audit audit -> addAudit(audit);
+      flushBatch(stripe.encoder, BATCH_BYTES);
     }
   }
 
@@ -118,14 +120,17 @@ public final class HistoryRecorder implements Closeable {
       return;
     }
     closed = true;
-    for (int partition = 0; partition < encoders.length; partition++) {
-      synchronized (encoders[partition]) {
-        flushBlock(partition, 1);
+    Map<EpochAtSite, EpochWrites> epochWrites = new LinkedHashMap<>();
+    for (Stripe stripe : stripes) {
+      synchronized (stripe) {
+        flushBatch(stripe.encoder, 1);
+        stripe.epochWrites.values().forEach(writes -> addEpochWrites(epochWrites, writes));
       }
     }
     if (appenderThread != null) {
       appenderThread.close();
     }
+    assembler.flushBlocks();
     appender.finishFile(
         blocks ->
             new Footer(
@@ -137,38 +142,38 @@ public final class HistoryRecorder implements Closeable {
                 blocks));
   }
 
-  private <E extends Event> void encodeEntry(
-      String key, E event, BiConsumer<BlockEncoder, E> encoding) {
-    int partition = History.computePartition(key);
-    synchronized (encoders[partition]) {
-      encoding.accept(encoders[partition], event);
-      flushBlock(partition, BLOCK_BYTES);
+  private static void recordWrite(Stripe stripe, Event.Write write) {
+    stripe.encoder.encodeWrite(write);
+    if (write.outcome() instanceof Outcome.Acknowledged reply) {
+      addEpochWrites(
+          stripe.epochWrites,
+          new EpochWrites(
+              reply.epoch(), reply.site(), 1, write.completedMicros(), write.sentMicros()));
     }
   }
 
-  private void flushBlock(int partition, int sizeMin) {
-    if (encoders[partition].getSize() >= sizeMin) {
-      byte[] block = encoders[partition].takeBlock();
+  private void flushBatch(EntryEncoder encoder, int bytesMin) {
+    if (encoder.getBatchBytes() >= bytesMin) {
+      byte[] batch = encoder.takeBatch();
       if (appenderThread == null) {
-        appender.appendBlock(partition, block);
+        assembler.addBatch(batch);
       } else {
-        appenderThread.execute(() -> appender.appendBlock(partition, block));
+        appenderThread.execute(() -> assembler.addBatch(batch));
       }
     }
   }
 
-  private synchronized void addEpochWrites(EpochWrites writes) {
-    epochWrites.merge(
-        new EpochAtSite(writes.epoch(), writes.site()), writes, EpochWrites::mergeWith);
+  private static void addEpochWrites(Map<EpochAtSite, EpochWrites> totals, EpochWrites writes) {
+    totals.merge(new EpochAtSite(writes.epoch(), writes.site()), writes, EpochWrites::mergeWith);
   }
 
-  private synchronized void addStep(Event.Step step) {
-    BlockEncoder.validateInterval(step.sentMicros(), step.completedMicros());
+  private void addStep(Event.Step step) {
+    EntryEncoder.validateInterval(step.sentMicros(), step.completedMicros());
     steps.add(step);
   }
 
-  private synchronized void addAudit(Event.Audit audit) {
-    BlockEncoder.validateInterval(audit.sentMicros(), audit.completedMicros());
+  private void addAudit(Event.Audit audit) {
+    EntryEncoder.validateInterval(audit.sentMicros(), audit.completedMicros());
     var _ = model.getShape(audit.table(), audit.shape());
     audits.add(audit);
   }

@@ -12,11 +12,13 @@ import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.Row;
 
 /**
- * Collects the entries of one partition until they fill a block. It is not thread-safe.
+ * Encodes the events of one thread into a sequential buffer, which a {@link BlockAssembler} later
+ * distributes over the partitions. It is not thread-safe.
  *
  * <pre>
+ * batch        = (partition:byte sent:varint entry:bytes)*
  * entry        = type:byte shape:varint key:string body
- * call         = client:varint sent:zigzag(difference from the block's previous call) duration:varint
+ * call         = client:varint duration:varint
  * load         = version+1:varint columns:bytes
  * read         = call version:varint digest:8
  * refused read = call epoch:varint
@@ -24,7 +26,10 @@ import io.twoshape.core.row.Row;
  * audit row    = auditId:varint version:varint digest:8
  * </pre>
  */
-final class BlockEncoder {
+final class EntryEncoder {
+  /** The send time of an entry that is not a call. */
+  static final long NO_TIME = Long.MIN_VALUE;
+
   static final int LOAD = 1;
   static final int READ = 2;
   static final int REFUSED_READ = 3;
@@ -36,9 +41,9 @@ final class BlockEncoder {
 
   private final HistoryModel model;
   private final ByteWriter output = new ByteWriter();
-  private long previousSentMicros;
+  private final ByteWriter batch = new ByteWriter();
 
-  BlockEncoder(HistoryModel model) {
+  EntryEncoder(HistoryModel model) {
     this.model = model;
   }
 
@@ -48,6 +53,7 @@ final class BlockEncoder {
     encodePrefix(LOAD, shape, load.key());
     output.writeVarLong(load.version() + 1);
     output.writeBytes(columns);
+    finishEntry(load.key(), NO_TIME);
   }
 
   void encodeRead(Event.Read read) {
@@ -57,6 +63,7 @@ final class BlockEncoder {
     encodeCall(read.client(), read.sentMicros(), read.completedMicros());
     output.writeVarLong(read.version());
     output.writeFixedLong(digest);
+    finishEntry(read.key(), read.sentMicros());
   }
 
   void encodeRefusedRead(Event.RefusedRead read) {
@@ -64,6 +71,7 @@ final class BlockEncoder {
     encodePrefix(REFUSED_READ, model.getShape(read.table(), read.shape()), read.key());
     encodeCall(read.client(), read.sentMicros(), read.completedMicros());
     output.writeVarLong(read.epoch());
+    finishEntry(read.key(), read.sentMicros());
   }
 
   void encodeWrite(Event.Write write) {
@@ -92,6 +100,7 @@ final class BlockEncoder {
     if (write.probe() != null) {
       PROBE_CODEC.write(output, write.probe());
     }
+    finishEntry(mutation.key(), write.sentMicros());
   }
 
   void encodeAuditRow(Event.AuditRow row) {
@@ -100,17 +109,17 @@ final class BlockEncoder {
     output.writeVarLong(row.auditId());
     output.writeVarLong(row.version());
     output.writeFixedLong(digest);
+    finishEntry(row.key(), NO_TIME);
   }
 
-  int getSize() {
-    return output.size();
+  int getBatchBytes() {
+    return batch.size();
   }
 
-  byte[] takeBlock() {
-    byte[] block = output.toByteArray();
-    output.clear();
-    previousSentMicros = 0;
-    return block;
+  byte[] takeBatch() {
+    byte[] bytes = batch.toByteArray();
+    batch.clear();
+    return bytes;
   }
 
   static void validateInterval(long sentMicros, long completedMicros) {
@@ -121,16 +130,21 @@ final class BlockEncoder {
   }
 
   private void encodePrefix(int type, ShapeModel shape, String key) {
+    output.clear();
     output.writeByte(type);
     output.writeVarLong(shape.getId());
     output.writeString(key);
   }
 
   private void encodeCall(int client, long sentMicros, long completedMicros) {
-    long difference = sentMicros - previousSentMicros;
-    previousSentMicros = sentMicros;
     output.writeVarLong(client);
-    output.writeVarLong((difference << 1) ^ (difference >> 63));
     output.writeVarLong(completedMicros - sentMicros);
+  }
+
+  private void finishEntry(String key, long sentMicros) {
+    batch.writeByte(History.computePartition(key));
+    batch.writeVarLong(sentMicros);
+    batch.writeVarLong(output.size());
+    batch.writeRaw(output.getBuffer(), 0, output.size());
   }
 }
