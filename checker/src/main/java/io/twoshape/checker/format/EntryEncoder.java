@@ -58,7 +58,7 @@ final class EntryEncoder {
 
   void encodeRead(Event.Read read) {
     validateInterval(read.sentMicros(), read.completedMicros());
-    long digest = ShapeModel.computeDigest(read.columns());
+    long digest = ShapeModel.computeDigest(read.columns(), output);
     encodePrefix(READ, model.getShape(read.table(), read.shape()), read.key());
     encodeCall(read.client(), read.sentMicros(), read.completedMicros());
     output.writeVarLong(read.version());
@@ -104,7 +104,7 @@ final class EntryEncoder {
   }
 
   void encodeAuditRow(Event.AuditRow row) {
-    long digest = ShapeModel.computeDigest(row.columns());
+    long digest = ShapeModel.computeDigest(row.columns(), output);
     encodePrefix(AUDIT_ROW, model.getShape(row.table(), row.shape()), row.key());
     output.writeVarLong(row.auditId());
     output.writeVarLong(row.version());

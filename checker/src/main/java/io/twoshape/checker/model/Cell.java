@@ -24,25 +24,20 @@ record Cell(int hash, @Nullable Object value) {
   }
 
   static int hashValue(@Nullable Object value) {
-    int hash;
-    if (value instanceof String text) {
-      // Both steps are intrinsics, which makes this twice as fast as hashing the chars.
-      CRC32C checksum = new CRC32C();
-      checksum.update(text.getBytes(StandardCharsets.UTF_8));
-      hash = (int) checksum.getValue();
-    } else if (value instanceof Long number) {
-      hash = (int) HASHER.hashLongToLong(number);
-    } else {
-      ByteWriter output = new ByteWriter(16);
-      Values.write(output, value);
-      hash = ~HASHER.hashBytesToInt(output.getBuffer(), 0, output.size());
-    }
+    ByteWriter output = new ByteWriter(16);
+    Values.write(output, value);
+    return hashBytes(output.getBuffer(), 0, output.size());
+  }
+
+  /** Hashes a column's UTF-8 name or its encoded value, from {@code start} to {@code end}. */
+  static int hashBytes(byte[] bytes, int start, int end) {
+    int hash = HASHER.hashBytesToInt(bytes, start, end - start);
     return hash == 0 ? 1 : hash;
   }
 
   /** Returns a column's term in a row digest, which is the sum of the terms. */
-  static long computeDigestTerm(String name, int valueHash) {
-    return HASHER.hashLongLongToLong(name.hashCode(), valueHash);
+  static long computeDigestTerm(int nameHash, int valueHash) {
+    return HASHER.hashLongLongToLong(nameHash, valueHash);
   }
 
   static boolean hasDifference(Cell[] left, Cell[] right, int[] indexes) {

@@ -1,5 +1,6 @@
 package io.twoshape.checker.model;
 
+import java.nio.charset.StandardCharsets;
 import io.twoshape.core.codec.ByteReader;
 import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.core.row.Row;
@@ -22,6 +23,7 @@ public final class ShapeModel {
   private final Shape shape;
   private final List<UnparsedRule> rules;
   private final String[] names;
+  private final int[] nameHashes;
   private final boolean[] translated;
   private final Map<String, Integer> columnIndexes = new HashMap<>();
 
@@ -35,18 +37,31 @@ public final class ShapeModel {
             .map(constraint -> new UnparsedRule(shape, constraint))
             .toList();
     names = shape.columns().stream().map(Column::name).toArray(String[]::new);
+    nameHashes = new int[names.length];
     translated = new boolean[names.length];
     for (int i = 0; i < names.length; i++) {
       translated[i] = translatedColumns.contains(names[i]);
+      byte[] name = names[i].getBytes(StandardCharsets.UTF_8);
+      nameHashes[i] = Cell.hashBytes(name, 0, name.length);
       columnIndexes.put(names[i], i);
     }
   }
 
-  /** Returns a digest that does not depend on the order of the columns. */
-  public static long computeDigest(Row row) {
+  /**
+   * Returns a digest that does not depend on the order of the columns. It reads the row's wire form,
+   * which it copies to {@code scratch}, so a row from a reply is never decoded.
+   */
+  public static long computeDigest(Row row, ByteWriter scratch) {
+    scratch.clear();
+    Row.CODEC.write(scratch, row);
+    byte[] bytes = scratch.getBuffer();
+    ByteReader input = new ByteReader(bytes, 0, scratch.size());
     long digest = 0;
-    for (int i = 0; i < row.size(); i++) {
-      digest += Cell.computeDigestTerm(row.getName(i), Cell.hashValue(row.getValue(i)));
+    for (int remainingCount = input.readVarInt(); remainingCount > 0; remainingCount--) {
+      int nameStart = input.skip(input.readVarInt());
+      int valueStart = input.getOffset();
+      Values.skip(input);
+      digest += Cell.computeDigestTerm(Cell.hashBytes(bytes, nameStart, valueStart), Cell.hashBytes(bytes, valueStart, input.getOffset()));
     }
     return digest;
   }
@@ -55,7 +70,7 @@ public final class ShapeModel {
     long digest = 0;
     for (int i = 0; i < cells.length; i++) {
       if (cells[i].isPresent()) {
-        digest += Cell.computeDigestTerm(names[i], cells[i].hash());
+        digest += Cell.computeDigestTerm(nameHashes[i], cells[i].hash());
       }
     }
     return digest;

@@ -45,7 +45,7 @@ public final class Values {
     output.writeRaw(utf8, offset, length);
   }
 
-  static void skip(ByteReader input) {
+  public static void skip(ByteReader input) {
     int type = input.readByte();
     if (type == TEXT || type == BYTES) {
       input.skip(input.readVarInt());
