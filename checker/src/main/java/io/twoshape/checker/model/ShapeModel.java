@@ -1,6 +1,5 @@
 package io.twoshape.checker.model;
 
-import java.nio.charset.StandardCharsets;
 import io.twoshape.core.codec.ByteReader;
 import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.core.row.Row;
@@ -8,6 +7,7 @@ import io.twoshape.core.row.Values;
 import io.twoshape.core.schema.Column;
 import io.twoshape.core.schema.Shape;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -48,8 +48,8 @@ public final class ShapeModel {
   }
 
   /**
-   * Returns a digest that does not depend on the order of the columns. It reads the row's wire form,
-   * which it copies to {@code scratch}, so a row from a reply is never decoded.
+   * Returns a digest that does not depend on the order of the columns. It reads the row's wire
+   * form, which it copies to {@code scratch}, so a row from a reply is never decoded.
    */
   public static long computeDigest(Row row, ByteWriter scratch) {
     scratch.clear();
@@ -61,7 +61,10 @@ public final class ShapeModel {
       int nameStart = input.skip(input.readVarInt());
       int valueStart = input.getOffset();
       Values.skip(input);
-      digest += Cell.computeDigestTerm(Cell.hashBytes(bytes, nameStart, valueStart), Cell.hashBytes(bytes, valueStart, input.getOffset()));
+      digest +=
+          Cell.computeDigestTerm(
+              Cell.hashBytes(bytes, nameStart, valueStart),
+              Cell.hashBytes(bytes, valueStart, input.getOffset()));
     }
     return digest;
   }

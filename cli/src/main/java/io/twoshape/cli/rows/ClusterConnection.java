@@ -6,8 +6,6 @@ import io.twoshape.client.routing.RouterSettings;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.schema.Shape;
-import io.twoshape.core.schema.Table;
-import io.twoshape.plan.input.Suggestions;
 import io.twoshape.server.config.ClusterConfig;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.launcher.LocalCluster;
@@ -16,7 +14,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import org.jspecify.annotations.Nullable;
 
 /** A client of the running cluster, and the tables that it had when the client connected. */
 public record ClusterConnection(TwoshapeClient client, ClusterMap map, Epoch epoch)
@@ -51,19 +48,6 @@ public record ClusterConnection(TwoshapeClient client, ClusterMap map, Epoch epo
       throw CommandException.forFailure(
           "no node of " + directory + " is running. Run 'twoshape cluster start'.");
     }
-  }
-
-  /** Returns the table called {@code name}, which may be null if there is only one. */
-  Table selectTable(@Nullable String name) {
-    List<String> names = epoch.tables().stream().map(Table::name).toList();
-    if (name == null && names.size() != 1) {
-      throw CommandException.forBadInput(
-          "--table is required; the cluster has tables " + String.join(", ", names));
-    }
-    if (name != null && !names.contains(name)) {
-      throw CommandException.forBadInput(Suggestions.describeUnknown("table", name, names));
-    }
-    return epoch.tables().get(name == null ? 0 : names.indexOf(name));
   }
 
   static Shape selectShape(String kind, String name, List<Shape> shapes) {

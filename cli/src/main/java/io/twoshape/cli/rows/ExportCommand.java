@@ -42,12 +42,7 @@ public final class ExportCommand implements Callable<Integer> {
 
   @Spec CommandSpec command;
   @Mixin DirectoryOption directory;
-
-  @Option(
-      names = "--table",
-      paramLabel = "NAME",
-      description = "Required if the cluster has several tables.")
-  @Nullable String tableName;
+  @Mixin TableOption tableOption;
 
   @Option(
       names = "--shape",
@@ -76,7 +71,7 @@ public final class ExportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (ClusterConnection cluster = ClusterConnection.open(directory.getPath())) {
-      Table table = cluster.selectTable(tableName);
+      Table table = tableOption.selectTable(cluster.epoch());
       Shape shape =
           shapeName == null
               ? table.getDefaultReadShape()
@@ -100,19 +95,7 @@ public final class ExportCommand implements Callable<Integer> {
                 fileShape,
                 output);
         writer.writeHeader();
-        Queue<Integer> shards =
-            new ArrayDeque<>(IntStream.range(0, cluster.client().getShardCount()).boxed().toList());
-        WorkQueue.<Integer>processItems(
-            shards::poll,
-            workerShards -> {
-              // One client decodes all its rows on one thread, so each worker has its own.
-              try (ClusterConnection connection = ClusterConnection.open(directory.getPath())) {
-                copyRows(
-                    connection.client().getTable(table.name(), shape.name()).async(),
-                    workerShards,
-                    writer);
-              }
-            });
+        copyTable(table, shape, cluster.client().getShardCount(), writer);
         output.flush();
         command
             .commandLine()
@@ -125,6 +108,21 @@ public final class ExportCommand implements Callable<Integer> {
       }
     }
     return ExitStatus.DONE;
+  }
+
+  private void copyTable(Table table, Shape shape, int shardCount, PageWriter writer) {
+    Queue<Integer> shards = new ArrayDeque<>(IntStream.range(0, shardCount).boxed().toList());
+    WorkQueue.<Integer>processItems(
+        shards::poll,
+        workerShards -> {
+          // One client decodes all its rows on one thread, so each worker has its own.
+          try (ClusterConnection connection = ClusterConnection.open(directory.getPath())) {
+            copyRows(
+                connection.client().getTable(table.name(), shape.name()).async(),
+                workerShards,
+                writer);
+          }
+        });
   }
 
   /** Scans several shards at once, and requests each one's next page before writing its last. */

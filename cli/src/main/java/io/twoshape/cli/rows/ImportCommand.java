@@ -36,6 +36,7 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Spec CommandSpec command;
   @Mixin DirectoryOption directory;
+  @Mixin TableOption tableOption;
 
   @Parameters(
       arity = "0..1",
@@ -51,12 +52,6 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Option(names = "--seed", paramLabel = "N", description = "The seed of --generate (default: 1).")
   long seed = 1;
-
-  @Option(
-      names = "--table",
-      paramLabel = "NAME",
-      description = "Required if the cluster has several tables.")
-  @Nullable String tableName;
 
   @Option(
       names = "--shape",
@@ -81,7 +76,7 @@ public final class ImportCommand implements Callable<Integer> {
           "--generate must be between 0 and " + GENERATED_COUNT_MAX + ", not " + count);
     }
     try (ClusterConnection cluster = openConnection()) {
-      Table table = cluster.selectTable(tableName);
+      Table table = tableOption.selectTable(cluster.epoch());
       List<Shape> shapes =
           shapeName == null
               ? table.getWritableShapes()

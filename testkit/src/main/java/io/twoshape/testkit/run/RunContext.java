@@ -1,15 +1,39 @@
 package io.twoshape.testkit.run;
 
 import io.twoshape.server.launcher.LocalCluster;
+import io.twoshape.testkit.measure.LoadMeasurements;
 import io.twoshape.testkit.measure.RunListener;
+import io.twoshape.testkit.measure.RunLog;
+import io.twoshape.testkit.report.GeneratorReport;
 import io.twoshape.testkit.workload.ClientLoops;
+import io.twoshape.testkit.workload.ClusterClient;
 import io.twoshape.testkit.workload.Workload;
+import org.jspecify.annotations.Nullable;
 
 /** The open resources of one generator process. */
 record RunContext(
     LocalCluster cluster,
     Workload workload,
     ClientLoops loops,
-    RowTransfer rows,
+    ClusterClient probeClient,
+    RowLoader loader,
+    RowAuditor auditor,
     ProgressRows progress,
-    RunListener listener) {}
+    RunListener listener) {
+
+  void loadRows() {
+    listener.onStageStarted(
+        "load %,d rows into site a".formatted(workload.scenario().rows().count()), "");
+    loader.loadRows();
+  }
+
+  GeneratorReport createReport(@Nullable RunLog log, LoadMeasurements measurements) {
+    return new GeneratorReport(
+        GeneratorReport.FORMAT_VERSION,
+        workload.seed(),
+        workload.share().index() + 1,
+        workload.share().count(),
+        log,
+        measurements);
+  }
+}

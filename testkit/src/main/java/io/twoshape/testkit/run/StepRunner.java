@@ -15,7 +15,6 @@ import io.twoshape.testkit.scenario.Scenario;
 import io.twoshape.testkit.scenario.Step;
 import io.twoshape.testkit.task.ExitGuard;
 import io.twoshape.testkit.task.TaskGroup;
-import io.twoshape.testkit.workload.ClusterClient;
 import io.twoshape.testkit.workload.GeneratorShare;
 import io.twoshape.testkit.workload.LoadGenerator;
 import java.time.Duration;
@@ -43,11 +42,7 @@ final class StepRunner {
   private double backlogWarningSeconds = 1;
 
   StepRunner(
-      RunContext context,
-      Command.Start startCommand,
-      LoadGenerator load,
-      ClusterClient probeClient,
-      RunRecorder recorder) {
+      RunContext context, Command.Start startCommand, LoadGenerator load, RunRecorder recorder) {
     this.context = context;
     this.load = load;
     this.recorder = recorder;
@@ -58,7 +53,7 @@ final class StepRunner {
             operatorClient,
             startCommand,
             context.workload(),
-            probeClient,
+            context.probeClient(),
             recorder,
             context.listener());
     link = new LinkControl(context.cluster());
@@ -67,7 +62,7 @@ final class StepRunner {
             context.cluster(),
             operatorClient,
             link,
-            probeClient,
+            context.probeClient(),
             recorder,
             context.workload().seed());
     resources = new ResourceMonitor(context.cluster());
@@ -130,8 +125,8 @@ final class StepRunner {
       case Action.RunCommand run -> operator.runCommand(run.command());
       case Action.Audit audit -> {
         long startMicros = RunClock.readMicros();
-        context.rows().auditRows(index, audit.shape(), GeneratorShare.WHOLE);
-        context.rows().completeAudit(index, audit.shape(), startMicros);
+        context.auditor().auditRows(index, audit.shape(), GeneratorShare.WHOLE);
+        context.auditor().completeAudit(index, audit.shape(), startMicros);
       }
       case Action.ClientAction clientAction -> {
         sleepWithProgress(load.computeDelay(clientAction));

@@ -65,6 +65,15 @@ public final class ClusterClient {
     return description.orElseThrow(() -> new ClusterException("no store node answers"));
   }
 
+  /** Casts {@code result} to {@code type}, or throws for a refusal of {@code activity}. */
+  public static <T extends Result> T requireResult(Result result, Class<T> type, String activity) {
+    if (result instanceof Result.Refused refused) {
+      throw new ClusterException(
+          "%s failed with %s: %s".formatted(activity, refused.code(), refused.message()));
+    }
+    return type.cast(result);
+  }
+
   void close() {
     router.close();
     network.close();

@@ -26,7 +26,6 @@ final class LoadWorker {
 
   private final ClientLoops loops;
   private final int loopIndex;
-  private final Workload workload;
   private final Scenario.Clients clients;
   private final LoadProfile profile;
   private final long originMicros;
@@ -34,7 +33,7 @@ final class LoadWorker {
   private final KeyChooser keyChooser;
   private final MutationGenerator mutations;
   private final ArrivalSchedule arrivals;
-  private final LoadMeasurements measurements = LoadMeasurements.createEmpty();
+  private final RequestRecorder recorder;
   private final List<AppServer> activeServers = new ArrayList<>();
   private final List<AppServer> stragglers = new ArrayList<>();
   private final List<AppServer> closingServers = new ArrayList<>();
@@ -50,7 +49,6 @@ final class LoadWorker {
   LoadWorker(ClientLoops loops, int loopIndex, Workload workload, long originMicros) {
     this.loops = loops;
     this.loopIndex = loopIndex;
-    this.workload = workload;
     this.originMicros = originMicros;
     clients = workload.scenario().clients();
     profile = workload.scenario().load();
@@ -63,6 +61,7 @@ final class LoadWorker {
     keyChooser = new KeyChooser(profile, workload.keys(), workload.shardCount(), random);
     mutations =
         new MutationGenerator(profile, workload.keys(), keyChooser, workload.rows(), random);
+    recorder = new RequestRecorder(workload, originMicros);
     arrivals = new ArrivalSchedule(random, this::computeRatePerSecond);
   }
 
@@ -76,7 +75,7 @@ final class LoadWorker {
   }
 
   LoadMeasurements getMeasurements() {
-    return measurements;
+    return recorder.getMeasurements();
   }
 
   void startLoad(List<Integer> clientIndexes) {
@@ -198,8 +197,6 @@ final class LoadWorker {
     return new AppServer(
         index,
         loops.connectClient(loopIndex, name, clients.getSite(index), clients.timeout()),
-        workload,
-        measurements,
-        originMicros);
+        recorder);
   }
 }

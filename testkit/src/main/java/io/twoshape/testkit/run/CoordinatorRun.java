@@ -1,0 +1,109 @@
+package io.twoshape.testkit.run;
+
+import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.orchestrator.api.Command;
+import io.twoshape.server.ClusterException;
+import io.twoshape.testkit.measure.LoadMeasurements;
+import io.twoshape.testkit.measure.RunClock;
+import io.twoshape.testkit.measure.RunListener;
+import io.twoshape.testkit.measure.RunLog;
+import io.twoshape.testkit.measure.RunRecorder;
+import io.twoshape.testkit.report.GeneratorReport;
+import io.twoshape.testkit.scenario.Fault;
+import io.twoshape.testkit.scenario.Scenario;
+import io.twoshape.testkit.workload.LoadGenerator;
+import io.twoshape.testkit.workload.Workload;
+import java.time.Duration;
+import java.util.Map;
+
+/**
+ * The part of generator 1, which runs the steps and announces each stage to the other generators.
+ */
+final class CoordinatorRun {
+  private final RunContext context;
+  private final Workload workload;
+  private final ProgressRows progress;
+  private final RunListener listener;
+
+  CoordinatorRun(RunContext context) {
+    this.context = context;
+    workload = context.workload();
+    progress = context.progress();
+    listener = context.listener();
+  }
+
+  GeneratorReport coordinateRun(Command.Start startCommand) {
+    long startMicros = RunClock.readMicros();
+    context.loadRows();
+    progress.awaitFollowers(ProgressRows.LOADED);
+    double loadSeconds = RunClock.measureSecondsSince(startMicros);
+    saveDisks();
+
+    progress.publishStage(ProgressRows.RUNNING);
+    LoadGenerator load = new LoadGenerator(context.loops(), workload);
+    RunRecorder recorder = new RunRecorder(listener, load.getOriginMicros());
+    runOrRecordFailure(
+        recorder, () -> new StepRunner(context, startCommand, load, recorder).runSteps());
+    progress.publishStage(ProgressRows.STOPPING);
+    LoadMeasurements measurements = load.stopLoad();
+    double durationSeconds = recorder.measureElapsedSeconds();
+
+    runOrRecordFailure(recorder, this::coordinateAudit);
+    progress.publishStage(ProgressRows.FINISHED);
+    return context.createReport(
+        recorder.buildLog(
+            describeParameters(),
+            loadSeconds,
+            durationSeconds,
+            recorder.measureElapsedSeconds() - durationSeconds),
+        measurements);
+  }
+
+  private void coordinateAudit() {
+    progress.awaitFollowers(ProgressRows.STOPPING);
+    long startMicros = RunClock.readMicros();
+    progress.publishStage(ProgressRows.AUDITING);
+    Map<Integer, String> shapesByAuditId = context.auditor().auditReadableShapes();
+    progress.awaitFollowers(ProgressRows.FINISHED);
+    shapesByAuditId.forEach(
+        (auditId, shape) -> context.auditor().completeAudit(auditId, shape, startMicros));
+  }
+
+  // Copying a disk freezes its node, so it happens before the load starts.
+  private void saveDisks() {
+    if (workload.scenario().hasFault(kind -> kind == Fault.Kind.RESTORE_DISK)) {
+      listener.onStageStarted("save every node's disk", "");
+      context
+          .cluster()
+          .getDirectory()
+          .getConfig()
+          .nodes()
+          .forEach(node -> context.cluster().saveDisk(node.id()));
+      context.cluster().awaitReady(Duration.ofMinutes(3));
+    }
+  }
+
+  // The history up to a failure is still checked and reported.
+  private static void runOrRecordFailure(RunRecorder recorder, Runnable stage) {
+    try {
+      stage.run();
+    } catch (ClusterException e) {
+      recorder.recordFailure(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private RunLog.Parameters describeParameters() {
+    Scenario scenario = workload.scenario();
+    return new RunLog.Parameters(
+        scenario.name(),
+        workload.seed(),
+        scenario.rows().count(),
+        scenario.clients().count(),
+        workload.shardCount(),
+        context.cluster().getDirectory().getConfig().selectNodes(NodeInfo.Role.STORE).size(),
+        scenario.load().writesPerSecond(),
+        scenario.load().readsPerSecond(),
+        workload.roundTrip().toNanos() / 1e6,
+        scenario.pauseLimit().toMillis());
+  }
+}

@@ -1,0 +1,53 @@
+package io.twoshape.testkit.run;
+
+import io.twoshape.testkit.measure.LoadMeasurements;
+import io.twoshape.testkit.measure.RunClock;
+import io.twoshape.testkit.measure.RunListener;
+import io.twoshape.testkit.report.GeneratorReport;
+import io.twoshape.testkit.scenario.Action;
+import io.twoshape.testkit.scenario.Step;
+import io.twoshape.testkit.workload.LoadGenerator;
+import io.twoshape.testkit.workload.Workload;
+import java.util.List;
+
+/**
+ * The part of each further generator, which follows the progress row of generator 1 and applies the
+ * steps that concern its clients.
+ */
+final class FollowerRun {
+  private final RunContext context;
+  private final Workload workload;
+  private final ProgressRows progress;
+  private final RunListener listener;
+
+  FollowerRun(RunContext context) {
+    this.context = context;
+    workload = context.workload();
+    progress = context.progress();
+    listener = context.listener();
+  }
+
+  GeneratorReport followRun() {
+    context.loadRows();
+    progress.publishStage(ProgressRows.LOADED);
+    var _ = progress.awaitCoordinator(ProgressRows.RUNNING);
+    LoadGenerator load = new LoadGenerator(context.loops(), workload);
+    listener.onStageStarted("follow generator 1", "");
+    List<Step> steps = workload.scenario().steps();
+    for (int index = 0; index < steps.size(); index++) {
+      if (steps.get(index).action() instanceof Action.ClientAction action
+          && progress.awaitCoordinator(ProgressRows.FIRST_STEP + index) < ProgressRows.STOPPING) {
+        listener.onStageStarted(steps.get(index).name(), "");
+        RunClock.sleepFor(load.computeDelay(action));
+        load.applyAction(action);
+      }
+    }
+    var _ = progress.awaitCoordinator(ProgressRows.STOPPING);
+    LoadMeasurements measurements = load.stopLoad();
+    progress.publishStage(ProgressRows.STOPPING);
+    var _ = progress.awaitCoordinator(ProgressRows.AUDITING);
+    var _ = context.auditor().auditReadableShapes();
+    progress.publishStage(ProgressRows.FINISHED);
+    return context.createReport(null, measurements);
+  }
+}

@@ -1,0 +1,138 @@
+package io.twoshape.testkit.run;
+
+import io.twoshape.checker.history.Event;
+import io.twoshape.client.routing.CallOptions;
+import io.twoshape.client.routing.Outcome;
+import io.twoshape.core.row.Limits;
+import io.twoshape.core.row.VersionedRow;
+import io.twoshape.core.schema.Shape;
+import io.twoshape.core.schema.Table;
+import io.twoshape.rpc.message.Operation;
+import io.twoshape.rpc.message.Result;
+import io.twoshape.testkit.data.ShipmentGenerator;
+import io.twoshape.testkit.measure.RunClock;
+import io.twoshape.testkit.measure.RunListener;
+import io.twoshape.testkit.task.TaskGroup;
+import io.twoshape.testkit.workload.ClusterClient;
+import io.twoshape.testkit.workload.GeneratorShare;
+import io.twoshape.testkit.workload.Workload;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** Scans the rows of a run in parallel, and records each in the history. */
+final class RowAuditor {
+  /** One scan moves a page per round trip, so a few large shards are scanned in several ranges. */
+  static final int RANGE_COUNT_MIN = 4;
+
+  private static final int PARALLELISM = 2 * Runtime.getRuntime().availableProcessors();
+
+  private final List<ClusterClient> clients;
+  private final Workload workload;
+  private final RunListener listener;
+  private final int rowCount;
+  private final int rangeCountPerShard;
+
+  RowAuditor(List<ClusterClient> clients, Workload workload, RunListener listener) {
+    this.clients = clients;
+    this.workload = workload;
+    this.listener = listener;
+    rowCount = workload.scenario().rows().count();
+    rangeCountPerShard = Math.ceilDiv(RANGE_COUNT_MIN, workload.shardCount());
+  }
+
+  /** Scans the run's keys in the shards of {@code share}. */
+  void auditRows(int auditId, String shape, GeneratorShare share) {
+    RowProgress progress = new RowProgress(listener, rowCount, share);
+    Consumer<List<VersionedRow>> onRows =
+        rows -> {
+          rows.forEach(row -> recordRow(auditId, shape, row));
+          progress.addRows(rows.size());
+        };
+    int[] shards = share.selectIndexes(workload.shardCount()).toArray();
+    TaskGroup.runForEach(
+        IntStream.range(0, shards.length * rangeCountPerShard).toArray(),
+        PARALLELISM,
+        task ->
+            scanRange(
+                clients.get(task % clients.size()),
+                shape,
+                shards[task / rangeCountPerShard],
+                task % rangeCountPerShard,
+                onRows));
+  }
+
+  /** Scans this generator's shards in every readable shape. Steps use the lower audit ids. */
+  Map<Integer, String> auditReadableShapes() {
+    Table table =
+        Objects.requireNonNull(
+            clients.getFirst().describeCluster().epoch().findTable(ShipmentGenerator.TABLE));
+    Map<Integer, String> shapesByAuditId = new TreeMap<>();
+    for (Shape shape : table.getReadableShapes()) {
+      int auditId = workload.scenario().steps().size() + shapesByAuditId.size();
+      listener.onStageStarted("audit every row in shape " + shape.name(), "");
+      auditRows(auditId, shape.name(), workload.share());
+      shapesByAuditId.put(auditId, shape.name());
+    }
+    return shapesByAuditId;
+  }
+
+  /** Declares that every shard has been scanned since {@code startMicros}, by any generator. */
+  void completeAudit(int auditId, String shape, long startMicros) {
+    workload
+        .history()
+        .record(
+            new Event.Audit(
+                auditId, ShipmentGenerator.TABLE, shape, startMicros, RunClock.readMicros()));
+  }
+
+  private void recordRow(int auditId, String shape, VersionedRow row) {
+    workload
+        .history()
+        .record(
+            new Event.AuditRow(
+                auditId, ShipmentGenerator.TABLE, shape, row.key(), row.version(), row.columns()));
+  }
+
+  private void scanRange(
+      ClusterClient client,
+      String shape,
+      int shard,
+      int range,
+      Consumer<List<VersionedRow>> onRows) {
+    Predicate<String> isInRange =
+        range == rangeCountPerShard - 1
+            ? key -> key.startsWith(workload.keys().getPrefix())
+            : isAtMost(formatRangeEnd(range));
+    String afterKey = range == 0 ? workload.keys().getPrefix() : formatRangeEnd(range - 1);
+    while (afterKey != null && isInRange.test(afterKey)) {
+      Result.Page page = scanPage(client, shape, shard, afterKey);
+      onRows.accept(page.rows().stream().filter(row -> isInRange.test(row.key())).toList());
+      afterKey = page.resumeAfterKey();
+    }
+  }
+
+  private static Predicate<String> isAtMost(String lastKey) {
+    return key -> key.compareTo(lastKey) <= 0;
+  }
+
+  private String formatRangeEnd(int range) {
+    return workload.keys().formatRowKey((range + 1L) * rowCount / rangeCountPerShard);
+  }
+
+  private static Result.Page scanPage(
+      ClusterClient client, String shape, int shard, String afterKey) {
+    Operation.Scan scan = new Operation.Scan(afterKey, Limits.BATCH_ROW_COUNT_MAX, false);
+    Outcome outcome =
+        client.awaitReply(
+            (router, onOutcome) ->
+                router.scan(
+                    ShipmentGenerator.TABLE, shape, shard, scan, CallOptions.DEFAULT, onOutcome));
+    return ClusterClient.requireResult(
+        outcome.result(), Result.Page.class, "the audit of shard " + shard);
+  }
+}

@@ -1,0 +1,126 @@
+package io.twoshape.testkit.workload;
+
+import static io.twoshape.testkit.data.ShipmentGenerator.TABLE;
+
+import io.twoshape.checker.format.HistoryRecorder;
+import io.twoshape.checker.history.Event;
+import io.twoshape.client.routing.Outcome;
+import io.twoshape.core.row.ErrorCode;
+import io.twoshape.core.row.Mutation;
+import io.twoshape.core.row.Row;
+import io.twoshape.rpc.message.Result;
+import io.twoshape.testkit.measure.LatencySeries;
+import io.twoshape.testkit.measure.LoadMeasurements;
+import io.twoshape.testkit.measure.RunClock;
+import io.twoshape.testkit.scenario.Scenario;
+import java.util.concurrent.TimeUnit;
+
+/** Times every request of one event loop's app servers, and records it in the history. */
+final class RequestRecorder {
+  /** A request that has been sent. Times are those of {@link RunClock}. */
+  record Request(int clientIndex, String shape, long intendedMicros, long sentMicros) {}
+
+  private final HistoryRecorder history;
+  private final Scenario.Clients clients;
+  private final LoadMeasurements measurements = LoadMeasurements.createEmpty();
+  private final long originMicros;
+  private final long roundTripMicros;
+
+  RequestRecorder(Workload workload, long originMicros) {
+    this.originMicros = originMicros;
+    history = workload.history();
+    clients = workload.scenario().clients();
+    roundTripMicros = TimeUnit.MICROSECONDS.convert(workload.roundTrip());
+  }
+
+  LoadMeasurements getMeasurements() {
+    return measurements;
+  }
+
+  Request startRequest(int clientIndex, String shape, long intendedMicros) {
+    long sentMicros = RunClock.readMicros();
+    measurements
+        .sendDelays()
+        .recordLatency(intendedMicros - originMicros, sentMicros - intendedMicros);
+    return new Request(clientIndex, shape, intendedMicros, sentMicros);
+  }
+
+  void recordRead(Request request, String key, Outcome outcome) {
+    long completedMicros = RunClock.readMicros();
+    recordLatency(measurements.reads(), request, completedMicros, outcome);
+    if (outcome.result() instanceof Result.Found found) {
+      recordRow(request, completedMicros, key, found.version(), found.columns());
+      return;
+    }
+    ErrorCode code = ((Result.Refused) outcome.result()).code();
+    measurements.readRefusals().merge(code, 1L, Long::sum);
+    if (code == ErrorCode.NOT_FOUND) {
+      recordRow(request, completedMicros, key, Mutation.ABSENT, Row.EMPTY);
+    } else if (code == ErrorCode.SHAPE_RETIRED) {
+      history.record(
+          new Event.RefusedRead(
+              request.clientIndex,
+              request.sentMicros,
+              completedMicros,
+              TABLE,
+              request.shape,
+              key,
+              outcome.epoch().number()));
+    }
+  }
+
+  /** Records a write. One that a {@code frozen} app server held counts toward no latency. */
+  void recordWrite(Request request, Mutation mutation, boolean frozen, Outcome outcome) {
+    long completedMicros = RunClock.readMicros();
+    history.record(
+        new Event.Write(
+            request.clientIndex,
+            request.intendedMicros,
+            request.sentMicros,
+            completedMicros,
+            TABLE,
+            request.shape,
+            mutation,
+            WriteOutcomes.convertResult(outcome.result()),
+            frozen,
+            null));
+    ErrorCode code = outcome.result() instanceof Result.Refused refused ? refused.code() : null;
+    if (frozen) {
+      measurements
+          .stragglerOutcomes()
+          .merge(code == null ? LoadMeasurements.APPLIED : code.name(), 1L, Long::sum);
+      return;
+    }
+    recordLatency(measurements.writes(), request, completedMicros, outcome);
+    measurements
+        .pauses()
+        .recordWrite(
+            request.intendedMicros - originMicros, completedMicros - request.intendedMicros);
+    if (code != null) {
+      measurements.writeRefusals().merge(code, 1L, Long::sum);
+    }
+  }
+
+  private void recordRow(
+      Request request, long completedMicros, String key, long version, Row columns) {
+    history.record(
+        new Event.Read(
+            request.clientIndex,
+            request.sentMicros,
+            completedMicros,
+            TABLE,
+            request.shape,
+            key,
+            version,
+            columns));
+  }
+
+  /** Records the latency, less one link round trip if the primary is at the other site. */
+  private void recordLatency(
+      LatencySeries series, Request request, long completedMicros, Outcome outcome) {
+    boolean local = outcome.epoch().primarySite() == clients.getSite(request.clientIndex);
+    series.recordLatency(
+        request.intendedMicros - originMicros,
+        completedMicros - request.intendedMicros - (local ? 0 : roundTripMicros));
+  }
+}
