@@ -32,9 +32,9 @@ final class HashStateMachine implements StateMachine {
   int installedSnapshotCount;
   int checkpointCount;
 
-  private record State(int commandCount, long hash) {}
+  record State(int commandCount, long hash) {}
 
-  private record Checkpoint(byte[] raftMetadata, State state) {}
+  record Checkpoint(byte[] raftMetadata, State state) {}
 
   HashStateMachine(TestNode node, int groupId, GroupHistory history) {
     this.node = node;

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One replica of one shard: the state machine of its Raft group. */
 public final class ShardReplica implements StateMachine {
-  private record Checkpoint(byte[] raftMetadata, ShardImage image) {}
+  record Checkpoint(byte[] raftMetadata, ShardImage image) {}
 
   private static final Codec<Checkpoint> CHECKPOINT_CODEC = Codecs.derive(Checkpoint.class);
   private static final Codec<ShardImage> IMAGE_CODEC = Codecs.derive(ShardImage.class);

@@ -20,11 +20,12 @@ import static org.objectweb.asm.Opcodes.RETURN;
 import static org.objectweb.asm.Opcodes.V17;
 
 import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodHandles.Lookup.ClassOption;
 import java.lang.invoke.MethodType;
+import java.lang.reflect.Modifier;
 import java.lang.reflect.RecordComponent;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Label;
 import org.objectweb.asm.MethodVisitor;
@@ -54,6 +55,9 @@ final class RecordCodecGenerator {
           long.class, new Primitive("writeVarLong", "readVarLong"),
           double.class, new Primitive("writeDouble", "readDouble"));
 
+  /** Makes class names unique, since two threads may generate the same codec at once. */
+  private static final AtomicInteger CLASS_COUNT = new AtomicInteger();
+
   private final Class<?> type;
   private final RecordComponent[] components;
   private final String recordName;
@@ -64,10 +68,13 @@ final class RecordCodecGenerator {
   private final Map<String, Codec<?>> componentCodecs = new LinkedHashMap<>();
 
   RecordCodecGenerator(Class<?> type) {
+    if (Modifier.isPrivate(type.getModifiers())) {
+      throw new IllegalArgumentException("record " + type.getName() + " must not be private");
+    }
     this.type = type;
     components = type.getRecordComponents();
     recordName = Type.getInternalName(type);
-    className = recordName.concat("$$Codec");
+    className = recordName + "$$Codec" + CLASS_COUNT.incrementAndGet();
     for (RecordComponent component : components) {
       if (!PRIMITIVES.containsKey(component.getType())) {
         componentCodecs.put(component.getName(), Codecs.deriveComponent(component));
@@ -81,11 +88,9 @@ final class RecordCodecGenerator {
     emitWrite();
     emitRead();
     try {
-      // A nestmate can use the record's private fields and constructor.
       Class<?> codecClass =
           MethodHandles.privateLookupIn(type, MethodHandles.lookup())
-              .defineHiddenClass(classWriter.toByteArray(), true, ClassOption.NESTMATE)
-              .lookupClass();
+              .defineClass(classWriter.toByteArray());
       return (Codec<?>)
           codecClass.getConstructors()[0].newInstance(
               (Object) componentCodecs.values().toArray(new Codec<?>[0]));
@@ -120,8 +125,12 @@ final class RecordCodecGenerator {
       code.visitVarInsn(ALOAD, 1);
       code.visitVarInsn(ALOAD, 2);
       code.visitTypeInsn(CHECKCAST, recordName);
-      code.visitFieldInsn(
-          GETFIELD, recordName, component.getName(), Type.getDescriptor(component.getType()));
+      code.visitMethodInsn(
+          INVOKEVIRTUAL,
+          recordName,
+          component.getName(),
+          describeMethod(component.getType()),
+          false);
       if (primitive == null) {
         code.visitMethodInsn(INVOKEINTERFACE, CODEC, "write", WRITE_DESCRIPTOR, true);
       } else {

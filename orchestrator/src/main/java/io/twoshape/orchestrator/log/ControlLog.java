@@ -23,9 +23,9 @@ public final class ControlLog implements StateMachine {
   private static final String CHECKPOINT_FILE = "control-state";
   private static final Logger LOG = LoggerFactory.getLogger(ControlLog.class);
 
-  private record Entry(long expectedEpoch, List<Change> changes) {}
+  record Entry(long expectedEpoch, List<Change> changes) {}
 
-  private record Checkpoint(byte[] raftMetadata, byte[] state, long checksum) {}
+  record Checkpoint(byte[] raftMetadata, byte[] state, long checksum) {}
 
   private static final Codec<Entry> ENTRY_CODEC = deriveVersionedCodec(Entry.class);
   private static final Codec<Checkpoint> CHECKPOINT_CODEC = Codecs.derive(Checkpoint.class);
