@@ -317,16 +317,16 @@ components:
       properties:
         type:
           enum: [start, advance, rollback, verify, detach, discard, cancel, pause, resume, throttle,
-            create_tables, add_node, drain_node, remove_node]
-        file_name: {type: string, description: start}
+            create_tables, add_node, drain_node, undo_drain, remove_node]
+        file_name: {type: string, description: "start, create_tables"}
         plan_text: {type: string, description: start}
         to: {$ref: "#/components/schemas/Phase", description: "advance, rollback"}
         force: {type: boolean, description: "advance, rollback, discard"}
         allow_saturated: {type: boolean, description: "advance, rollback"}
         rows_per_second_max: {type: integer, description: throttle}
-        tables: {type: array, items: {type: object}, description: create_tables; use the table create command.}
+        schema_text: {type: string, description: create_tables}
         node: {type: object, description: add_node; use the node add command.}
-        node_id: {type: integer, description: "drain_node, remove_node"}
+        node_id: {type: integer, description: "drain_node, undo_drain, remove_node"}
     CommandResult:
       type: object
       properties:

@@ -31,14 +31,13 @@ public record CheckOptions(
     if (threadCount < 1) {
       throw new IllegalArgumentException("thread count " + threadCount + " is less than 1");
     }
+    if (searchStateCountMax < 1) {
+      throw new IllegalArgumentException("search limit " + searchStateCountMax + " is less than 1");
+    }
   }
 
   public CheckOptions withPauseLimit(Duration limit) {
     return new CheckOptions(limit, threadCount, passBytesMax, searchStateCountMax);
-  }
-
-  public CheckOptions withThreadCount(int count) {
-    return new CheckOptions(pauseLimit, count, passBytesMax, searchStateCountMax);
   }
 
   public CheckOptions withSearchStateCountMax(int count) {

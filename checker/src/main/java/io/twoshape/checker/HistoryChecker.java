@@ -90,6 +90,20 @@ public final class HistoryChecker {
     if (history.getPartitions().first() == 0) {
       new FenceChecker(timeline, findings).checkSites(history.getEpochWrites());
     }
+    List<FutureTask<Evidence>> passes = createPasses(history, timeline, findings, options);
+    passes.forEach(executor::execute);
+    Evidence evidence = awaitPasses(passes);
+    evidence.addValue(
+        Counter.EPOCHS_WITH_WRITES,
+        history.getEpochWrites().stream().mapToLong(EpochWrites::epoch).distinct().count());
+    evidence.addValue(Counter.AUDITS, history.getAuditsById().size());
+    evidence.addValue(Counter.SWITCHES, timeline.getSwitches().getCount());
+    evidence.addValue(Counter.ROLLBACKS, timeline.getRollbacks().getCount());
+    return evidence.createReport(history.getPartitions(), findings);
+  }
+
+  private static List<FutureTask<Evidence>> createPasses(
+      History history, Timeline timeline, Findings findings, CheckOptions options) {
     // The largest partition holds the hottest key, which no other thread can help with.
     List<Integer> partitions =
         history
@@ -102,24 +116,15 @@ public final class HistoryChecker {
     for (int partition : partitions) {
       int passCount =
           (int) Math.ceilDiv(history.getPartitionBytes(partition), options.passBytesMax());
-      IntStream.range(0, passCount)
-          .forEach(
-              passIndex ->
-                  passes.add(
-                      new FutureTask<>(
-                          () ->
-                              new PartitionPass(history, timeline, findings, options)
-                                  .checkKeys(partition, passIndex, passCount))));
+      for (int passIndex : IntStream.range(0, passCount).toArray()) {
+        passes.add(
+            new FutureTask<>(
+                () ->
+                    new PartitionPass(history, timeline, findings, options)
+                        .checkKeys(partition, passIndex, passCount)));
+      }
     }
-    passes.forEach(executor::execute);
-    Evidence evidence = awaitPasses(passes);
-    evidence.addValue(
-        Counter.EPOCHS_WITH_WRITES,
-        history.getEpochWrites().stream().mapToLong(EpochWrites::epoch).distinct().count());
-    evidence.addValue(Counter.AUDITS, history.getAuditsById().size());
-    evidence.addValue(Counter.SWITCHES, timeline.getSwitches().getCount());
-    evidence.addValue(Counter.ROLLBACKS, timeline.getRollbacks().getCount());
-    return evidence.createReport(history.getPartitions(), findings);
+    return passes;
   }
 
   private static Evidence awaitPasses(List<FutureTask<Evidence>> passes) throws IOException {

@@ -15,6 +15,8 @@ import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LinearizabilityTest {
   @Test
@@ -52,6 +54,23 @@ class LinearizabilityTest {
   void acceptsHotKeyLongerThanTheBacktrackingWindow() {
     List<Event> events =
         new RandomHistory(new SplittableRandom(1), "k", 1000, 0.001).generateEvents(120_000);
+
+    CheckReport report = checkEvents(events, CheckOptions.DEFAULT);
+
+    assertThat(report.getVerdict(Promise.P2)).as(report::formatText).isEqualTo(Verdict.PASS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.25, 0", "0.001, 5000"})
+  void acceptsHotKeyWithThousandsOfUnansweredWrites(
+      double unansweredFraction, int outageWriteCount) {
+    RandomHistory generator =
+        new RandomHistory(new SplittableRandom(1), "k", 1_000_000, unansweredFraction);
+    List<Event> events = new ArrayList<>();
+    for (int outage = 0; outage < 3; outage++) {
+      events.addAll(generator.generateOutage(outageWriteCount, 100));
+      events.addAll(generator.generateEvents(5000));
+    }
 
     CheckReport report = checkEvents(events, CheckOptions.DEFAULT);
 

@@ -45,6 +45,23 @@ final class RandomHistory {
     return events;
   }
 
+  /**
+   * Returns consecutive unanswered writes, of which the first and last {@code appliedCount} apply.
+   */
+  List<Event> generateOutage(int writeCount, int appliedCount) {
+    List<Event> events = new ArrayList<>();
+    for (int index = 0; index < writeCount; index++) {
+      nowMicros += STEP_MICROS;
+      String shape = random.nextBoolean() ? "v1" : "v2";
+      Mutation mutation = generateMutation(shape);
+      if (index < appliedCount || index >= writeCount - appliedCount) {
+        var _ = executeMutation(shape, mutation);
+      }
+      events.add(createUnansweredWrite(nowMicros, shape, mutation));
+    }
+    return events;
+  }
+
   /** Returns {@code event} with another time, version, value or outcome. */
   Event corruptEvent(Event event) {
     int choice = random.nextInt(3);
@@ -103,8 +120,12 @@ final class RandomHistory {
       var _ = executeMutation(shape, mutation);
     }
     // The client may have given up well before the write applied.
-    sent -= random.nextInt(6 * STEP_MICROS);
-    return new Event.Write(0, sent, sent + 1, "people", shape, mutation, new Outcome.Unanswered());
+    return createUnansweredWrite(sent - random.nextInt(6 * STEP_MICROS), shape, mutation);
+  }
+
+  private static Event createUnansweredWrite(long sentMicros, String shape, Mutation mutation) {
+    return new Event.Write(
+        0, sentMicros, sentMicros + 1, "people", shape, mutation, new Outcome.Unanswered());
   }
 
   private Outcome executeMutation(String shape, Mutation mutation) {

@@ -13,9 +13,11 @@ import io.twoshape.cli.rows.ImportCommand;
 import io.twoshape.cli.simulate.SimulateCommand;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.server.operator.OperatorClient;
+import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.Method;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -30,6 +32,21 @@ import picocli.CommandLine.ScopeType;
     synopsisSubcommandLabel = "COMMAND",
     footer = "%nExit status: 0 done; 1 refused, failed or violation found; 2 bad usage or input.")
 public final class TwoshapeCommand {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          ClusterCommand.class,
+          NodeCommand.class,
+          TableCommand.class,
+          MigrateCommand.class,
+          PlanCommand.class,
+          ImportCommand.class,
+          ExportCommand.class,
+          DemoCommand.class,
+          BenchCommand.class,
+          CheckCommand.class,
+          SimulateCommand.class,
+          CompletionCommand.class);
+
   @Option(
       names = "--dir",
       paramLabel = "DIR",
@@ -50,41 +67,16 @@ public final class TwoshapeCommand {
   private TwoshapeCommand() {}
 
   public static void main(String[] arguments) {
+    Thread.ofPlatform().daemon().start(OperatorClient::preloadClasses);
     System.exit(createCommandLine(arguments).execute(arguments));
-  }
-
-  private static List<Class<?>> listSubcommands() {
-    List<Class<?>> commands = new ArrayList<>();
-    // Operating a cluster.
-    commands.add(ClusterCommand.class);
-    commands.add(NodeCommand.class);
-    commands.add(TableCommand.class);
-    commands.add(MigrateCommand.class);
-
-    // Plans and rows.
-    commands.add(PlanCommand.class);
-    commands.add(ImportCommand.class);
-    commands.add(ExportCommand.class);
-
-    // Load tests.
-    commands.add(DemoCommand.class);
-    commands.add(BenchCommand.class);
-
-    // History checking.
-    commands.add(CheckCommand.class);
-
-    // Simulation.
-    commands.add(SimulateCommand.class);
-
-    // Shell completion.
-    commands.add(CompletionCommand.class);
-    return commands;
   }
 
   /** Creates the parser for {@code arguments}. */
   public static CommandLine createCommandLine(String... arguments) {
     CommandLine root = new CommandLine(new TwoshapeCommand());
-    selectSubcommands(arguments).forEach(root::addSubcommand);
+    for (Class<?> type : selectCommands(SUBCOMMANDS, arguments, 0)) {
+      root.addSubcommand(createSubcommand(type, arguments));
+    }
     root.getCommandSpec()
         .version("twoshape " + TwoshapeCommand.class.getPackage().getImplementationVersion());
     return root.setCaseInsensitiveEnumValuesAllowed(true)
@@ -98,12 +90,24 @@ public final class TwoshapeCommand {
             (error, command, _) -> ErrorReporter.reportFailure(error, command.getErr()));
   }
 
-  // Reflecting on every subcommand would dominate start-up, so only the named one is loaded.
-  private static List<Class<?>> selectSubcommands(String[] arguments) {
-    List<Class<?>> commands = listSubcommands();
-    for (Class<?> command : commands) {
-      if (arguments.length > 0
-          && command.getAnnotation(Command.class).name().equals(arguments[0])) {
+  private static CommandLine createSubcommand(Class<?> type, String[] arguments) {
+    CommandLine command = new CommandLine(type);
+    if (!command.getCommandSpec().isAddMethodSubcommands()) {
+      List<Method> methods = CommandLine.getCommandMethods(type, null);
+      selectCommands(methods, arguments, 1).forEach(command::addSubcommand);
+    }
+    return command;
+  }
+
+  /**
+   * Returns the command that {@code arguments[index]} names, or else all {@code commands}.
+   * Reflecting on every command would dominate start-up.
+   */
+  private static <T extends AnnotatedElement> List<T> selectCommands(
+      List<T> commands, String[] arguments, int index) {
+    for (T command : commands) {
+      if (index < arguments.length
+          && command.getAnnotation(Command.class).name().equals(arguments[index])) {
         return List.of(command);
       }
     }

@@ -84,31 +84,20 @@ public final class ControlNode {
    */
   public void submitCommand(
       CommandRequest request, Duration timeout, Consumer<CommandResult> onResult) {
-    if (preloadingPlan) {
-      // A cancel must not overtake the start that arrived before it.
-      commandsBehindPreload.add(() -> dispatchCommand(request, timeout, onResult));
-    } else if (orchestrator != null && request.command() instanceof Command.Start start) {
-      preloadingPlan = true;
-      Epoch epoch = getEpoch();
-      loop.offload(
-          EventLoop.Pool.BACKGROUND,
-          () -> StepPlanner.preloadPlan(start, epoch),
-          _ -> {
-            preloadingPlan = false;
-            dispatchCommand(request, timeout, onResult);
-            commandsBehindPreload.forEach(Runnable::run);
-            commandsBehindPreload.clear();
-          });
-    } else {
-      dispatchCommand(request, timeout, onResult);
-    }
+    runAfterPreload(request.command(), () -> dispatchCommand(request, timeout, onResult));
   }
 
-  /** Returns {@code DryRun}, {@code Refused} or {@code NotLeader}, and changes nothing. */
-  public CommandResult previewCommand(Command.Goal command) {
-    return orchestrator == null
-        ? new CommandResult.NotLeader(getLeaderId())
-        : orchestrator.previewCommand(command);
+  /**
+   * Calls back once, with {@code DryRun}, {@code Refused} or {@code NotLeader}. It changes nothing.
+   */
+  public void previewCommand(Command.Goal command, Consumer<CommandResult> onResult) {
+    runAfterPreload(
+        command,
+        () ->
+            onResult.accept(
+                orchestrator == null
+                    ? new CommandResult.NotLeader(getLeaderId())
+                    : orchestrator.previewCommand(command)));
   }
 
   /** Returns null unless this node leads. */
@@ -137,6 +126,30 @@ public final class ControlNode {
 
   public GroupStatus getGroupStatus() {
     return group.getStatus();
+  }
+
+  /**
+   * Runs {@code action} once the plan of {@code command}, if any, has been compiled off the loop.
+   */
+  private void runAfterPreload(Command command, Runnable action) {
+    if (preloadingPlan) {
+      // A cancel must not overtake the start that arrived before it.
+      commandsBehindPreload.add(action);
+    } else if (orchestrator != null && command instanceof Command.Start start) {
+      preloadingPlan = true;
+      Epoch epoch = getEpoch();
+      loop.offload(
+          EventLoop.Pool.BACKGROUND,
+          () -> StepPlanner.preloadPlan(start, epoch),
+          _ -> {
+            preloadingPlan = false;
+            action.run();
+            commandsBehindPreload.forEach(Runnable::run);
+            commandsBehindPreload.clear();
+          });
+    } else {
+      action.run();
+    }
   }
 
   private void dispatchCommand(

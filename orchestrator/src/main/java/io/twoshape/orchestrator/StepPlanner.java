@@ -6,12 +6,14 @@ import io.twoshape.core.epoch.IllegalTransitionException;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
 import io.twoshape.core.epoch.Transitions;
+import io.twoshape.core.schema.Table;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandRefusedException;
 import io.twoshape.orchestrator.api.CommandResult;
 import io.twoshape.orchestrator.log.Change;
 import io.twoshape.orchestrator.log.ControlState;
 import io.twoshape.plan.Plan;
+import io.twoshape.plan.SchemaFile;
 import io.twoshape.plan.input.InvalidInputException;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,8 +90,10 @@ final class StepPlanner {
               Objects.requireNonNull(rollback.to()));
       case Command.Detach _ -> List.of(new Step(new Transition.Detach(), epoch));
       case Command.Discard _ -> List.of(new Step(new Transition.Discard(), epoch));
-      case Command.CreateTables create ->
-          List.of(checkSize(new Step(new Transition.CreateTables(create.tables()), epoch)));
+      case Command.CreateTables create -> {
+        List<Table> tables = SchemaFile.parse(create.fileName(), create.schemaText());
+        yield List.of(checkSize(new Step(new Transition.CreateTables(tables), epoch)));
+      }
     };
   }
 

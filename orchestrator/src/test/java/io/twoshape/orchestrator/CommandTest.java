@@ -11,6 +11,7 @@ import io.twoshape.orchestrator.api.CommandResult;
 import io.twoshape.orchestrator.api.Gate;
 import io.twoshape.orchestrator.api.HistoryEntry;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -42,9 +43,9 @@ class CommandTest {
           new Legality(new Command.Detach(), Set.of(Phase.CONTRACT)),
           new Legality(new Command.Discard(true), Set.of()),
           new Legality(new Command.Cancel(), Set.of()),
-          new Legality(
-              new Command.CreateTables(ControlCluster.createTables("invoices")), ALL_PHASES),
-          new Legality(new Command.CreateTables(ControlCluster.createTables("orders")), Set.of()),
+          new Legality(ControlCluster.createSchema("invoices"), ALL_PHASES),
+          new Legality(ControlCluster.createSchema("orders"), Set.of()),
+          new Legality(ControlCluster.createSchema("invalid name"), Set.of()),
           new Legality(new Command.Pause(), ALL_PHASES),
           new Legality(new Command.Resume(), ALL_PHASES),
           new Legality(new Command.Throttle(5), ALL_PHASES),
@@ -83,7 +84,7 @@ class CommandTest {
 
     for (Legality legality : LEGALITIES) {
       if (legality.command() instanceof Command.Goal goal) {
-        assertThat(leader.previewCommand(goal))
+        assertThat(previewCommand(goal))
             .isInstanceOf(
                 legality.phases().contains(phase)
                     ? CommandResult.DryRun.class
@@ -102,9 +103,7 @@ class CommandTest {
     cluster.store.quietTime = Duration.ZERO;
     settleAt(Phase.BACKFILL);
 
-    var dryRun =
-        (CommandResult.DryRun)
-            cluster.getLeader().node.previewCommand(new Command.Advance(Phase.CONTRACT, false));
+    var dryRun = (CommandResult.DryRun) previewCommand(new Command.Advance(Phase.CONTRACT, false));
 
     assertThat(dryRun.steps())
         .extracting(
@@ -229,6 +228,16 @@ class CommandTest {
   private void settleAt(Phase phase) {
     cluster.migrateTo(phase);
     cluster.runForSeconds(2);
+  }
+
+  private CommandResult previewCommand(Command.Goal goal) {
+    List<CommandResult> results = new ArrayList<>();
+    cluster.getLeader().node.previewCommand(goal, results::add);
+    if (goal instanceof Command.Start) {
+      assertThat(results).as("results before the plan is compiled off the loop").isEmpty();
+    }
+    cluster.runForSeconds(1);
+    return results.getFirst();
   }
 
   private List<Object> captureState() {

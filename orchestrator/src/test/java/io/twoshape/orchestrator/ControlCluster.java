@@ -81,7 +81,11 @@ final class ControlCluster {
   }
 
   static List<Table> createTables(String name) {
-    return SchemaFile.parse(
+    return SchemaFile.parse("schema.yaml", createSchema(name).schemaText());
+  }
+
+  static Command.CreateTables createSchema(String name) {
+    return new Command.CreateTables(
         "schema.yaml",
         "{table: "
             + name

@@ -75,7 +75,7 @@ class PlacementTest {
   }
 
   @Test
-  void drainKeepsTheReplicationFactorAndAddUndoesIt() {
+  void drainKeepsTheReplicationFactorAndCanBeUndone() {
     cluster.runCommand(new Command.DrainNode(11));
     assertThat(countReplicas(11)).containsExactly(0L);
     cluster.assertRefused(new Command.DrainNode(12), "site a needs at least 3 store nodes");
@@ -83,8 +83,8 @@ class PlacementTest {
         new Command.AddNode(ControlCluster.createNode(11, NodeInfo.Role.STORE, Site.B)),
         "already exists");
 
-    cluster.runCommand(
-        new Command.AddNode(ControlCluster.createNode(11, NodeInfo.Role.STORE, Site.A)));
+    cluster.assertRefused(new Command.UndoDrain(12), "node 12 is not drained");
+    cluster.runCommand(new Command.UndoDrain(11));
 
     cluster.runCommand(new Command.DrainNode(12));
   }

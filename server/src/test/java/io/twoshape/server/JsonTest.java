@@ -6,9 +6,7 @@ import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.Command;
-import io.twoshape.plan.SchemaFile;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -17,7 +15,7 @@ class JsonTest {
   void commandsWithNestedRecordsSurviveARoundTrip() throws IOException {
     for (Command command :
         List.of(
-            new Command.CreateTables(SchemaFile.load(Path.of("../examples/shipments.yaml"))),
+            new Command.CreateTables("schema.yaml", "table: orders"),
             new Command.AddNode(new NodeInfo(13, NodeInfo.Role.STORE, Site.B, "db13", 7400, 7401)),
             new Command.Advance(Phase.READ_FLIP, true),
             new Command.Rollback(null, false),

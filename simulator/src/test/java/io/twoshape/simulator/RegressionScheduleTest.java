@@ -96,7 +96,7 @@ class RegressionScheduleTest extends ScriptedCluster {
     SimNode node = getStoreNodes(Site.A).getLast();
     TableView runningScan = getTable(node).openView();
     SimNode added = drainOntoNewNode(node);
-    harness.runCommand(new Command.AddNode(node.getInfo()));
+    harness.runCommand(new Command.UndoDrain(node.getInfo().id()));
     Submission drain = harness.submitCommand(new Command.DrainNode(added.getId()));
     runMillis(2000);
     assertThat(node.findReplica(0)).isNull();

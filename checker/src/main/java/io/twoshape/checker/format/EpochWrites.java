@@ -8,6 +8,12 @@ import io.twoshape.core.cluster.Site;
  */
 public record EpochWrites(
     long epoch, Site site, long writeCount, long firstCompletedMicros, long lastSentMicros) {
+  /** Returns the bounds after each write's interval has grown by {@code micros} at both ends. */
+  EpochWrites widenIntervals(long micros) {
+    return new EpochWrites(
+        epoch, site, writeCount, firstCompletedMicros + micros, lastSentMicros - micros);
+  }
+
   EpochWrites mergeWith(EpochWrites other) {
     return new EpochWrites(
         epoch,

@@ -136,39 +136,15 @@ public final class History implements Closeable {
     closeFiles(files);
   }
 
-  private void mergeFooter(HistoryFile file, long error) {
+  private void mergeFooter(HistoryFile file, long errorMicros) {
     Footer footer = file.getFooter();
-    for (Event.Step step : footer.steps()) {
-      steps.add(
-          new Event.Step(
-              step.kind(),
-              step.sentMicros() - error,
-              step.completedMicros() + error,
-              step.switchAttempted(),
-              step.before(),
-              step.after()));
-    }
+    footer.steps().forEach(step -> steps.add(step.widenInterval(errorMicros)));
+    footer.epochWrites().forEach(writes -> epochWrites.add(writes.widenIntervals(errorMicros)));
     for (Event.Audit audit : footer.audits()) {
-      Event.Audit widened =
-          new Event.Audit(
-              audit.auditId(),
-              audit.table(),
-              audit.shape(),
-              audit.sentMicros() - error,
-              audit.completedMicros() + error);
-      if (audits.put(audit.auditId(), widened) != null) {
+      if (audits.put(audit.auditId(), audit.widenInterval(errorMicros)) != null) {
         throw new InvalidInputException(
             file.getName(), 0, "audit id " + audit.auditId() + " is used twice");
       }
-    }
-    for (EpochWrites writes : footer.epochWrites()) {
-      epochWrites.add(
-          new EpochWrites(
-              writes.epoch(),
-              writes.site(),
-              writes.writeCount(),
-              writes.firstCompletedMicros() + error,
-              writes.lastSentMicros() - error));
     }
     for (Footer.Block block : footer.blocks()) {
       blocksByPartition

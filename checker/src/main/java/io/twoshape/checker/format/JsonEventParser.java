@@ -44,46 +44,45 @@ final class JsonEventParser {
     Type type = fields.getEnum("type", Type.class);
     Event event =
         switch (type) {
-          case LOAD ->
-              new Event.Load(
-                  getTable(),
-                  getShape(),
-                  getKey(),
-                  fields.getLong("version", Event.UNKNOWN_VERSION),
-                  parseRow());
+          case LOAD -> parseLoad();
           case READ -> parseRead();
-          case REFUSED_READ ->
-              new Event.RefusedRead(
-                  getClient(),
-                  getSent(),
-                  getCompleted(),
-                  getTable(),
-                  getShape(),
-                  getKey(),
-                  fields.getLong("epoch"));
+          case REFUSED_READ -> parseRefusedRead();
           case PUT, PATCH, DELETE -> parseWrite(Mutation.Kind.valueOf(type.name()));
-          case STEP ->
-              new Event.Step(
-                  fields.getEnum("kind", Event.Step.Kind.class),
-                  getSent(),
-                  getCompleted(),
-                  fields.getFlag("switch_attempted"),
-                  fields.parseObject("before", JsonEventParser::parseEpoch),
-                  fields.parseObject("after", JsonEventParser::parseEpoch));
-          case AUDIT_ROW ->
-              new Event.AuditRow(
-                  fields.getInt("audit"),
-                  getTable(),
-                  getShape(),
-                  getKey(),
-                  fields.getLong("version"),
-                  parseRow());
+          case STEP -> parseStep();
+          case AUDIT_ROW -> parseAuditRow();
           case AUDIT ->
               new Event.Audit(
                   fields.getInt("audit"), getTable(), getShape(), getSent(), getCompleted());
         };
     fields.rejectUnknownFields();
     return event;
+  }
+
+  private Event parseLoad() throws IOException {
+    long version = fields.getLong("version", Event.UNKNOWN_VERSION);
+    return new Event.Load(getTable(), getShape(), getKey(), version, parseRow());
+  }
+
+  private Event parseRefusedRead() {
+    long epoch = fields.getLong("epoch");
+    return new Event.RefusedRead(
+        getClient(), getSent(), getCompleted(), getTable(), getShape(), getKey(), epoch);
+  }
+
+  private Event parseStep() {
+    return new Event.Step(
+        fields.getEnum("kind", Event.Step.Kind.class),
+        getSent(),
+        getCompleted(),
+        fields.getFlag("switch_attempted"),
+        fields.parseObject("before", JsonEventParser::parseEpoch),
+        fields.parseObject("after", JsonEventParser::parseEpoch));
+  }
+
+  private Event parseAuditRow() throws IOException {
+    long version = fields.getLong("version");
+    return new Event.AuditRow(
+        fields.getInt("audit"), getTable(), getShape(), getKey(), version, parseRow());
   }
 
   private Event parseRead() throws IOException {

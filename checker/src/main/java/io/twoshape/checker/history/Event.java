@@ -107,6 +107,11 @@ public sealed interface Event {
       DISCARD,
       OTHER
     }
+
+    public Step widenInterval(long micros) {
+      return new Step(
+          kind, sentMicros - micros, completedMicros + micros, switchAttempted, before, after);
+    }
   }
 
   /** A row returned by the scan {@code auditId}. */
@@ -118,5 +123,9 @@ public sealed interface Event {
    * {@link AuditRow} was missing. Record it once, even if several recorders shared the scan.
    */
   record Audit(int auditId, String table, String shape, long sentMicros, long completedMicros)
-      implements Event {}
+      implements Event {
+    public Audit widenInterval(long micros) {
+      return new Audit(auditId, table, shape, sentMicros - micros, completedMicros + micros);
+    }
+  }
 }

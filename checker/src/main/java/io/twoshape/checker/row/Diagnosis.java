@@ -126,24 +126,8 @@ final class Diagnosis {
     String answer = group.describeAnswer(witness) + ", which no write was given";
     Entry.Write refused = findProducer(history.getRefusedWrites(), witness);
     if (refused != null) {
-      ErrorCode code = ((Outcome.Refused) refused.outcome()).code();
-      return createAnomaly(
-          Violation.Kind.REFUSED_WRITE_APPLIED,
-          FenceChecker.isFenceRefusal(code) ? Promise.P3 : Promise.P2,
-          witness,
-          answer
-              + "; its values are those of "
-              + refused.describeOperation()
-              + ", which was refused with "
-              + code);
+      return explainRefusedWrite(refused, witness, answer);
     }
-    Entry.Write repeated =
-        findProducer(
-            Stream.concat(
-                    history.getAcknowledgedWrites().stream(),
-                    history.getUnansweredWrites().stream())
-                .toList(),
-            witness);
     if (prefix.row() == null && prefix.groupCount() > 0) {
       return createAnomaly(
           Violation.Kind.RESURRECTED_ROW,
@@ -151,6 +135,11 @@ final class Diagnosis {
           witness,
           answer + ", after " + describePrefix());
     }
+    List<Entry.Write> applicable =
+        Stream.concat(
+                history.getAcknowledgedWrites().stream(), history.getUnansweredWrites().stream())
+            .toList();
+    Entry.Write repeated = findProducer(applicable, witness);
     if (repeated != null) {
       return createAnomaly(
           Violation.Kind.DOUBLE_APPLY,
@@ -165,6 +154,17 @@ final class Diagnosis {
         Promise.P2,
         witness,
         answer + "; " + describePrefix());
+  }
+
+  private Anomaly explainRefusedWrite(
+      Entry.Write refused, Entry.Observation witness, String answer) {
+    ErrorCode code = ((Outcome.Refused) refused.outcome()).code();
+    return createAnomaly(
+        Violation.Kind.REFUSED_WRITE_APPLIED,
+        FenceChecker.isFenceRefusal(code) ? Promise.P3 : Promise.P2,
+        witness,
+        "%s; its values are those of %s, which was refused with %s"
+            .formatted(answer, refused.describeOperation(), code));
   }
 
   /**

@@ -1,15 +1,14 @@
 package io.twoshape.checker.row;
 
-import io.twoshape.checker.format.Entry;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
-import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,107 +20,69 @@ import org.jspecify.annotations.Nullable;
 final class LinearizationSearch {
   // One more insertion is tried once this many earlier positions have failed with one fewer.
   private static final int INSERTION_COST = 4;
-
   // Bounds memory on a hot key. Dropping an older alternative turns a failure into "undecided".
   private static final int BACKTRACK_GROUP_COUNT_MAX = 8192;
-  // Most searches over a subset end at their limit, so theirs is lower.
-  private static final int SUBSET_STATE_DIVISOR = 4;
+
+  /** A list of insertions, newest first, whose tail other tasks share. */
+  private record Link(SearchResult.Insertion insertion, @Nullable Link previous) {}
 
   /**
-   * No linearization was found.
+   * Appends the next group to {@code prefix}, or each unused candidate if {@code inserting}.
    *
-   * @param longestPrefix the prefix with the most groups, which cannot be extended by the next one
-   * @param exhaustive whether every alternative was tried, which proves that none exists
-   */
-  record Failure(Prefix longestPrefix, boolean exhaustive) {}
-
-  /**
-   * Appends the next group to {@code prefix}, or each unanswered write if {@code inserting}.
-   *
-   * @param used the indexes of the unanswered writes in the prefix
+   * @param used the candidates in the prefix
    * @param cost the insertions since the path was last the longest, times INSERTION_COST
    */
-  private record Task(Prefix prefix, BitSet used, int cost, boolean inserting) {
+  private record Task(
+      Prefix prefix, BitSet used, @Nullable Link insertions, int cost, boolean inserting) {
     int getPriority() {
       return 2 * (prefix.groupCount() - cost) - (inserting ? 1 : 0);
     }
 
     /** Requires equal states but for the lower bound of the version. */
     boolean dominatesTask(Task other) {
-      return prefix.version() <= other.prefix.version() && used.stream().allMatch(other.used::get);
+      int index = used.nextSetBit(0);
+      while (index >= 0 && other.used.get(index)) {
+        index = used.nextSetBit(index + 1);
+      }
+      return index < 0 && prefix.version() <= other.prefix.version();
+    }
+
+    List<SearchResult.Insertion> listInsertions() {
+      return Stream.iterate(insertions, Objects::nonNull, Link::previous)
+          .map(Link::insertion)
+          .toList()
+          .reversed();
     }
   }
 
   private final Replay replay;
-  private final List<Entry.Write> unansweredWrites;
+  private final int[] candidates;
+  private final int stateCountMax;
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(Comparator.comparingInt(Task::getPriority).reversed());
   private final Map<Prefix, List<Task>> visited = new HashMap<>();
-  private final int stateCountMax;
   private int stateCount;
   private Prefix longestPrefix;
   private boolean exhaustive = true;
 
-  private LinearizationSearch(
-      Replay replay, List<Entry.Write> unansweredWrites, Prefix start, int stateCountMax) {
+  /** Creates a search that may insert the unanswered writes with the indexes {@code candidates}. */
+  LinearizationSearch(Replay replay, int[] candidates, Prefix start, int stateCountMax) {
     this.replay = replay;
-    this.unansweredWrites = unansweredWrites;
+    this.candidates = candidates;
     this.longestPrefix = start;
     this.stateCountMax = stateCountMax;
   }
 
-  /** Returns null if {@code history} has a linearization. */
-  static @Nullable Failure findFailure(Replay replay, RowHistory history, int stateCountMax) {
-    long firstSentMicros = Long.MAX_VALUE;
-    for (Entry.Write write : history.getUnansweredWrites()) {
-      firstSentMicros = Math.min(firstSentMicros, write.sentMicros());
-    }
-    // Until an unanswered write can come next there is no choice, and so nothing to remember.
-    Prefix prefix = replay.createInitialPrefix(history.getLoad());
-    while (!replay.isComplete(prefix)) {
-      if (firstSentMicros <= replay.getDeadline(prefix)) {
-        List<Entry.Write> writes = history.getUnansweredWrites();
-        Failure failure =
-            new LinearizationSearch(replay, writes, prefix, stateCountMax).runSearch();
-        boolean undecided = failure != null && !failure.exhaustive();
-        return undecided && searchSubsets(replay, writes, prefix, stateCountMax) ? null : failure;
-      }
-      Prefix next = replay.appendGroup(prefix);
-      if (next == null) {
-        return new Failure(prefix, true);
-      }
-      prefix = next;
-    }
-    return null;
-  }
-
-  /**
-   * Returns whether a subset of {@code writes}, extended wherever the search stops, gives a
-   * linearization. False proves nothing.
-   */
-  private static boolean searchSubsets(
-      Replay replay, List<Entry.Write> writes, Prefix start, int stateCountMax) {
-    Set<Entry.Write> subset = new LinkedHashSet<>();
-    Failure failure;
-    do {
-      failure =
-          new LinearizationSearch(
-                  replay, List.copyOf(subset), start, stateCountMax / SUBSET_STATE_DIVISOR)
-              .runSearch();
-    } while (failure != null
-        && subset.addAll(WriteSelector.selectWrites(replay, failure.longestPrefix(), writes)));
-    return failure == null;
-  }
-
-  private @Nullable Failure runSearch() {
-    addState(longestPrefix, new BitSet(), 0);
+  /** Searches for a prefix that is complete or has {@code groupCount} groups. */
+  SearchResult findPrefix(int groupCount) {
+    addState(new Task(longestPrefix, new BitSet(), null, 0, false));
     while (!tasks.isEmpty()) {
       Task task = tasks.remove();
-      if (replay.isComplete(task.prefix())) {
-        return null;
+      if (task.prefix().groupCount() >= groupCount || replay.isComplete(task.prefix())) {
+        return new SearchResult.Solution(task.listInsertions());
       }
       if (stateCount > stateCountMax) {
-        return new Failure(longestPrefix, false);
+        return new SearchResult.Failure(longestPrefix, false);
       }
       if (task.inserting()) {
         insertWrites(task);
@@ -129,17 +90,19 @@ final class LinearizationSearch {
         appendGroup(task);
       }
     }
-    return new Failure(longestPrefix, exhaustive);
+    return new SearchResult.Failure(longestPrefix, exhaustive);
   }
 
   private void appendGroup(Task task) {
-    tasks.add(new Task(task.prefix(), task.used(), task.cost() + INSERTION_COST, true));
+    tasks.add(
+        new Task(
+            task.prefix(), task.used(), task.insertions(), task.cost() + INSERTION_COST, true));
     Prefix next = replay.appendGroup(task.prefix());
     if (next == null) {
       return;
     }
     boolean longest = next.groupCount() > longestPrefix.groupCount();
-    addState(next, task.used(), longest ? 0 : task.cost());
+    addState(new Task(next, task.used(), task.insertions(), longest ? 0 : task.cost(), false));
     if (longest) {
       longestPrefix = next;
       if (next.groupCount() % BACKTRACK_GROUP_COUNT_MAX == 0) {
@@ -150,28 +113,25 @@ final class LinearizationSearch {
 
   private void insertWrites(Task task) {
     for (int i = task.used().nextClearBit(0);
-        i < unansweredWrites.size();
+        i < candidates.length;
         i = task.used().nextClearBit(i + 1)) {
+      int writeIndex = candidates[i];
       BitSet used = (BitSet) task.used().clone();
       used.set(i);
       replay.appendUnanswered(
-          task.prefix(), unansweredWrites.get(i), next -> addState(next, used, task.cost()));
+          task.prefix(),
+          writeIndex,
+          next -> {
+            Link insertions =
+                new Link(new SearchResult.Insertion(writeIndex, next), task.insertions());
+            addState(new Task(next, used, insertions, task.cost(), false));
+          });
     }
   }
 
-  private void addState(Prefix prefix, BitSet used, int cost) {
-    Task task = new Task(prefix, used, cost, false);
-    Prefix key =
-        prefix.versionKnown()
-            ? prefix
-            : new Prefix(
-                prefix.groupCount(),
-                prefix.absenceCount(),
-                prefix.row(),
-                0,
-                false,
-                prefix.discardCount());
-    List<Task> equivalents = visited.computeIfAbsent(key, _ -> new ArrayList<>(1));
+  private void addState(Task task) {
+    List<Task> equivalents =
+        visited.computeIfAbsent(task.prefix().withoutVersionBound(), _ -> new ArrayList<>(1));
     if (equivalents.stream().noneMatch(other -> other.dominatesTask(task))) {
       equivalents.add(task);
       tasks.add(task);

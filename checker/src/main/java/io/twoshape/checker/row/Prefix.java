@@ -19,6 +19,10 @@ record Prefix(
     long version,
     boolean versionKnown,
     int discardCount) {
+  Prefix withoutVersionBound() {
+    return versionKnown ? this : new Prefix(groupCount, absenceCount, row, 0, false, discardCount);
+  }
+
   boolean canHaveVersion(long candidate) {
     return row != null && (versionKnown ? candidate == version : candidate >= version);
   }

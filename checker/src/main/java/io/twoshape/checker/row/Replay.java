@@ -26,6 +26,7 @@ final class Replay {
   private final List<Timeline.Discard> discards;
   private final List<VersionGroup> groups;
   private final List<Entry.Observation> absences;
+  private final List<Entry.Write> unansweredWrites;
   private final long[] groupDeadlines;
   private final long[] absenceDeadlines;
 
@@ -34,11 +35,13 @@ final class Replay {
       TableModel table,
       List<Timeline.Discard> discards,
       List<VersionGroup> groups,
-      List<Entry.Observation> absences) {
+      RowHistory history) {
     this.table = table;
     this.discards = discards;
     this.groups = groups;
-    this.absences = absences;
+    unansweredWrites = history.getUnansweredWrites();
+    unansweredWrites.sort(Comparator.comparingLong(Entry.Write::sentMicros));
+    absences = history.getAbsences();
     absences.sort(Comparator.comparingLong(Entry.Observation::sentMicros));
     groupDeadlines = computeDeadlines(groups, VersionGroup::firstCompleted);
     absenceDeadlines = computeDeadlines(absences, absence -> absence);
@@ -46,6 +49,38 @@ final class Replay {
 
   List<VersionGroup> getGroups() {
     return groups;
+  }
+
+  /** Returns the unanswered writes in the order of their send times. */
+  List<Entry.Write> getUnansweredWrites() {
+    return unansweredWrites;
+  }
+
+  int countUnansweredSentBy(long timeMicros) {
+    int low = 0;
+    int high = unansweredWrites.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (unansweredWrites.get(middle).sentMicros() <= timeMicros) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Appends groups to {@code start} until one is illegal or an unanswered write can come next. */
+  Prefix appendForcedGroups(Prefix start) {
+    Prefix prefix = start;
+    while (!isComplete(prefix) && countUnansweredSentBy(getDeadline(prefix)) == 0) {
+      Prefix next = appendGroup(prefix);
+      if (next == null) {
+        break;
+      }
+      prefix = next;
+    }
+    return prefix;
   }
 
   Prefix createInitialPrefix(Entry.@Nullable Load load) {
@@ -122,16 +157,22 @@ final class Replay {
     return null;
   }
 
+  /** Returns the latest send time of an operation that may precede the next group. */
+  long getGroupDeadline(Prefix prefix) {
+    return groupDeadlines[prefix.groupCount()];
+  }
+
   /** Returns the latest send time of an operation that may follow {@code prefix}. */
   long getDeadline(Prefix prefix) {
-    return Math.min(groupDeadlines[prefix.groupCount()], absenceDeadlines[prefix.absenceCount()]);
+    return Math.min(getGroupDeadline(prefix), absenceDeadlines[prefix.absenceCount()]);
   }
 
   /**
-   * Passes each state in which the unanswered {@code write} follows {@code prefix} to {@code
-   * consumer}.
+   * Passes each state in which the unanswered write {@code writeIndex} follows {@code prefix} to
+   * {@code consumer}.
    */
-  void appendUnanswered(Prefix prefix, Entry.Write write, Consumer<Prefix> consumer) {
+  void appendUnanswered(Prefix prefix, int writeIndex, Consumer<Prefix> consumer) {
+    Entry.Write write = unansweredWrites.get(writeIndex);
     long deadline = getDeadline(prefix);
     if (write.sentMicros() > deadline || !isPreconditionMet(prefix, write)) {
       return;

@@ -8,6 +8,8 @@ import io.twoshape.checker.timeline.Timeline;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Checks one row at a time, and attributes its first anomaly to promises. It is thread-safe. */
 public final class RowChecker {
@@ -34,9 +36,9 @@ public final class RowChecker {
       reportAnomaly(table.describeRow(key), anomaly);
       return;
     }
-    Replay replay = new Replay(table, timeline.getDiscards(), groups, history.getAbsences());
-    LinearizationSearch.Failure failure =
-        LinearizationSearch.findFailure(replay, history, searchStateCountMax);
+    Replay replay = new Replay(table, timeline.getDiscards(), groups, history);
+    SearchResult.Failure failure =
+        findFailure(replay, replay.createInitialPrefix(history.getLoad()));
     if (failure == null) {
       return;
     }
@@ -52,6 +54,28 @@ public final class RowChecker {
                   history.getUnansweredWrites().size(),
                   anomaly.explanation()));
     }
+  }
+
+  /** Returns null if {@code initial} can be extended to a whole linearization. */
+  private SearchResult.@Nullable Failure findFailure(Replay replay, Prefix initial) {
+    Prefix start = replay.appendForcedGroups(initial);
+    if (replay.isComplete(start)) {
+      return null;
+    }
+    Prefix longest = new IncrementalSearch(replay, start, searchStateCountMax).findLongestPrefix();
+    if (replay.isComplete(longest)) {
+      return null;
+    }
+    // Only a search over all unanswered writes can prove a violation.
+    int[] allWrites = IntStream.range(0, replay.getUnansweredWrites().size()).toArray();
+    return switch (new LinearizationSearch(replay, allWrites, start, searchStateCountMax)
+        .findPrefix(Integer.MAX_VALUE)) {
+      case SearchResult.Solution _ -> null;
+      case SearchResult.Failure failure ->
+          failure.longestPrefix().groupCount() >= longest.groupCount()
+              ? failure
+              : new SearchResult.Failure(longest, false);
+    };
   }
 
   // Clients cannot see which component damaged a row, so whatever ran at the time is not cleared.

@@ -1,107 +1,158 @@
 package io.twoshape.checker.row;
 
 import io.twoshape.checker.format.Entry;
-import io.twoshape.checker.model.RowState;
 import io.twoshape.checker.model.ShapeModel;
 import io.twoshape.core.row.Mutation;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Selects, from hundreds of unanswered writes, the few that can explain a read. The selection only
- * guides a search, so a wrong one cannot change a verdict.
- *
- * <p>A digest is a sum over the translated columns plus a sum over the others, and neither set
- * affects the other. Enumerating each sum separately takes about the square root of the time of
- * enumerating rows.
+ * Selects, from thousands of unanswered writes, the few that may let the next group follow a
+ * prefix.
  */
 final class WriteSelector {
-  private static final int WRITE_COUNT_PER_SUM_MAX = 2;
   private static final int RECENT_GROUP_COUNT = 16;
-  private static final int UNANSWERED_COUNT_MAX = 2000;
+  private static final int RADIUS_MIN = 8;
+  private static final int RADIUS_GROWTH_FACTOR = 4;
 
-  private record Derived(@Nullable RowState row, List<Entry.Write> writes) {}
+  private final Replay replay;
+  private final Prefix prefix;
+  private final BitSet used;
+  private final List<Entry.Write> writes;
+  private final int sentCount;
+  private final int sentBeforePrefixCount;
 
-  private WriteSelector() {}
+  /** Creates a selector that skips the writes whose indexes are in {@code used}. */
+  WriteSelector(Replay replay, Prefix prefix, BitSet used) {
+    this.replay = replay;
+    this.prefix = prefix;
+    this.used = used;
+    writes = replay.getUnansweredWrites();
+    sentCount = replay.countUnansweredSentBy(replay.getGroupDeadline(prefix));
+    sentBeforePrefixCount =
+        prefix.groupCount() == 0
+            ? 0
+            : replay.countUnansweredSentBy(
+                replay.getGroups().get(prefix.groupCount() - 1).lastSent().sentMicros());
+  }
 
-  /** Returns those of {@code unanswered} that may let the next group follow {@code prefix}. */
-  static List<Entry.Write> selectWrites(
-      Replay replay, Prefix prefix, List<Entry.Write> unanswered) {
-    List<Entry.Write> candidates =
-        unanswered.stream()
-            .filter(write -> write.sentMicros() <= replay.getDeadline(prefix))
-            .sorted(Comparator.comparingLong(Entry.Write::sentMicros).reversed())
-            .limit(UNANSWERED_COUNT_MAX)
-            .toList();
-    // Any delete explains an absence, and any put explains a version whose content nobody saw.
-    Stream<Entry.Write> latestOfEachKind =
-        Stream.of(Mutation.Kind.values())
-            .flatMap(
-                kind ->
-                    candidates.stream()
+  /**
+   * Returns the indexes of the writes that the next group's reads saw, and of one write of each
+   * kind: any delete explains an absence, and any put explains a version whose content nobody saw.
+   */
+  IntStream selectLikelyWrites() {
+    return IntStream.concat(
+        selectOldestOfEachKind(() -> streamUnusedFrom(0)),
+        streamNextReads().flatMapToInt(this::explainRead));
+  }
+
+  /**
+   * Returns the indexes of up to {@code 3 * radius} writes that were sent nearest to the last group
+   * or the next. Of an outage's writes, those are the likeliest to have applied.
+   */
+  IntStream selectNearestWrites(int radius) {
+    return Stream.of(
+            streamUnusedBefore(sentCount),
+            streamUnusedBefore(sentBeforePrefixCount),
+            streamUnusedFrom(sentBeforePrefixCount))
+        .flatMapToInt(indexes -> indexes.filter(this::canApply).limit(radius))
+        .distinct();
+  }
+
+  /** Returns one read of each shape from the next group. */
+  private Stream<Entry.Observation> streamNextReads() {
+    if (prefix.groupCount() == replay.getGroups().size()) {
+      return Stream.empty();
+    }
+    Set<ShapeModel> shapes = new HashSet<>();
+    return listRecentGroups().getLast().observations().stream()
+        .filter(
+            read ->
+                read.source() != Entry.Observation.Source.FAILED_WRITE && shapes.add(read.shape()));
+  }
+
+  /** Returns the writes that {@code read} saw, and one of each kind that they can overwrite. */
+  private IntStream explainRead(Entry.Observation read) {
+    DigestSolver solver = new DigestSolver(read, prefix.row());
+    int previousCount = 0;
+    for (int radius = RADIUS_MIN; ; radius *= RADIUS_GROWTH_FACTOR) {
+      int[] indexes = selectNearestWrites(radius).toArray();
+      if (indexes.length == previousCount) {
+        return IntStream.empty();
+      }
+      previousCount = indexes.length;
+      List<Entry.Write> visible = solver.findVisibleWrites(listOptions(indexes));
+      if (visible != null) {
+        IntPredicate isVisible = index -> visible.contains(writes.get(index));
+        return IntStream.concat(
+            IntStream.of(indexes).filter(isVisible),
+            selectOldestOfEachKind(
+                () ->
+                    IntStream.of(indexes)
+                        .sorted()
                         .filter(
-                            write ->
-                                write.kind() == kind
-                                    && write.expectedVersion() == Mutation.ANY_VERSION)
-                        .limit(1));
-    return Stream.concat(latestOfEachKind, explainNextGroup(replay, prefix, candidates))
-        .filter(candidates::contains)
+                            isVisible
+                                .negate()
+                                .and(index -> solver.canPrecede(writes.get(index), visible)))));
+      }
+    }
+  }
+
+  /** An acknowledged write may have overwritten part of an unanswered one. */
+  private List<Entry.Write> listOptions(int[] unansweredIndexes) {
+    return Stream.concat(
+            IntStream.of(unansweredIndexes).mapToObj(writes::get),
+            listRecentGroups().stream().flatMap(group -> group.writes().stream()))
         .toList();
   }
 
-  private static Stream<Entry.Write> explainNextGroup(
-      Replay replay, Prefix prefix, List<Entry.Write> candidates) {
+  /** A later read is least likely to need an old write. */
+  private IntStream selectOldestOfEachKind(Supplier<IntStream> ascendingIndexes) {
+    return Stream.of(Mutation.Kind.values())
+        .flatMapToInt(
+            kind ->
+                ascendingIndexes
+                    .get()
+                    .filter(
+                        index ->
+                            writes.get(index).kind() == kind
+                                && writes.get(index).expectedVersion() == Mutation.ANY_VERSION)
+                    .findFirst()
+                    .stream());
+  }
+
+  /** Returns the last groups of the prefix, and the next one. */
+  private List<VersionGroup> listRecentGroups() {
     List<VersionGroup> groups = replay.getGroups();
-    int index = prefix.groupCount();
-    if (index == groups.size()) {
-      return Stream.empty();
-    }
-    List<Entry.Write> writes =
-        Stream.concat(
-                groups.subList(Math.max(0, index - RECENT_GROUP_COUNT), index + 1).stream()
-                    .flatMap(group -> group.writes().stream()),
-                candidates.stream())
-            .toList();
-    return groups.get(index).observations().stream()
-        .filter(observation -> observation.source() != Entry.Observation.Source.FAILED_WRITE)
-        .limit(1)
-        .flatMap(read -> explainRead(read, prefix.row(), writes));
+    return groups.subList(
+        Math.max(0, prefix.groupCount() - RECENT_GROUP_COUNT),
+        Math.min(groups.size(), prefix.groupCount() + 1));
   }
 
-  private static Stream<Entry.Write> explainRead(
-      Entry.Observation read, @Nullable RowState row, List<Entry.Write> writes) {
-    Map<Long, Derived> translated = enumerateSums(row, writes, read.shape(), true);
-    return enumerateSums(row, writes, read.shape(), false).entrySet().stream()
-        .flatMap(
-            other ->
-                Stream.ofNullable(translated.get(read.digest() - other.getKey()))
-                    .flatMap(
-                        match ->
-                            Stream.concat(
-                                match.writes().stream(), other.getValue().writes().stream())));
+  private boolean canApply(int index) {
+    long expectedVersion = writes.get(index).expectedVersion();
+    return expectedVersion <= Mutation.ABSENT
+        || prefix.groupCount() <= RECENT_GROUP_COUNT
+        || expectedVersion >= listRecentGroups().getFirst().version();
   }
 
-  /** Maps each reachable partial digest to the shortest sequence of writes that produces it. */
-  private static Map<Long, Derived> enumerateSums(
-      @Nullable RowState start, List<Entry.Write> writes, ShapeModel shape, boolean translated) {
-    Map<Long, Derived> sums = new LinkedHashMap<>();
-    sums.put(shape.computePartialDigest(start, translated), new Derived(start, List.of()));
-    for (int depth = 0; depth < WRITE_COUNT_PER_SUM_MAX; depth++) {
-      for (Derived previous : List.copyOf(sums.values())) {
-        for (Entry.Write write : writes) {
-          RowState row = write.applyTo(previous.row());
-          sums.computeIfAbsent(
-              shape.computePartialDigest(row, translated),
-              _ ->
-                  new Derived(
-                      row, Stream.concat(previous.writes().stream(), Stream.of(write)).toList()));
-        }
-      }
-    }
-    return sums;
+  private IntStream streamUnusedBefore(int end) {
+    return IntStream.iterate(
+        used.previousClearBit(end - 1),
+        index -> index >= 0,
+        index -> used.previousClearBit(index - 1));
+  }
+
+  private IntStream streamUnusedFrom(int start) {
+    return IntStream.iterate(
+        used.nextClearBit(start),
+        index -> index < sentCount,
+        index -> used.nextClearBit(index + 1));
   }
 }

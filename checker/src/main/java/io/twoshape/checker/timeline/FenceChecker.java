@@ -49,22 +49,9 @@ public final class FenceChecker {
       if (previous != null
           && previous.epoch() == writes.epoch()
           && previous.site() != writes.site()) {
-        findings.addViolation(
-            Violation.Kind.TWO_WRITABLE_SITES,
-            FENCING,
-            "both sites acknowledged writes in epoch " + writes.epoch());
+        reportSites("both sites acknowledged writes in epoch " + writes.epoch());
       } else if (later != null && later.firstCompletedMicros() < writes.lastSentMicros()) {
-        findings.addViolation(
-            Violation.Kind.TWO_WRITABLE_SITES,
-            FENCING,
-            "site %s acknowledged in epoch %d a write sent at %d us, but site %s had acknowledged a write of epoch %d at %d us"
-                .formatted(
-                    writes.site(),
-                    writes.epoch(),
-                    writes.lastSentMicros(),
-                    later.site(),
-                    later.epoch(),
-                    later.firstCompletedMicros()));
+        reportOverlap(writes, later);
       }
       checkPrimary(writes);
       firstCompleted.merge(
@@ -140,9 +127,7 @@ public final class FenceChecker {
     }
     EpochSummary epoch = known.summary();
     if (epoch.sealed() || epoch.primarySite() != writes.site()) {
-      findings.addViolation(
-          Violation.Kind.TWO_WRITABLE_SITES,
-          FENCING,
+      reportSites(
           "site %s acknowledged %d writes in epoch %d, in which %s was writable"
               .formatted(
                   writes.site(),
@@ -150,6 +135,22 @@ public final class FenceChecker {
                   epoch.number(),
                   epoch.sealed() ? "no site" : "only site " + epoch.primarySite()));
     }
+  }
+
+  private void reportOverlap(EpochWrites earlier, EpochWrites later) {
+    reportSites(
+        "site %s acknowledged in epoch %d a write sent at %d us, but site %s had acknowledged a write of epoch %d at %d us"
+            .formatted(
+                earlier.site(),
+                earlier.epoch(),
+                earlier.lastSentMicros(),
+                later.site(),
+                later.epoch(),
+                later.firstCompletedMicros()));
+  }
+
+  private void reportSites(String explanation) {
+    findings.addViolation(Violation.Kind.TWO_WRITABLE_SITES, FENCING, explanation);
   }
 
   private void reportWrite(

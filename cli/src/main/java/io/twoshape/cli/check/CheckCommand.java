@@ -6,16 +6,15 @@ import io.twoshape.checker.report.CheckReport;
 import io.twoshape.checker.report.Counter;
 import io.twoshape.cli.CommandException;
 import io.twoshape.cli.ExitStatus;
-import io.twoshape.plan.input.Durations;
 import io.twoshape.server.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -41,7 +40,7 @@ public final class CheckCommand implements Callable<Integer> {
       names = "--pause-limit",
       paramLabel = "DURATION",
       description = "The longest write pause that P5 allows (default: 2s).")
-  @Nullable String pauseLimit;
+  Duration pauseLimit = CheckOptions.DEFAULT.pauseLimit();
 
   @Option(
       names = "--threads",
@@ -82,11 +81,8 @@ public final class CheckCommand implements Callable<Integer> {
 
   private CheckOptions createOptions() {
     try {
-      CheckOptions options =
-          CheckOptions.DEFAULT
-              .withThreadCount(threadCount)
-              .withSearchStateCountMax(searchStateCountMax);
-      return pauseLimit == null ? options : options.withPauseLimit(Durations.parse(pauseLimit));
+      return new CheckOptions(
+          pauseLimit, threadCount, CheckOptions.DEFAULT.passBytesMax(), searchStateCountMax);
     } catch (IllegalArgumentException e) {
       throw CommandException.forBadInput(String.valueOf(e.getMessage()));
     }

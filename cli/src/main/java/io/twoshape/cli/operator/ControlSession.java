@@ -57,12 +57,23 @@ final class ControlSession {
             Objects.requireNonNullElse(timeout, NO_TIMEOUT),
             new WaitReporter()::reportWait);
     if (result instanceof CommandResult.Waiting waiting) {
-      client.execute(new Command.Cancel(), LEADER_TIMEOUT, _ -> {});
-      throw CommandException.forFailure(
-          "timed out in phase %s, and cancelled the remaining steps: %s"
-              .formatted(waiting.epoch().phase(), waiting.blocker()));
+      result = cancelRequest(request, waiting.blocker());
     }
     System.out.println(requireAccepted(result, CommandResult.Done.class).message());
+  }
+
+  /** Returns the final result of {@code request}, which may finish before the cancellation. */
+  private CommandResult cancelRequest(CommandRequest request, String blocker) {
+    CommandRequest cancel =
+        OperatorClient.createRequest(new Command.Cancel(), CommandRequest.ANY_EPOCH);
+    // A cancellation waits for a running site switch, so only its own result has the final phase.
+    if (client.submitCommand(cancel, NO_TIMEOUT, _ -> {}) instanceof CommandResult.Done done) {
+      return new CommandResult.Refused(
+          "timed out in phase %s with primary site %s, and cancelled the remaining steps: %s"
+              .formatted(done.epoch().phase(), done.epoch().primarySite(), blocker),
+          false);
+    }
+    return client.submitCommand(request, NO_TIMEOUT, _ -> {});
   }
 
   List<GatedStep> planSteps(Command.Goal goal) {

@@ -36,6 +36,7 @@ import picocli.CommandLine.Parameters;
     name = "migrate",
     description = "Run, steer and roll back a migration.",
     synopsisSubcommandLabel = "COMMAND",
+    addMethodSubcommands = false, // TwoshapeCommand adds only the one that runs.
     footer =
         "%nThe control leader runs each step, so closing the command stops nothing; use 'migrate cancel'.")
 public final class MigrateCommand {

@@ -7,6 +7,7 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.orchestrator.api.Command.AddNode;
 import io.twoshape.orchestrator.api.Command.DrainNode;
 import io.twoshape.orchestrator.api.Command.RemoveNode;
+import io.twoshape.orchestrator.api.Command.UndoDrain;
 import io.twoshape.orchestrator.api.Status;
 import io.twoshape.server.config.ClusterConfig;
 import io.twoshape.server.config.ClusterDirectory;
@@ -163,14 +164,14 @@ public final class NodeCommand {
   void drainNode(
       @Mixin IdOption node,
       @Option(names = "--undo", description = "Return a drained node to service.") boolean undo) {
-    NodeInfo info = openDirectory().getConfig().getNode(node.id).toNodeInfo();
+    int nodeId = openDirectory().getConfig().getNode(node.id).id();
     new ControlSession(directory.getPath())
-        .runCommand(undo ? new AddNode(info) : new DrainNode(node.id));
+        .runCommand(undo ? new UndoDrain(nodeId) : new DrainNode(nodeId));
   }
 
   @Command(
       name = "remove",
-      description = "Drain a live or dead node, and drop it from the cluster for good.")
+      description = "Drain a live or dead node, and remove it from the cluster permanently.")
   void removeNode(@Mixin IdOption node) {
     ClusterDirectory cluster = openDirectory();
     new ControlSession(directory.getPath())

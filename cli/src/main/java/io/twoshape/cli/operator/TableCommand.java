@@ -2,7 +2,7 @@ package io.twoshape.cli.operator;
 
 import io.twoshape.cli.DirectoryOption;
 import io.twoshape.orchestrator.api.Command.CreateTables;
-import io.twoshape.plan.SchemaFile;
+import io.twoshape.plan.input.TextFiles;
 import io.twoshape.server.http.EpochView;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
@@ -20,7 +20,7 @@ public final class TableCommand {
   @Command(name = "create", description = "Add the tables of SCHEMA to a running cluster.")
   void createTables(
       @Parameters(paramLabel = "SCHEMA", description = "The schema file.") Path schemaFile) {
-    CreateTables command = new CreateTables(SchemaFile.load(schemaFile));
+    CreateTables command = new CreateTables(schemaFile.toString(), TextFiles.read(schemaFile));
     new ControlSession(directory.getPath()).runCommand(command);
   }
 

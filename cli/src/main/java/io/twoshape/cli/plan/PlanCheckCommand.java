@@ -82,15 +82,7 @@ final class PlanCheckCommand implements Callable<Integer> {
       output.println("The table has no rows to try it on.");
       return;
     }
-    long rowCount =
-        Math.max(
-            sample.rows().size(),
-            sample.complete()
-                ? 0
-                : new OperatorClient(ClusterDirectory.open(directory.getPath()))
-                    .getStatus()
-                    .work()
-                    .estimatedRowCount());
+    long rowCount = estimateRowCount(sample);
     output.printf(
         Locale.ROOT,
         "%nTried it on %s %,d rows.%n",
@@ -110,6 +102,14 @@ final class PlanCheckCommand implements Callable<Integer> {
       throw CommandException.forFailure(
           "the plan cannot translate some rows, and backfill would stop at them");
     }
+  }
+
+  private long estimateRowCount(RowSampler.Sample sample) {
+    if (sample.complete()) {
+      return sample.rows().size();
+    }
+    OperatorClient operator = new OperatorClient(ClusterDirectory.open(directory.getPath()));
+    return Math.max(sample.rows().size(), operator.getStatus().work().estimatedRowCount());
   }
 
   /** Lets an operator check a corrected plan before rolling back the running one. */

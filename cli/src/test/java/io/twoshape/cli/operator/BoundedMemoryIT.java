@@ -214,6 +214,7 @@ class BoundedMemoryIT {
             .map(CompletableFuture::exceptionNow)
             .toList();
     assertThat(failures)
+        .hasSizeLessThan(requests.size())
         .hasOnlyElementsOfTypes(UnavailableException.class, OutcomeUnknownException.class);
   }
 

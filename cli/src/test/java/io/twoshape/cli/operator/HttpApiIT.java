@@ -78,7 +78,7 @@ class HttpApiIT {
       null | body is required
       {'id':'1','operator':'me'} | body.command is required
       {'id':'1','operator':'me','command':{'type':'start','file_name':'x'}} | plan_text is required
-      {'id':'1','operator':'me','command':{'type':'create_tables','tables':[null]}} | tables[] is required
+      {'id':'1','operator':'me','command':{'type':'add_node','node':{'id':13}}} | node.role is required
       {'id':'1','operator':'me','command':{'type':'explode'}} | explode
       """)
   void aMalformedCommandNamesItsDefect(String body, String expectedMessage) {

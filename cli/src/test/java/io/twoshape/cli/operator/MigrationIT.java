@@ -80,6 +80,9 @@ class MigrationIT {
     }
     app.writeRow("PUT", "unparsed", "v1", "{'address':'behind the Quarrystone barn'}").assertOk();
     String stragglerPath = HttpCaller.formatWritePath("row-0", "v1", app.readEpoch("row-0"));
+    String[] retryHeader = {"Idempotency-Key", app.generateIdempotencyKey()};
+    JsonNode firstAnswer =
+        app.writeRow("PUT", "retried", "v1", "{'id':'retried'}", retryHeader).assertOk();
     String history = cluster.runCommand(0, "migrate history").output();
     assertThat(cluster.runCommand(0, "plan check " + PLAN).output()).contains("Left unparsed: 1 ");
     assertThat(cluster.runCommand(0, "migrate history").output()).isEqualTo(history);
@@ -93,6 +96,8 @@ class MigrationIT {
     app.sendRequest("PUT", stragglerPath, "{'address':'late'}").assertError(409, "STALE_EPOCH");
     app.writeRow("PUT", "row-0", "v1", "{'address':'late'}").assertError(410, "SHAPE_RETIRED");
     app.sendGet(HttpCaller.ROWS_PATH + "/row-0?shape=v1").assertError(410, "SHAPE_RETIRED");
+    assertThat(app.writeRow("PUT", "retried", "v1", "{'id':'retried'}", retryHeader).assertOk())
+        .isEqualTo(firstAnswer);
     cluster.waitUntil(status -> status.migration().finished());
     for (NodeEntry node : cluster.getDirectory().getConfig().selectNodes(NodeInfo.Role.STORE)) {
       Awaitility.await()

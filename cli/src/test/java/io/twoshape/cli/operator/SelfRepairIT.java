@@ -7,9 +7,7 @@ import io.twoshape.cli.support.AcknowledgedRows;
 import io.twoshape.cli.support.CommandRun;
 import io.twoshape.cli.support.TestCluster;
 import io.twoshape.core.cluster.Site;
-import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.Status;
-import io.twoshape.server.operator.OperatorClient;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -63,11 +61,9 @@ class SelfRepairIT {
               .atMost(TestCluster.TIMEOUT)
               .untilAsserted(() -> assertThat(resolveData("rows")).isEmptyDirectory());
 
-          new OperatorClient(cluster.getDirectory())
-              .execute(
-                  new Command.AddNode(getHealth(cluster.getStatus(), nodeId).node()),
-                  TestCluster.TIMEOUT,
-                  _ -> {});
+          String undo = "node drain --id " + nodeId + " --undo";
+          assertThat(cluster.runCommand(0, undo).output()).startsWith(undo);
+          assertThat(cluster.runCommand(1, undo).errors()).contains("is not drained");
           waitUntilNodeLeads();
 
           cluster.nodes().killNode(peerId);

@@ -3,8 +3,6 @@ package io.twoshape.orchestrator.api;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.codec.Tag;
 import io.twoshape.core.epoch.Phase;
-import io.twoshape.core.schema.Table;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,13 +20,14 @@ public sealed interface Command {
       case Verify _ -> "migrate verify";
       case Detach _ -> "migrate detach";
       case Discard discard -> "migrate discard" + (discard.force() ? " --force" : "");
-      case CreateTables _ -> "table create";
+      case CreateTables create -> "table create " + create.fileName();
       case Cancel _ -> "migrate cancel";
       case Pause _ -> "migrate pause";
       case Resume _ -> "migrate resume";
       case Throttle throttle -> "migrate throttle " + throttle.rowsPerSecondMax();
       case AddNode add -> "node add --id " + add.node().id();
       case DrainNode drain -> "node drain --id " + drain.nodeId();
+      case UndoDrain undo -> "node drain --id " + undo.nodeId() + " --undo";
       case RemoveNode remove -> "node remove --id " + remove.nodeId();
     };
   }
@@ -90,9 +89,9 @@ public sealed interface Command {
   @Tag(6)
   record Discard(boolean force) implements Goal {}
 
-  /** Adds tables. The control log assigns their ids. */
+  /** Adds the tables of a schema file. The control log assigns their ids. */
   @Tag(7)
-  record CreateTables(List<Table> tables) implements Goal {}
+  record CreateTables(String fileName, String schemaText) implements Goal {}
 
   /** Drops the current goal. Steps that it has taken stay. */
   @Tag(8)
@@ -110,7 +109,7 @@ public sealed interface Command {
   @Tag(11)
   record Throttle(long rowsPerSecondMax) implements Command {}
 
-  /** Adds a node, or returns a drained one to service. */
+  /** Adds a node. Replicas move to it once it reports. */
   @Tag(12)
   record AddNode(NodeInfo node) implements NodeCommand {}
 
@@ -121,4 +120,8 @@ public sealed interface Command {
   /** Drains a node, live or dead, and then drops it from the cluster map. */
   @Tag(14)
   record RemoveNode(int nodeId) implements NodeCommand {}
+
+  /** Returns a drained node to service. */
+  @Tag(15)
+  record UndoDrain(int nodeId) implements NodeCommand {}
 }

@@ -17,6 +17,7 @@ public final class NodeCommands {
     return switch (command) {
       case Command.AddNode(NodeInfo node) -> addNode(topology, node);
       case Command.DrainNode(int nodeId) -> drainNode(topology, nodeId, topology.removedNodeIds());
+      case Command.UndoDrain(int nodeId) -> undoDrain(topology, nodeId);
       case Command.RemoveNode(int nodeId) ->
           drainNode(topology, nodeId, appendDistinct(topology.removedNodeIds(), nodeId));
     };
@@ -38,7 +39,20 @@ public final class NodeCommands {
     return new Topology(
         new ClusterMap(
             map.version() + 1, appendDistinct(map.nodes(), node), map.replicasA(), map.replicasB()),
-        topology.drainingNodeIds().stream().filter(id -> id != node.id()).toList(),
+        topology.drainingNodeIds(),
+        topology.removedNodeIds());
+  }
+
+  private static Topology undoDrain(Topology topology, int nodeId) {
+    if (topology.removedNodeIds().contains(nodeId)) {
+      throw new CommandRefusedException("the removal of node " + nodeId + " cannot be undone");
+    }
+    if (!topology.drainingNodeIds().contains(nodeId)) {
+      throw new CommandRefusedException("node " + nodeId + " is not drained");
+    }
+    return new Topology(
+        topology.map(),
+        topology.drainingNodeIds().stream().filter(id -> id != nodeId).toList(),
         topology.removedNodeIds());
   }
 

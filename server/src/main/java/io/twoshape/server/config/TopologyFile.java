@@ -45,14 +45,7 @@ public final class TopologyFile {
 
     TopologyFile reader =
         new TopologyFile(root.getInt("first_port", Topology.DEFAULT_FIRST_PORT, 1, 65_534));
-    YamlNode sites = root.get("sites");
-    sites.allowKeys("a", "b");
-    for (Site site : Site.values()) {
-      YamlNode roles = sites.get(site.toString());
-      roles.allowKeys("control", "store");
-      reader.addNodes(roles.get("control"), NodeInfo.Role.CONTROL, site, 1);
-      reader.addNodes(roles.get("store"), NodeInfo.Role.STORE, site, replicationFactor);
-    }
+    reader.addSites(root.get("sites"), replicationFactor);
     Path schemaFile =
         root.find("schema").map(name -> file.resolveSibling(name.asText())).orElse(defaultSchema);
     return new Topology(
@@ -76,6 +69,15 @@ public final class TopologyFile {
       }
     }
     return settings;
+  }
+
+  private void addSites(YamlNode sites, int replicationFactor) {
+    sites.allowKeys("a", "b");
+    for (Site site : Site.values()) {
+      YamlNode roles = sites.get(site.toString()).allowKeys("control", "store");
+      addNodes(roles.get("control"), NodeInfo.Role.CONTROL, site, 1);
+      addNodes(roles.get("store"), NodeInfo.Role.STORE, site, replicationFactor);
+    }
   }
 
   private void addNodes(YamlNode hostList, NodeInfo.Role role, Site site, int nodeCountMin) {

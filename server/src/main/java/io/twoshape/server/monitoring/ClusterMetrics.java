@@ -4,7 +4,6 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.Status;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,36 +57,20 @@ record ClusterMetrics(@Nullable Status status) implements MetricSource {
         !work.throttleReason().isEmpty());
     metrics.addFlag(
         "verification.mismatch", "1 if the last verification failed.", !work.mismatch().isEmpty());
-    Map.of(
-            "copy",
-            work.copy(),
-            "backfill",
-            work.backfill(),
-            "verification",
-            work.verification(),
-            "purge",
-            work.purge())
-        .forEach(
-            (task, progress) -> {
-              metrics.addFlag(
-                  "task.running",
-                  "1 while the task runs.",
-                  progress.state() == Status.Progress.State.RUNNING,
-                  "task",
-                  task);
-              metrics.addGauge(
-                  "task.completed",
-                  "Rows done, or bytes for the copy.",
-                  progress.completedCount(),
-                  "task",
-                  task);
-              metrics.addGauge(
-                  "task.size",
-                  "Estimated rows in all, or bytes for the copy.",
-                  progress.totalCount(),
-                  "task",
-                  task);
-            });
+    addTaskMetrics(metrics, "copy", work.copy());
+    addTaskMetrics(metrics, "backfill", work.backfill());
+    addTaskMetrics(metrics, "verification", work.verification());
+    addTaskMetrics(metrics, "purge", work.purge());
+  }
+
+  private static void addTaskMetrics(MetricSet metrics, String task, Status.Progress progress) {
+    String[] tags = {"task", task};
+    boolean running = progress.state() == Status.Progress.State.RUNNING;
+    metrics.addFlag("task.running", "1 while the task runs.", running, tags);
+    metrics.addGauge(
+        "task.completed", "Rows done, or bytes for the copy.", progress.completedCount(), tags);
+    metrics.addGauge(
+        "task.size", "Estimated total rows, or bytes for the copy.", progress.totalCount(), tags);
   }
 
   private static void addSiteMetrics(MetricSet metrics, Status status, Site site) {

@@ -60,7 +60,7 @@ public final class OperatorApi {
         Peer.Role.OPERATOR,
         exchange -> {
           Command.Goal goal = exchange.readJson(Command.Goal.class);
-          loop.execute(() -> sendResult(exchange, control.previewCommand(goal)));
+          loop.execute(() -> control.previewCommand(goal, result -> sendResult(exchange, result)));
         });
   }
 

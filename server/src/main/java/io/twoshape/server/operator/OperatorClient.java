@@ -8,6 +8,8 @@ import io.twoshape.orchestrator.api.HistoryEntry;
 import io.twoshape.orchestrator.api.Status;
 import io.twoshape.server.ClusterException;
 import io.twoshape.server.Deadline;
+import io.twoshape.server.Json;
+import io.twoshape.server.config.ClusterConfig;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.NodeEntry;
 import io.twoshape.server.http.EpochView;
@@ -55,6 +57,13 @@ public final class OperatorClient {
         Objects.requireNonNullElse(
             System.getenv("TWOSHAPE_OPERATOR"), System.getProperty("user.name"));
     return new CommandRequest(UUID.randomUUID().toString(), operator, expectedEpoch, command);
+  }
+
+  /** Builds the JSON readers that the first call would otherwise wait for. */
+  public static void preloadClasses() {
+    for (Class<?> type : List.of(ClusterConfig.class, OperatorApi.Leader.class, Status.class)) {
+      Json.MAPPER.readerFor(type);
+    }
   }
 
   public Status getStatus() {
@@ -133,8 +142,7 @@ public final class OperatorClient {
     throw new ClusterException("interrupted while calling the control leader");
   }
 
-  // Asks every control node at once, so that a frozen one delays nothing. Only the leader answers
-  // 200.
+  // Asks all control nodes at once, so that a frozen one delays nothing. Followers redirect.
   private NodeEntry findLeader() throws ExecutionException, InterruptedException {
     List<Callable<NodeEntry>> probes = new ArrayList<>();
     for (NodeEntry node : directory.getConfig().selectNodes(NodeInfo.Role.CONTROL)) {

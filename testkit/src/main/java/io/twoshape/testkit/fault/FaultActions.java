@@ -39,7 +39,7 @@ final class FaultActions {
       case ADD_NODE -> addNodeLike(getNode(nodeId));
       case DRAIN_NODE -> {
         runCommand(new Command.DrainNode(nodeId));
-        yield () -> runCommand(new Command.AddNode(getNode(nodeId)));
+        yield () -> runCommand(new Command.UndoDrain(nodeId));
       }
       case ISOLATE -> link.isolateNode(nodeId);
       case CUT_LINK -> link.cutLink();
