@@ -1,12 +1,13 @@
 package io.twoshape.store.maintenance;
 
+import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.schema.RecordMapper;
 import io.twoshape.core.schema.Table;
 import io.twoshape.store.state.ShardState;
+import io.twoshape.store.storage.ScanCursor;
 import io.twoshape.store.storage.TableView;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import net.jpountz.xxhash.XXHash64;
@@ -29,7 +30,7 @@ final class DigestScan {
 
   // Used by one step at a time, off the event loop.
   private int sourceIndex;
-  private byte[] cursor = new byte[0];
+  private ScanCursor cursor = new ScanCursor();
   private long rowCount;
   private long hash;
   private long unparsedCount;
@@ -83,28 +84,30 @@ final class DigestScan {
     while (sourceIndex < sources.size() && rowCount < rowCountLimit) {
       Source source = sources.get(sourceIndex);
       if (source.view.scan(
-          cursor,
-          (key, record) ->
-              addRow(source.mapper, key.toByteArray(), record.toByteArray()) < rowCountLimit)) {
+          cursor.getKey(), (key, record) -> addRow(source.mapper, key, record) < rowCountLimit)) {
         sourceIndex++;
-        cursor = new byte[0];
+        cursor = new ScanCursor();
       }
     }
     return new Digest(
         position, sourceIndex == sources.size(), rowCount, hash, unparsedCount, defect);
   }
 
-  private long addRow(RecordMapper mapper, byte[] key, byte[] record) {
-    cursor = key;
-    hash = HASH.hash(record, 0, record.length, HASH.hash(key, 0, key.length, hash + sourceIndex));
+  private long addRow(RecordMapper mapper, ByteSlice key, ByteSlice record) {
+    cursor.moveTo(key);
+    hash = computeHash(record, computeHash(key, hash + sourceIndex));
     String problem = inspecting ? inspectRow(mapper, record) : "";
     if (defect.isEmpty() && !problem.isEmpty()) {
-      defect = "row " + new String(key, StandardCharsets.UTF_8) + ": " + problem;
+      defect = "row " + key.decodeUtf8() + ": " + problem;
     }
     return ++rowCount;
   }
 
-  private String inspectRow(RecordMapper mapper, byte[] record) {
+  private static long computeHash(ByteSlice bytes, long seed) {
+    return HASH.hash(bytes.getArray(), bytes.getOffset(), bytes.getLength(), seed);
+  }
+
+  private String inspectRow(RecordMapper mapper, ByteSlice record) {
     try {
       RecordMapper.Finding finding = mapper.inspect(record);
       unparsedCount += finding == RecordMapper.Finding.UNPARSED ? 1 : 0;

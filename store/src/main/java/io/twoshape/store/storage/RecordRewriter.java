@@ -1,5 +1,6 @@
 package io.twoshape.store.storage;
 
+import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.schema.RecordMapper;
 import io.twoshape.plan.RecordMappers;
@@ -14,14 +15,14 @@ record RecordRewriter(long position, RecordMapper mapper) {
   }
 
   /** Returns the rewritten record, or null if it stays as it is. Throws if translation fails. */
-  byte @Nullable [] rewrite(byte[] record) {
-    return covers(record) ? mapper.rewrite(record) : null;
+  private byte @Nullable [] rewrite(byte[] record) {
+    return covers(ByteSlice.of(record)) ? mapper.rewrite(record) : null;
   }
 
   /**
    * A later version was written under this epoch or a later one, which this mapper must not undo.
    */
-  boolean covers(byte[] record) {
+  boolean covers(ByteSlice record) {
     return RecordMapper.readVersion(record) < position;
   }
 

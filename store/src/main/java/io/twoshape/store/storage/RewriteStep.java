@@ -2,7 +2,6 @@ package io.twoshape.store.storage;
 
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.row.RefusalException;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -15,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * one.
  */
 final class RewriteStep {
-  /** Bounds a file of large rows. */
-  private static final long FILE_BYTES_MAX = 64 << 20;
+  /** Bounds the duration of a step over large rows. */
+  private static final long STEP_BYTES_MAX = 16 << 20;
 
   private final SortedStore.Snapshot source;
   private final Generation target;
@@ -28,7 +27,8 @@ final class RewriteStep {
       new TreeMap<>(Arrays::compareUnsigned);
 
   // Written by loadRange, and read on the event loop after it has returned.
-  private byte[] cursor;
+  private final ScanCursor cursor;
+  private final ByteSlice rewritten = new ByteSlice();
   private long scannedCount;
   private long coveredCount;
   private long loadedBytes;
@@ -44,7 +44,7 @@ final class RewriteStep {
     this.source = source;
     this.target = target;
     this.rewriter = rewriter;
-    this.cursor = cursor;
+    this.cursor = new ScanCursor(cursor);
     this.rowLimit = rowLimit;
   }
 
@@ -61,23 +61,7 @@ final class RewriteStep {
     try (source;
         SortedStore.BulkLoad load = target.getStore().beginBulkLoad()) {
       boolean reachedEnd =
-          source.scan(
-              cursor,
-              (keySlice, value) -> {
-                byte[] key = keySlice.toByteArray();
-                byte[] record = value.toByteArray();
-                if (coveredCount >= rowLimit || loadedBytes >= FILE_BYTES_MAX) {
-                  return false;
-                }
-                load.add(keySlice, ByteSlice.of(rewriteRecord(key, record)));
-                cursor = key;
-                scannedCount++;
-                // Later rows are only copied. If they counted toward the limit, inserts could
-                // outrun the rewrite.
-                coveredCount += rewriter.covers(record) ? 1 : 0;
-                loadedBytes += record.length;
-                return true;
-              });
+          source.scan(cursor.getKey(), (key, record) -> moveRow(key, record, load));
       load.commit();
       return reachedEnd;
     }
@@ -88,7 +72,7 @@ final class RewriteStep {
     SortedStore store = target.getStore();
     long lostRaceCount = 0;
     for (var write :
-        (reachedEnd ? concurrentWrites : concurrentWrites.headMap(cursor, true)).entrySet()) {
+        (reachedEnd ? concurrentWrites : concurrentWrites.headMap(getCursor(), true)).entrySet()) {
       if (store.get(write.getKey()) != null) {
         lostRaceCount++;
       }
@@ -98,19 +82,33 @@ final class RewriteStep {
   }
 
   byte[] getCursor() {
-    return cursor;
+    return cursor.getKey();
   }
 
-  private byte[] rewriteRecord(byte[] key, byte[] record) {
+  private boolean moveRow(ByteSlice key, ByteSlice record, SortedStore.BulkLoad load) {
+    if (coveredCount >= rowLimit || loadedBytes >= STEP_BYTES_MAX) {
+      return false;
+    }
+    // Later rows are only copied. If they counted toward the limit, inserts could outrun the
+    // rewrite.
+    boolean covered = rewriter.covers(record);
+    load.add(key, covered ? rewriteRecord(key, record) : record);
+    cursor.moveTo(key);
+    scannedCount++;
+    coveredCount += covered ? 1 : 0;
+    loadedBytes += record.getLength();
+    return true;
+  }
+
+  private ByteSlice rewriteRecord(ByteSlice key, ByteSlice record) {
     try {
-      byte[] rewritten = rewriter.rewrite(record);
-      if (rewritten != null) {
+      if (rewriter.mapper().rewrite(record, rewritten)) {
         rewrittenCount++;
         return rewritten;
       }
     } catch (RefusalException e) {
       if (failure.isEmpty()) {
-        failure = "row " + new String(key, StandardCharsets.UTF_8) + ": " + e.getMessage();
+        failure = "row " + key.decodeUtf8() + ": " + e.getMessage();
       }
     }
     return record;
