@@ -48,8 +48,6 @@ final class ArchitectureTest {
             "io.twoshape.store..",
             "io.twoshape.orchestrator..",
             "io.twoshape.client.routing..")
-        .and()
-        .resideOutsideOfPackage("io.twoshape.store.rocks..")
         .should()
         .callMethod(System.class, "nanoTime")
         .orShould()

@@ -88,6 +88,11 @@ public final class SimDisk implements Disk {
   }
 
   @Override
+  public boolean exists(String name) {
+    return files.containsKey(name);
+  }
+
+  @Override
   public Disk.File open(String name) {
     if (!files.containsKey(name)) {
       FileContent content = new FileContent(new byte[0]);
@@ -159,8 +164,10 @@ public final class SimDisk implements Disk {
     }
 
     @Override
-    public byte[] read(long position, int length) {
-      return requireOpen().read(position, length);
+    public int read(long position, byte[] target, int length) {
+      byte[] bytes = requireOpen().read(position, length);
+      System.arraycopy(bytes, 0, target, 0, bytes.length);
+      return bytes.length;
     }
 
     @Override

@@ -94,7 +94,7 @@ class SelfRepairIT {
     completeBackfill();
     cluster.nodes().killNode(nodeId);
     corruptFiles("state", "shard-[01]\\.manifest", 16);
-    corruptFiles("rows", "MANIFEST-\\d+", 16);
+    corruptFiles("rows", ".*\\.runs", 16);
 
     rows.runUnderLoad(cluster.nodes()::startStoppedNodes);
 
@@ -105,7 +105,7 @@ class SelfRepairIT {
   void aCorruptDataBlockStopsTheNodeAndOneRestartRepairsEveryShard() throws IOException {
     completeBackfill();
     cluster.nodes().killNode(nodeId);
-    corruptFiles("rows", "\\d+\\.sst", 64);
+    corruptFiles("rows", ".*\\.run", 64);
     cluster.nodes().startNode(nodeId);
     Awaitility.await()
         .atMost(TestCluster.TIMEOUT)

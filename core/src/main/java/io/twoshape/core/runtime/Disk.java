@@ -1,5 +1,6 @@
 package io.twoshape.core.runtime;
 
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -8,12 +9,22 @@ import java.util.List;
  * synced.
  */
 public interface Disk {
+  /** Ends the name of the file that an interrupted {@link #replaceFile} may leave. */
+  String TEMPORARY_SUFFIX = ".tmp";
+
   /** An open file. */
   interface File extends AutoCloseable {
     long size();
 
     /** Reads up to {@code length} bytes; fewer only at the end of the file. */
-    byte[] read(long position, int length);
+    default byte[] read(long position, int length) {
+      byte[] content = new byte[length];
+      int readCount = read(position, content, length);
+      return readCount == length ? content : Arrays.copyOf(content, readCount);
+    }
+
+    /** As {@link #read(long, int)}, into the start of {@code target}. Returns the byte count. */
+    int read(long position, byte[] target, int length);
 
     void write(long position, byte[] source, int offset, int length);
 
@@ -28,6 +39,8 @@ public interface Disk {
   /** Returns the file names in sorted order. */
   List<String> listFiles();
 
+  boolean exists(String name);
+
   /** Opens a file, creating it if it is missing. */
   File open(String name);
 
@@ -41,7 +54,7 @@ public interface Disk {
 
   /** Replaces a small file atomically and durably. */
   default void replaceFile(String name, byte[] content) {
-    String temporaryName = name + ".tmp";
+    String temporaryName = name + TEMPORARY_SUFFIX;
     try (File file = open(temporaryName)) {
       file.truncate(0);
       file.write(0, content, 0, content.length);

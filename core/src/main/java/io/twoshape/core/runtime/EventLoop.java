@@ -26,6 +26,8 @@ public interface EventLoop {
     STORAGE,
     /** Point reads from disk that a request waits for. */
     PREFETCH,
+    /** Memtable flushes, compactions and file deletions. */
+    COMPACTION,
     /** Backfill, verification and purge. */
     BACKGROUND
   }

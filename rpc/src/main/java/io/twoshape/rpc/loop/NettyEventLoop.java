@@ -44,6 +44,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** These threads mostly wait, so their number is the disk queue depth. */
   private static final int PREFETCH_THREAD_COUNT = 16;
 
+  /** One for each of the storage engine's task queues. */
+  private static final int COMPACTION_THREAD_COUNT = 4;
+
   private static final class PacedLoop extends SingleThreadIoEventLoop {
     private final PollPacer pacer = new PollPacer(System.nanoTime());
 
@@ -84,6 +87,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     pools.put(Pool.STORAGE, createPool(name + "-storage", Math.max(4, threadCount)));
     pools.put(Pool.PREFETCH, createPool(name + "-prefetch", PREFETCH_THREAD_COUNT));
 
+    pools.put(Pool.COMPACTION, createPool(name + "-compaction", COMPACTION_THREAD_COUNT));
     pools.put(Pool.BACKGROUND, createPool(name + "-background", threadCount));
   }
 

@@ -1,16 +1,30 @@
 package io.twoshape.server.config;
 
-/** The division of a node's memory cap. */
-public record MemoryBudget(long heapBytes, long directBytes, long storageBytes) {
+/**
+ * The division of a node's memory cap.
+ *
+ * @param heapBytes the heap without {@code indexBytes}
+ * @param directBytes the direct memory without {@code memtableBytes}
+ */
+public record MemoryBudget(long heapBytes, long directBytes, long indexBytes, long memtableBytes) {
   // Class metadata, compiled code, thread stacks and the collector's own tables.
   private static final long JVM_OVERHEAD_MIB = 192;
 
-  /** Leaves a further tenth unassigned, for allocator fragmentation and compaction buffers. */
+  /** Leaves a further tenth unassigned, for allocator fragmentation and native libraries. */
   public static MemoryBudget divideCap(NodeSettings settings) {
     long availableMib = settings.memoryMib() - JVM_OVERHEAD_MIB;
     return new MemoryBudget(
         (availableMib * 45 / 100) << 20,
         (availableMib * 15 / 100) << 20,
-        (availableMib * 30 / 100) << 20);
+        (availableMib * 15 / 100) << 20,
+        (availableMib * 15 / 100) << 20);
+  }
+
+  public long getTotalHeapBytes() {
+    return heapBytes + indexBytes;
+  }
+
+  public long getTotalDirectBytes() {
+    return directBytes + memtableBytes;
   }
 }

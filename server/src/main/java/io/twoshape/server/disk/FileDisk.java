@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.Arrays;
 import java.util.List;
 
 /** A directory of the file system. */
@@ -26,6 +25,12 @@ public final class FileDisk implements Disk {
         .map(path -> path.getFileName().toString())
         .sorted()
         .toList();
+  }
+
+  @Override
+  public boolean exists(String name) {
+    // Files.exists would report a file that cannot be examined as missing.
+    return !Files.notExists(directory.resolve(name));
   }
 
   @Override
@@ -72,20 +77,19 @@ public final class FileDisk implements Disk {
     }
 
     @Override
-    public byte[] read(long position, int length) {
-      byte[] content = new byte[length];
+    public int read(long position, byte[] target, int length) {
       int readCount = 0;
       while (readCount < length) {
-        ByteBuffer target =
-            ByteBuffer.wrap(content, readCount, Math.min(length - readCount, TRANSFER_BYTES_MAX));
+        ByteBuffer slice =
+            ByteBuffer.wrap(target, readCount, Math.min(length - readCount, TRANSFER_BYTES_MAX));
         long start = position + readCount;
-        int byteCount = UncheckedIo.call(() -> channel.read(target, start));
+        int byteCount = UncheckedIo.call(() -> channel.read(slice, start));
         if (byteCount < 0) {
-          return Arrays.copyOf(content, readCount);
+          break;
         }
         readCount += byteCount;
       }
-      return content;
+      return readCount;
     }
 
     @Override

@@ -22,15 +22,15 @@ final class NodeCommandLine {
     List<String> command =
         new ArrayList<>(
             List.of(
-                // With glibc's default of 8 arenas per core, freed RocksDB memory is rarely reused.
+                // With glibc's default of 8 arenas per core, freed native memory is rarely reused.
                 "/usr/bin/env",
                 "MALLOC_ARENA_MAX=4",
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 formatIdentity(config, nodeId),
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
-                "-Xmx" + memory.heapBytes(),
-                "-XX:MaxDirectMemorySize=" + memory.directBytes(),
+                "-Xmx" + memory.getTotalHeapBytes(),
+                "-XX:MaxDirectMemorySize=" + memory.getTotalDirectBytes(),
                 "-XX:+ExitOnOutOfMemoryError",
                 // By default, the classes that a migration loads trigger a collection.
                 "-XX:MetaspaceSize=128m",

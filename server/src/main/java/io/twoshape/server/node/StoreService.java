@@ -3,21 +3,22 @@ package io.twoshape.server.node;
 import io.twoshape.client.routing.RequestRouter;
 import io.twoshape.client.routing.RouterSettings;
 import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.rpc.loop.NettyEventLoop;
 import io.twoshape.rpc.transport.NettyNetwork;
 import io.twoshape.server.config.MemoryBudget;
-import io.twoshape.server.disk.UncheckedIo;
+import io.twoshape.server.disk.FileDisk;
 import io.twoshape.server.gateway.Gateway;
 import io.twoshape.server.http.EpochSource;
 import io.twoshape.server.http.HttpRoutes;
 import io.twoshape.server.monitoring.MonitoringApi;
 import io.twoshape.store.StoreNode;
-import io.twoshape.store.rocks.RocksStores;
+import io.twoshape.store.lsm.LsmSettings;
+import io.twoshape.store.lsm.LsmStores;
 import io.twoshape.store.shard.StoreSettings;
 import java.util.List;
 import java.util.Optional;
-import org.rocksdb.NativeLibraryLoader;
 
 /** The shard replicas and the HTTP row API. */
 final class StoreService implements NodeService {
@@ -28,15 +29,9 @@ final class StoreService implements NodeService {
   StoreService(NodeRuntime runtime) {
     this.runtime = runtime;
 
-    // By default each start unpacks the library to a new temporary file, which a kill leaves
-    // behind.
-    UncheckedIo.run(
-        () ->
-            NativeLibraryLoader.getInstance()
-                .loadLibrary(runtime.data().createSubdirectory("native").toString()));
     MemoryBudget memory = MemoryBudget.divideCap(runtime.config().settings());
-    RocksStores storage =
-        RocksStores.open(runtime.data().createSubdirectory("rows"), memory.storageBytes());
+    Disk rowsDisk = new FileDisk(runtime.data().createSubdirectory("rows"));
+    LsmSettings storage = LsmSettings.forMemory(memory.memtableBytes(), memory.indexBytes());
     StoreNode.Config config =
         new StoreNode.Config(
             runtime.self().toNodeInfo(),
@@ -55,7 +50,7 @@ final class StoreService implements NodeService {
                         runtime.network(),
                         runtime.openStateDisk(),
                         runtime.raft(),
-                        storage));
+                        new LsmStores(rowsDisk, runtime.loop(), storage)));
   }
 
   @Override

@@ -21,7 +21,8 @@ import io.twoshape.rpc.transport.NettyNetwork;
 import io.twoshape.server.disk.FileTrees;
 import io.twoshape.store.StoreNode;
 import io.twoshape.store.control.StoreShardDriver;
-import io.twoshape.store.rocks.RocksStores;
+import io.twoshape.store.lsm.LsmSettings;
+import io.twoshape.store.lsm.LsmStores;
 import io.twoshape.store.shard.StoreSettings;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -40,7 +41,7 @@ import java.util.stream.IntStream;
 final class RehearsalCluster {
   private static final int REPLICA_COUNT = 3;
   private static final int SHARD_COUNT = 3;
-  private static final long STORAGE_MEMORY_BYTES = 8 << 20;
+  private static final LsmSettings STORAGE_SETTINGS = LsmSettings.forMemory(6 << 20, 1 << 20);
   private static final RaftSettings RAFT_SETTINGS = RaftSettings.DEFAULTS.withLogSize(1 << 20, 8);
   private static final ControlSettings CONTROL_SETTINGS =
       new ControlSettings(
@@ -53,7 +54,6 @@ final class RehearsalCluster {
   private final Map<NodeInfo, NettyNetwork> networks = new LinkedHashMap<>();
   private final List<ControlNode> controlNodes = new ArrayList<>();
   private final List<ScopedDisk> disks = new ArrayList<>();
-  private final List<RocksStores> openedStores = new ArrayList<>();
 
   RehearsalCluster(NettyEventLoop loop, Path directory) {
     this.loop = loop;
@@ -95,7 +95,7 @@ final class RehearsalCluster {
 
   /** Call it only after the loop has terminated. */
   void deleteData() {
-    openedStores.forEach(RocksStores::close);
+
     disks.forEach(ScopedDisk::closeFiles);
     FileTrees.deleteTree(directory);
   }
@@ -124,8 +124,6 @@ final class RehearsalCluster {
               driver,
               driver));
     } else {
-      openedStores.add(
-          RocksStores.open(directory.resolve("rows-" + node.id()), STORAGE_MEMORY_BYTES));
       var _ =
           new StoreNode(
               new StoreNode.Config(node, map, true, StoreSettings.DEFAULTS),
@@ -133,7 +131,7 @@ final class RehearsalCluster {
               network,
               disk,
               raft,
-              openedStores.getLast());
+              new LsmStores(createDisk(node, "rows"), loop, STORAGE_SETTINGS));
     }
   }
 

@@ -26,6 +26,11 @@ final class ScopedDisk implements Disk {
   }
 
   @Override
+  public boolean exists(String name) {
+    return disk.exists(name);
+  }
+
+  @Override
   public File open(String name) {
     File file = disk.open(name);
     openedFiles.add(file);

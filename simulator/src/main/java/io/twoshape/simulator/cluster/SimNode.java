@@ -45,7 +45,7 @@ public final class SimNode {
     trace(() -> "starts: " + info.role() + " at site " + info.site());
     process = cluster.getWorld().startNode(info.id(), info.site());
     process.setOnDiskFailure(() -> cluster.onDiskFailure(this));
-    stores = new SimStores(disk, process.getLoop().getRandom());
+    stores = new SimStores(disk, process.getLoop());
     store = null;
     control = null;
     for (EventLoop.Pool pool : EventLoop.Pool.values()) {

@@ -8,7 +8,6 @@ import io.twoshape.core.runtime.Disk;
 import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.SimCluster;
 import io.twoshape.simulator.cluster.SimNode;
-import io.twoshape.simulator.storage.SimStores;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
@@ -63,11 +62,11 @@ public final class StoredRowChecks {
    */
   public static void requirePurged(SimCluster cluster, Epoch epoch, String text) {
     for (SimNode node : listCurrentNodes(cluster, epoch)) {
-      for (String name : node.getStores().listNames()) {
-        try (Disk.File file = node.getDisk().open(SimStores.FILE_PREFIX + name)) {
+      for (String name : node.getStores().listFiles()) {
+        try (Disk.File file = node.getDisk().open(name)) {
           String content = new String(file.read(0, (int) file.size()), StandardCharsets.ISO_8859_1);
           Invariant.PURGED_COLUMNS.require(
-              !content.contains(text), () -> "store " + name + " on " + node);
+              !content.contains(text), () -> "file " + name + " on " + node);
         }
       }
     }

@@ -2,84 +2,66 @@ package io.twoshape.simulator.storage;
 
 import io.twoshape.core.row.Bytes;
 import io.twoshape.core.runtime.Disk;
+import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.simruntime.InjectedDiskException;
+import io.twoshape.store.lsm.LsmSettings;
+import io.twoshape.store.lsm.LsmStores;
 import io.twoshape.store.storage.SortedStore;
 import io.twoshape.store.storage.SortedStores;
-import io.twoshape.store.storage.VersionedFile;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps each store in one checksummed file, so that the faults of the node's disk reach it. */
+/** The production stores on a node's disk, with bounds so small that a few rows reach them. */
 public final class SimStores implements SortedStores {
-  /** The start of the name of every store's file. */
-  public static final String FILE_PREFIX = "rows-";
-
   private final Disk disk;
-  private final RandomGenerator random;
+  private final EventLoop loop;
   private final Map<String, SimStore> openStores = new TreeMap<>();
+  private @Nullable LsmStores engine;
   private boolean overloaded;
   private int openSnapshotCount;
   private int entriesUntilScanFailure = -1;
 
-  public SimStores(Disk disk, RandomGenerator random) {
+  public SimStores(Disk disk, EventLoop loop) {
     this.disk = disk;
-    this.random = random;
+    this.loop = loop;
   }
 
   @Override
   public List<String> listNames() {
-    return disk.listFiles().stream()
-        .filter(name -> name.startsWith(FILE_PREFIX))
-        .map(name -> name.substring(FILE_PREFIX.length()))
-        .toList();
+    return getEngine().listNames();
   }
 
   @Override
   public SortedStore create(String name) {
-    StoreContent content = new StoreContent(List.of());
-    getFile(name).write(content);
-    return openStore(name, content);
+    return wrapStore(name, getEngine().create(name));
   }
 
   @Override
   public @Nullable SortedStore open(String name) {
-    StoreContent content = getFile(name).read();
-    return content == null ? null : openStore(name, content);
+    requireClosed(name);
+    // The fault model counts a node as damaged only until it has recovered, so no damage may stay
+    // latent.
+    SortedStore store = getEngine().openVerified(name);
+    return store == null ? null : wrapStore(name, store);
   }
 
   @Override
   public SortedStores.Import beginImport(String name) {
-    disk.open(getFile(name).name()).close();
-    List<StoreContent.KeyValue> entries = new ArrayList<>();
-    return new SortedStores.Import() {
-      @Override
-      public void writeChunk(byte[] chunk) {
-        entries.addAll(StoreContent.CODEC.decode(chunk).entries());
-      }
-
-      @Override
-      public void finish() {
-        getFile(name).write(new StoreContent(entries));
-      }
-
-      @Override
-      public void close() {}
-    };
+    return getEngine().beginImport(name);
   }
 
   @Override
   public void delete(String name) {
     requireClosed(name);
-    disk.delete(getFile(name).name());
+    getEngine().delete(name);
   }
 
   @Override
   public boolean isOverloaded() {
-    return overloaded;
+    return overloaded || getEngine().isOverloaded();
   }
 
   public void setOverloaded(boolean overloaded) {
@@ -108,8 +90,13 @@ public final class SimStores implements SortedStores {
         .toList();
   }
 
+  /** Returns the names of the files of all stores. */
+  public List<String> listFiles() {
+    return disk.listFiles().stream().filter(name -> name.contains(".run")).toList();
+  }
+
   public long countFiles(int shard) {
-    return listNames().stream().filter(name -> belongsToShard(name, shard)).count();
+    return listFiles().stream().filter(name -> belongsToShard(name, shard)).count();
   }
 
   private static boolean belongsToShard(String name, int shard) {
@@ -118,6 +105,13 @@ public final class SimStores implements SortedStores {
 
   public int getOpenSnapshotCount() {
     return openSnapshotCount;
+  }
+
+  /** Makes it likely that a crash leaves writes that are later than the last checkpoint. */
+  void scheduleRandomFlush(SimStore store, double probability) {
+    if (loop.getRandom().nextDouble() < probability) {
+      loop.offload(EventLoop.Pool.COMPACTION, store::flushIfOpen, _ -> {});
+    }
   }
 
   void addOpenSnapshots(int count) {
@@ -130,10 +124,26 @@ public final class SimStores implements SortedStores {
     }
   }
 
-  private SimStore openStore(String name, StoreContent content) {
-    requireClosed(name);
-    SimStore store =
-        new SimStore(this, getFile(name), content, random, () -> openStores.remove(name));
+  // Opening may hit an injected fault, so it has to happen in a task of the node's process.
+  private LsmStores getEngine() {
+    if (engine == null) {
+      RandomGenerator random = loop.getRandom();
+      engine =
+          new LsmStores(
+              disk,
+              loop,
+              new LsmSettings(
+                  random.nextInt(64 << 10, 256 << 10),
+                  random.nextInt(1 << 10, 16 << 10),
+                  random.nextInt(1, 16),
+                  random.nextInt(128, 2048),
+                  random.nextInt(256, 1024)));
+    }
+    return engine;
+  }
+
+  private SimStore wrapStore(String name, SortedStore opened) {
+    SimStore store = new SimStore(this, name, opened, () -> openStores.remove(name));
     openStores.put(name, store);
     return store;
   }
@@ -142,9 +152,5 @@ public final class SimStores implements SortedStores {
     if (openStores.containsKey(name)) {
       throw new IllegalStateException("store " + name + " is open");
     }
-  }
-
-  private VersionedFile<StoreContent> getFile(String name) {
-    return new VersionedFile<>(disk, FILE_PREFIX + name, 1, StoreContent.CODEC);
   }
 }

@@ -1,4 +1,4 @@
-/** The simulator's replacement for RocksDB. */
+/** The production storage engine, with contract checks and injected faults. */
 @NullMarked
 package io.twoshape.simulator.storage;
 

@@ -16,7 +16,7 @@ public record VersionedFile<T>(Disk disk, String name, int formatVersion, Codec<
 
   /** Returns the value, or null if the file is missing or corrupt. */
   public @Nullable T read() {
-    if (!disk.listFiles().contains(name)) {
+    if (!disk.exists(name)) {
       return null;
     }
     byte[] content;

@@ -8,6 +8,7 @@ import io.twoshape.core.row.Bytes;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.runtime.ChunkSink;
 import io.twoshape.core.runtime.ChunkSource;
+import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.schema.Migration;
 import io.twoshape.core.schema.RecordMapper;
 import io.twoshape.core.schema.Table;
@@ -17,12 +18,10 @@ import io.twoshape.plan.SchemaFile;
 import io.twoshape.simruntime.SimDisk;
 import io.twoshape.simruntime.SimProcess;
 import io.twoshape.simruntime.SimWorld;
-import io.twoshape.store.rocks.RocksStores;
-import java.io.IOException;
+import io.twoshape.store.lsm.LsmSettings;
+import io.twoshape.store.lsm.LsmStores;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -34,17 +33,13 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Runs the storage layer on real RocksDB files, with a simulated loop that forces each schedule.
- */
+/** Runs the storage layer on a simulated disk, with a loop that forces each schedule. */
 final class ShardStorageTest {
   private static final Table V1 =
       SchemaFile.parse(
@@ -61,25 +56,23 @@ final class ShardStorageTest {
   private static final List<String> KEYS =
       List.of("\0", "a", "a\0", "a\0\0", "aa", "b", "é", "\uffff", "😀", "😀a");
 
-  @TempDir Path directory;
   private final SimWorld world = new SimWorld(1);
   private final SimDisk disk = world.createDisk();
   private SimProcess process;
-  private RocksStores stores;
+  private LsmStores stores;
   private ShardStorage storage;
   private long position;
 
   @BeforeEach
   void openStorage() {
     process = world.startNode(1, Site.A);
-    stores = RocksStores.open(directory, 64 << 20);
+    stores = new LsmStores(disk, process.getLoop(), LsmSettings.forMemory(32 << 20, 1 << 20));
     storage = new ShardStorage(0, stores, disk, process.getLoop());
   }
 
   @AfterEach
   void crashNode() {
     process.crash();
-    stores.close();
   }
 
   @Test
@@ -122,7 +115,7 @@ final class ShardStorageTest {
   }
 
   @Test
-  void purgeDeletesTheOldFilesOnlyAfterACheckpoint() throws IOException {
+  void purgeDeletesTheOldFilesOnlyAfterACheckpoint() {
     String value = "Zq81xKv0-unique-value";
     putRow(V1, "a", value);
     checkpointStorage();
@@ -152,17 +145,12 @@ final class ShardStorageTest {
   }
 
   @Test
-  void corruptFileFailsTheScanAndEmptiesTheShardAtRestart() throws IOException {
+  void corruptFileFailsTheScanAndEmptiesTheShardAtRestart() {
     IntStream.range(0, 2000).forEach(i -> putRow(V1, "key" + i, "value" + i));
     checkpointStorage();
-    Path file =
-        listFiles().stream()
-            .filter(path -> path.toString().endsWith(".sst"))
-            .findFirst()
-            .orElseThrow();
-    byte[] content = Files.readAllBytes(file);
-    content[content.length / 2] ^= 1;
-    Files.write(file, content);
+    String file =
+        disk.listFiles().stream().filter(name -> name.endsWith(".run")).findFirst().orElseThrow();
+    disk.corrupt(file, disk.open(file).size() / 2);
     assertThatThrownBy(() -> readRows(storage))
         .isInstanceOf(UncheckedIOException.class)
         .hasMessageContaining("checksum");
@@ -271,16 +259,11 @@ final class ShardStorageTest {
     return rows;
   }
 
-  private List<Path> listFiles() throws IOException {
-    try (Stream<Path> paths = Files.walk(directory)) {
-      return paths.filter(Files::isRegularFile).toList();
-    }
-  }
-
-  private String readAllFiles() throws IOException {
+  private String readAllFiles() {
     StringBuilder content = new StringBuilder();
-    for (Path file : listFiles()) {
-      content.append(Files.readString(file, StandardCharsets.ISO_8859_1));
+    for (String name : disk.listFiles()) {
+      Disk.File file = disk.open(name);
+      content.append(new String(file.read(0, (int) file.size()), StandardCharsets.ISO_8859_1));
     }
     return content.toString();
   }

@@ -1,0 +1,99 @@
+package io.twoshape.store.lsm;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces a store's version. The event loop takes this lock, so no I/O or sorting runs under it.
+ */
+final class CurrentVersion {
+  private final String storeName;
+  private final SlabPool slabs;
+  private volatile @Nullable StoreVersion version;
+
+  CurrentVersion(String storeName, SlabPool slabs, List<Run> runs) {
+    this.storeName = storeName;
+    this.slabs = slabs;
+    version = new StoreVersion(List.of(), runs);
+    freezeMemtables();
+  }
+
+  /** Returns the version without a reference, which is enough to read its sizes. */
+  StoreVersion peekVersion() {
+    StoreVersion current = version;
+    if (current == null) {
+      throw new IllegalStateException("store " + storeName + " is used after close");
+    }
+    return current;
+  }
+
+  StoreVersion retainVersion() {
+    StoreVersion current = peekVersion();
+    while (!current.references.tryRetain()) {
+      current = peekVersion();
+    }
+    return current;
+  }
+
+  /** Returns a version of the runs alone, which keeps no memtable's memory. */
+  synchronized StoreVersion retainRuns() {
+    return new StoreVersion(List.of(), peekVersion().runs);
+  }
+
+  /** Returns the growth of the memtable in bytes. */
+  synchronized long putEntry(byte[] key, long hash, byte @Nullable [] value) {
+    return peekVersion().memtables.getFirst().putEntry(key, hash, value);
+  }
+
+  /** Directs later writes to a new memtable, and returns the others. */
+  synchronized List<Memtable> freezeMemtables() {
+    StoreVersion previous = peekVersion();
+    Memtable active = new Memtable(slabs);
+    List<Memtable> memtables = new ArrayList<>(previous.memtables);
+    memtables.addFirst(active);
+    replaceVersion(new StoreVersion(memtables, previous.runs));
+    active.references.release();
+    return previous.memtables;
+  }
+
+  synchronized void replaceFrozenMemtables(List<Run> flushed) {
+    StoreVersion previous = peekVersion();
+    List<Run> runs = new ArrayList<>(flushed);
+    runs.addAll(previous.runs);
+    replaceVersion(new StoreVersion(previous.memtables.subList(0, 1), runs));
+  }
+
+  /**
+   * Replaces consecutive runs. If {@code replaced} is empty, the replacements become the oldest.
+   */
+  synchronized void replaceRuns(List<Run> replaced, List<Run> replacements) {
+    StoreVersion previous = peekVersion();
+    List<Run> runs = new ArrayList<>(previous.runs);
+    int start = Collections.lastIndexOfSubList(runs, replaced);
+    runs.subList(start, start + replaced.size()).clear();
+    runs.addAll(start, replacements);
+    replaceVersion(new StoreVersion(previous.memtables, runs));
+  }
+
+  /** Returns 0 after {@link #close}. */
+  long getMemtableBytes() {
+    StoreVersion current = version;
+    return current == null ? 0 : current.getMemtableBytes();
+  }
+
+  boolean isClosed() {
+    return version == null;
+  }
+
+  synchronized void close() {
+    replaceVersion(null);
+  }
+
+  private void replaceVersion(@Nullable StoreVersion next) {
+    StoreVersion previous = peekVersion();
+    version = next;
+    previous.references.release();
+  }
+}

@@ -1,0 +1,14 @@
+package io.twoshape.store.lsm;
+
+import io.twoshape.core.codec.ByteSlice;
+
+/** Iterates over entries in key order, one for each key. It starts before the first. */
+abstract class Cursor {
+  // The current entry, valid until the next call of advance.
+  final ByteSlice key = new ByteSlice();
+  final ByteSlice value = new ByteSlice();
+  boolean tombstone;
+
+  /** Moves to the next entry, or returns false at the end. */
+  abstract boolean advance();
+}

@@ -1,0 +1,146 @@
+package io.twoshape.store.lsm;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A memtable's entries in the order of their writes, spread over slabs. One thread appends, and any
+ * thread may read the entries that have been published to it.
+ *
+ * <pre>| key length: 4 | value length, or -1: 4 | key | value | padding to a multiple of 8 |</pre>
+ */
+final class EntryLog {
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+  private static final int CACHE_LINE_BYTES = 64;
+
+  private final SlabPool pool;
+  private volatile int[] slabs = new int[1];
+  private int slabCount;
+  private int endAddress;
+
+  /** Keeps the compiler from removing the loads of a prefetch. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchSum;
+
+  EntryLog(SlabPool pool) {
+    this.pool = pool;
+  }
+
+  /** Returns the address of the new entry. */
+  int appendEntry(byte[] key, byte @Nullable [] value) {
+    int address = endAddress;
+    int valueLength = value == null ? -1 : value.length;
+    endAddress += computeEntryBytes(key.length, valueLength);
+    while (getCapacityBytes() < endAddress) {
+      if (slabCount == slabs.length) {
+        growSlabList();
+      }
+      slabs[slabCount++] = pool.allocateSlab();
+    }
+    int offset = getChunkOffset(address);
+    getChunk(address).putInt(offset, key.length).putInt(offset + Integer.BYTES, valueLength);
+    writeBytes(address + HEADER_BYTES, key);
+    if (value != null) {
+      writeBytes(address + HEADER_BYTES + key.length, value);
+    }
+    return address;
+  }
+
+  int getEndAddress() {
+    return endAddress;
+  }
+
+  int getCapacityBytes() {
+    return slabCount * SlabPool.SLAB_BYTES;
+  }
+
+  int getNextAddress(int address) {
+    return address + computeEntryBytes(readInt(address), readInt(address + Integer.BYTES));
+  }
+
+  byte[] readKey(int address) {
+    return readBytes(address + HEADER_BYTES, readInt(address));
+  }
+
+  /** Returns the entry's value, or {@link StoreVersion#TOMBSTONE}. */
+  byte[] readValue(int address) {
+    int length = readInt(address + Integer.BYTES);
+    return length < 0
+        ? StoreVersion.TOMBSTONE
+        : readBytes(address + HEADER_BYTES + readInt(address), length);
+  }
+
+  /**
+   * Loads the bytes from each of {@code addresses[start..end)} on into the CPU cache, unless they
+   * pass {@code endAddress}. These loads are independent, so their cache misses overlap.
+   */
+  void prefetchEntries(int[] addresses, int start, int end, int entryBytes, int endAddress) {
+    int sum = 0;
+    for (int offset = 0; offset < entryBytes + CACHE_LINE_BYTES; offset += CACHE_LINE_BYTES) {
+      for (int index = start; index < end; index++) {
+        sum += readInt(Math.min(addresses[index] + offset, endAddress - HEADER_BYTES));
+      }
+    }
+    prefetchSum += sum;
+  }
+
+  /** Loads the slab of {@code address} into the CPU cache. */
+  void prefetchSlab(int address) {
+    int sum = 0;
+    for (int next = address; next < computeSlabEnd(address); next += CACHE_LINE_BYTES) {
+      sum += readInt(next);
+    }
+    prefetchSum += sum;
+  }
+
+  void freeSlabs() {
+    pool.freeSlabs(slabs, slabCount);
+    // A later read must fail, and not return the entries of a slab's next owner.
+    slabs = new int[0];
+  }
+
+  // The padding keeps each header within one slab.
+  private static int computeEntryBytes(int keyLength, int valueLength) {
+    return (2 * HEADER_BYTES - 1 + keyLength + Math.max(0, valueLength)) & -HEADER_BYTES;
+  }
+
+  private void growSlabList() {
+    int[] grown = Arrays.copyOf(slabs, 2 * slabCount);
+    slabs = grown;
+  }
+
+  private int readInt(int address) {
+    return getChunk(address).getInt(getChunkOffset(address));
+  }
+
+  private byte[] readBytes(int start, int length) {
+    byte[] target = new byte[length];
+    for (int address = start; address < start + length; address = computeSlabEnd(address)) {
+      int end = Math.min(start + length, computeSlabEnd(address));
+      getChunk(address).get(getChunkOffset(address), target, address - start, end - address);
+    }
+    return target;
+  }
+
+  private void writeBytes(int start, byte[] source) {
+    for (int address = start; address < start + source.length; address = computeSlabEnd(address)) {
+      int end = Math.min(start + source.length, computeSlabEnd(address));
+      getChunk(address).put(getChunkOffset(address), source, address - start, end - address);
+    }
+  }
+
+  private static int computeSlabEnd(int address) {
+    return (address | (SlabPool.SLAB_BYTES - 1)) + 1;
+  }
+
+  private ByteBuffer getChunk(int address) {
+    return pool.getChunk(slabs[address / SlabPool.SLAB_BYTES]);
+  }
+
+  private int getChunkOffset(int address) {
+    return SlabPool.computeChunkOffset(slabs[address / SlabPool.SLAB_BYTES])
+        + address % SlabPool.SLAB_BYTES;
+  }
+}

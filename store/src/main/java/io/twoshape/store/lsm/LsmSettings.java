@@ -1,0 +1,34 @@
+package io.twoshape.store.lsm;
+
+/**
+ * The bounds of one node's stores.
+ *
+ * @param memtableBytesMax direct memory for unflushed writes. Flushing starts at a third of it, the
+ *     node is overloaded at two thirds, and above it a write waits for a flush.
+ * @param indexBytesMax heap for cached section indexes
+ * @param openFileCountMax the cached file descriptors
+ * @param sectionBytes the size at which a section takes no more entries
+ * @param exportChunkBytes the size of the largest chunk of an export
+ */
+public record LsmSettings(
+    long memtableBytesMax,
+    long indexBytesMax,
+    int openFileCountMax,
+    int sectionBytes,
+    int exportChunkBytes) {
+  /** Keeps the addresses of a memtable within 31 bits. */
+  private static final long MEMTABLE_BYTES_LIMIT = 1 << 30;
+
+  public LsmSettings {
+    if (sectionBytes > SectionIndex.OFFSET_LIMIT) {
+      throw new IllegalArgumentException(
+          "sectionBytes is " + sectionBytes + "; expected at most " + SectionIndex.OFFSET_LIMIT);
+    }
+    memtableBytesMax = Math.min(memtableBytesMax, MEMTABLE_BYTES_LIMIT);
+  }
+
+  public static LsmSettings forMemory(long memtableBytesMax, long indexBytesMax) {
+    return new LsmSettings(
+        memtableBytesMax, indexBytesMax, 2048, SectionIndex.OFFSET_LIMIT, 500 << 10);
+  }
+}

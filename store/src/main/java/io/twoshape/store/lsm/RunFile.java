@@ -1,0 +1,148 @@
+package io.twoshape.store.lsm;
+
+import io.twoshape.core.runtime.Disk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The append-only file of a {@link Run}. One thread appends at a time, and any number read. It is
+ * deleted when its last reference is released.
+ */
+final class RunFile {
+  /** An open file, which is closed once it has been evicted and no call uses it. */
+  record Descriptor(Disk.File file, ReferenceCount references) {}
+
+  /** Bounds the data that an fsync of the Raft log can find queued before it. */
+  private static final long UNSYNCED_BYTES_MAX = 2 << 20;
+
+  final ReferenceCount references;
+
+  private final StoreDirectory directory;
+  private final String storeName;
+  private final long number;
+  private final String name;
+  private final FifoCache.Slot<Descriptor> descriptor = new FifoCache.Slot<>();
+  private final List<Section> sections = new ArrayList<>();
+  private volatile long endPosition;
+  private volatile long syncedPosition;
+
+  /** Refers to a file whose first {@code endPosition} bytes are durable. */
+  RunFile(StoreDirectory directory, String storeName, long number, long endPosition) {
+    this.directory = directory;
+    this.storeName = storeName;
+    this.number = number;
+    this.endPosition = endPosition;
+    syncedPosition = endPosition;
+    name = StoreDirectory.formatRunFileName(storeName, number);
+    references = new ReferenceCount(() -> directory.deletions.submit(this::delete));
+  }
+
+  long getNumber() {
+    return number;
+  }
+
+  String getName() {
+    return name;
+  }
+
+  long getEndPosition() {
+    return endPosition;
+  }
+
+  FifoCache<int[]> getIndexCache() {
+    return directory.indexes;
+  }
+
+  synchronized Section addSection(Section.Extent extent) {
+    sections.add(new Section(this, extent));
+    return sections.getLast();
+  }
+
+  /** Returns a value that makes an entry's checksum invalid in another file or position. */
+  int computeSalt(long position) {
+    return Long.hashCode(number * 0x9e3779b97f4a7c15L + position);
+  }
+
+  void readFully(long position, byte[] target, int length) {
+    Descriptor open = retainDescriptor();
+    try {
+      if (open.file.read(position, target, length) < length) {
+        throw reportCorruption("unexpected end of file", position);
+      }
+    } finally {
+      open.references.release();
+    }
+  }
+
+  /**
+   * Returns the size of the entry at {@code offset}, which was read from {@code position}. It
+   * throws if the entry is corrupt or does not end by {@code limit}.
+   */
+  int verifyEntry(byte[] buffer, int offset, int limit, long position) {
+    long entryBytes = EntryFormat.readEntryBytes(buffer, offset);
+    if (entryBytes > limit - offset
+        || !EntryFormat.hasValidChecksum(buffer, offset, (int) entryBytes, computeSalt(position))) {
+      throw reportCorruption("checksum mismatch", position);
+    }
+    return (int) entryBytes;
+  }
+
+  void append(byte[] source, int length) {
+    long position = endPosition;
+    useFile(file -> file.write(position, source, 0, length));
+    endPosition = position + length;
+    if (endPosition - syncedPosition >= UNSYNCED_BYTES_MAX) {
+      sync();
+    }
+  }
+
+  /** Makes the completed appends durable. */
+  void sync() {
+    if (syncedPosition < endPosition) {
+      directory.runSync(
+          () -> {
+            long position = endPosition;
+            useFile(Disk.File::sync);
+            syncedPosition = position;
+          });
+    }
+  }
+
+  /** Frees the descriptor and the cached indexes. */
+  synchronized void unload() {
+    directory.descriptors.evict(descriptor);
+    sections.forEach(directory.indexes::evict);
+  }
+
+  private void delete() {
+    unload();
+    directory.deleteRunFile(name);
+  }
+
+  private void useFile(Consumer<Disk.File> operation) {
+    Descriptor open = retainDescriptor();
+    try {
+      operation.accept(open.file);
+    } finally {
+      open.references.release();
+    }
+  }
+
+  private Descriptor retainDescriptor() {
+    Descriptor cached = descriptor.getCachedValue();
+    if (cached != null && cached.references.tryRetain()) {
+      return cached;
+    }
+    Disk.File file = directory.disk.open(name);
+    Descriptor opened = new Descriptor(file, new ReferenceCount(file::close));
+    opened.references.retain();
+    directory.descriptors.put(descriptor, opened, 1);
+    return opened;
+  }
+
+  private CorruptFileException reportCorruption(String problem, long position) {
+    directory.markCorrupt(storeName);
+    return new CorruptFileException(problem + " in " + name + " at position " + position);
+  }
+}

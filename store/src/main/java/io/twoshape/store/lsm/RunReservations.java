@@ -1,0 +1,90 @@
+package io.twoshape.store.lsm;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+
+/** Lets only one compaction, bulk load or truncation at a time replace a given run. */
+final class RunReservations {
+  private final CurrentVersion current;
+  private final List<Run> reservedRuns = new ArrayList<>();
+  private final Lock lock = new ReentrantLock();
+  private final Condition released = lock.newCondition();
+  private volatile boolean closed;
+
+  RunReservations(CurrentVersion current) {
+    this.current = current;
+  }
+
+  /**
+   * Reserves a selection of the runs that are newer than every reserved one, without waiting. The
+   * selector is also told whether those are all of the store's runs.
+   */
+  List<Run> reserveNewest(BiFunction<List<Run>, Boolean, List<Run>> selector) {
+    return callLocked(
+        () -> {
+          List<Run> runs = closed ? List.of() : current.peekVersion().runs;
+          List<Run> free = runs.stream().takeWhile(run -> !reservedRuns.contains(run)).toList();
+          return addReservation(selector.apply(free, free.size() == runs.size()));
+        });
+  }
+
+  /** Waits until the oldest runs, up to {@code countMax}, are free, and reserves them. */
+  List<Run> reserveOldest(int countMax) {
+    return callLocked(
+        () -> {
+          while (true) {
+            List<Run> runs = current.peekVersion().runs;
+            List<Run> oldest = runs.subList(Math.max(0, runs.size() - countMax), runs.size());
+            if (Collections.disjoint(oldest, reservedRuns)) {
+              return addReservation(oldest);
+            }
+            released.awaitUninterruptibly();
+          }
+        });
+  }
+
+  void releaseRuns(List<Run> runs) {
+    callLocked(
+        () -> {
+          released.signalAll();
+          return reservedRuns.removeAll(runs);
+        });
+  }
+
+  /** Returns whether running compactions should give up. */
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** Stops compactions, and waits until no run is reserved. */
+  void close() {
+    callLocked(
+        () -> {
+          closed = true;
+          while (!reservedRuns.isEmpty()) {
+            released.awaitUninterruptibly();
+          }
+          return true;
+        });
+  }
+
+  private List<Run> addReservation(List<Run> runs) {
+    reservedRuns.addAll(runs);
+    return runs;
+  }
+
+  private <T> T callLocked(Supplier<T> operation) {
+    lock.lock();
+    try {
+      return operation.get();
+    } finally {
+      lock.unlock();
+    }
+  }
+}

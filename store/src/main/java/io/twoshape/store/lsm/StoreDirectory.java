@@ -1,0 +1,147 @@
+package io.twoshape.store.lsm;
+
+import io.twoshape.core.runtime.Disk;
+import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.store.storage.VersionedFile;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The files of all of a node's stores, and the caches that they share. */
+final class StoreDirectory {
+  private static final String RUN_LIST_SUFFIX = ".runs";
+  private static final String MARKER_SUFFIX = ".corrupt";
+  private static final Pattern FILE_NAME =
+      Pattern.compile("([^.]+)\\.(?:runs|runs\\.tmp|corrupt|(\\d{1,18})\\.run)");
+
+  /**
+   * Freeing a large file at once delays the fsyncs of the Raft log, on a disk that discards blocks.
+   */
+  private static final long TRUNCATION_BYTES = 2 << 20;
+
+  final Disk disk;
+  final FifoCache<int[]> indexes;
+  final FifoCache<RunFile.Descriptor> descriptors;
+  final TaskQueue deletions;
+
+  private final Set<String> storeNames = new ConcurrentSkipListSet<>();
+  private final NavigableMap<String, Object> deletionLocksByRunFile = new ConcurrentSkipListMap<>();
+  private final AtomicLong lastFileNumber = new AtomicLong();
+  private final Lock syncLock = new ReentrantLock(true);
+  private @Nullable UncheckedIOException syncFailure;
+
+  StoreDirectory(Disk disk, EventLoop loop, LsmSettings settings) {
+    this.disk = disk;
+    indexes = new FifoCache<>(settings.indexBytesMax(), _ -> {});
+    descriptors = new FifoCache<>(settings.openFileCountMax(), open -> open.references().release());
+    deletions = new TaskQueue(loop);
+    for (String name : disk.listFiles()) {
+      Matcher parts = FILE_NAME.matcher(name);
+      if (parts.matches()) {
+        storeNames.add(parts.group(1));
+        if (parts.group(2) != null) {
+          deletionLocksByRunFile.put(name, new Object());
+          lastFileNumber.accumulateAndGet(Long.parseLong(parts.group(2)), Math::max);
+        }
+      }
+    }
+    // After a process crash, a power loss could still restore a run list whose files are about to
+    // be deleted.
+    disk.syncDirectory();
+  }
+
+  static String formatRunFileName(String storeName, long number) {
+    return storeName + "." + number + ".run";
+  }
+
+  List<String> listStoreNames() {
+    return List.copyOf(storeNames);
+  }
+
+  void addStore(String storeName) {
+    if (storeName.contains(".") || !storeNames.add(storeName)) {
+      throw new IllegalArgumentException("store name " + storeName + " is in use or has a dot");
+    }
+  }
+
+  VersionedFile<RunList> getRunListFile(String storeName) {
+    return new VersionedFile<>(
+        disk, storeName + RUN_LIST_SUFFIX, RunList.FORMAT_VERSION, RunList.CODEC);
+  }
+
+  RunFile createRunFile(String storeName) {
+    RunFile file = new RunFile(this, storeName, lastFileNumber.incrementAndGet(), 0);
+    deletionLocksByRunFile.put(file.getName(), new Object());
+    return file;
+  }
+
+  List<String> listRunFiles(String storeName) {
+    return List.copyOf(deletionLocksByRunFile.subMap(storeName + ".", storeName + ".~").keySet());
+  }
+
+  /** Makes the next start of the node discard the store. */
+  void markCorrupt(String storeName) {
+    disk.open(storeName + MARKER_SUFFIX).close();
+  }
+
+  boolean isMarkedCorrupt(String storeName) {
+    return disk.exists(storeName + MARKER_SUFFIX);
+  }
+
+  /**
+   * Runs one sync of a run file at a time, which keeps the disk's queue short. After a failure all
+   * fail, since the kernel may report a lost write only once.
+   */
+  void runSync(Runnable sync) {
+    syncLock.lock();
+    try {
+      if (syncFailure != null) {
+        throw syncFailure;
+      }
+      sync.run();
+    } catch (UncheckedIOException e) {
+      syncFailure = e;
+      throw e;
+    } finally {
+      syncLock.unlock();
+    }
+  }
+
+  /** Returns once the file is gone, even if another thread deletes it. */
+  void deleteRunFile(String name) {
+    Object lock = deletionLocksByRunFile.get(name);
+    if (lock == null) {
+      return;
+    }
+    synchronized (lock) {
+      if (disk.exists(name)) {
+        try (Disk.File file = disk.open(name)) {
+          for (long size = file.size() - TRUNCATION_BYTES; size > 0; size -= TRUNCATION_BYTES) {
+            file.truncate(size);
+          }
+        }
+        disk.delete(name);
+      }
+      deletionLocksByRunFile.remove(name);
+    }
+  }
+
+  void deleteStore(String storeName) {
+    Stream.of(RUN_LIST_SUFFIX, RUN_LIST_SUFFIX + Disk.TEMPORARY_SUFFIX, MARKER_SUFFIX)
+        .map(storeName::concat)
+        .filter(disk::exists)
+        .forEach(disk::delete);
+    listRunFiles(storeName).forEach(this::deleteRunFile);
+    storeNames.remove(storeName);
+  }
+}

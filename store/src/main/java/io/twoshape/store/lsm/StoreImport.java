@@ -1,0 +1,56 @@
+package io.twoshape.store.lsm;
+
+import io.twoshape.core.codec.ByteReader;
+import io.twoshape.core.codec.ByteSlice;
+import io.twoshape.core.codec.ByteWriter;
+import io.twoshape.core.codec.MalformedDataException;
+import io.twoshape.store.storage.SortedStore;
+import io.twoshape.store.storage.SortedStores;
+
+/** Bulk-loads the chunks of a {@link StoreExport} into a new store. */
+final class StoreImport implements SortedStores.Import {
+  private final SortedStore store;
+  private final SortedStore.BulkLoad load;
+  private final ByteWriter batch = new ByteWriter();
+  private final ByteSlice key = new ByteSlice();
+  private final ByteSlice value = new ByteSlice();
+
+  StoreImport(SortedStore store) {
+    this.store = store;
+    load = store.beginBulkLoad();
+  }
+
+  @Override
+  public void writeChunk(byte[] chunk) {
+    batch.writeRaw(chunk, 0, chunk.length - 1);
+    if (chunk[chunk.length - 1] == 1) {
+      ByteReader reader = new ByteReader(batch.getBuffer(), 0, batch.size());
+      while (reader.hasRemaining()) {
+        readSlice(reader, key);
+        readSlice(reader, value);
+        load.add(key, value);
+      }
+      batch.clear();
+    }
+  }
+
+  @Override
+  public void finish() {
+    if (batch.size() > 0) {
+      throw new MalformedDataException(
+          "an import ends inside a batch, after " + batch.size() + " bytes");
+    }
+    load.commit();
+    store.flush();
+  }
+
+  @Override
+  public void close() {
+    load.close();
+  }
+
+  private void readSlice(ByteReader reader, ByteSlice target) {
+    int length = reader.readLength();
+    target.wrap(batch.getBuffer(), reader.skip(length), length);
+  }
+}

@@ -1,0 +1,66 @@
+package io.twoshape.store.lsm;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.codec.ByteSlice;
+import io.twoshape.store.storage.SortedStore;
+import io.twoshape.store.storage.SortedStores;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Accesses a store with Latin-1 strings, whose order is that of their bytes. */
+final class Entries {
+  private Entries() {}
+
+  static byte[] encodeText(String text) {
+    return text.getBytes(ISO_8859_1);
+  }
+
+  static String getValue(SortedStore store, String key) {
+    byte[] value = store.get(encodeText(key));
+    return value == null ? null : new String(value, ISO_8859_1);
+  }
+
+  static void writeValue(SortedStore store, String key, String value) {
+    store.write(encodeText(key), value == null ? null : encodeText(value));
+  }
+
+  static void addEntry(SortedStore.BulkLoad load, String key, String value) {
+    load.add(ByteSlice.of(encodeText(key)), ByteSlice.of(encodeText(value)));
+  }
+
+  /** Also asserts that the keys ascend. */
+  static NavigableMap<String, String> scanEntries(SortedStore.Snapshot snapshot, String afterKey) {
+    NavigableMap<String, String> entries = new TreeMap<>();
+    boolean ascending =
+        snapshot.scan(
+            encodeText(afterKey),
+            (key, value) -> {
+              String text = new String(key.toByteArray(), ISO_8859_1);
+              return entries.put(text, new String(value.toByteArray(), ISO_8859_1)) == null
+                  && entries.lastKey().equals(text);
+            });
+    assertThat(ascending).as("keys ascend").isTrue();
+    return entries;
+  }
+
+  static NavigableMap<String, String> scanEntries(SortedStore store) {
+    try (SortedStore.Snapshot snapshot = store.openSnapshot()) {
+      return scanEntries(snapshot, "");
+    }
+  }
+
+  /** Exports {@code source} into a new store, and returns that. */
+  static SortedStore copyStore(SortedStore source, SortedStores stores, String name) {
+    try (SortedStore.Export export = source.beginExport();
+        SortedStores.Import target = stores.beginImport(name)) {
+      for (byte[] chunk = export.readChunk(); chunk != null; chunk = export.readChunk()) {
+        assertThat(chunk.length).isLessThanOrEqualTo(512 << 10);
+        target.writeChunk(chunk);
+      }
+      target.finish();
+    }
+    return stores.open(name);
+  }
+}

@@ -1,0 +1,113 @@
+package io.twoshape.store.lsm;
+
+import static io.twoshape.store.lsm.Entries.addEntry;
+import static io.twoshape.store.lsm.Entries.copyStore;
+import static io.twoshape.store.lsm.Entries.getValue;
+import static io.twoshape.store.lsm.Entries.scanEntries;
+import static io.twoshape.store.lsm.Entries.writeValue;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twoshape.store.storage.SortedStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The bounds on memory, disk space and file count. */
+final class LsmBoundsTest {
+  private static final int MEMTABLE_BYTES_MAX = 300 << 10;
+  private static final String VALUE = "v".repeat(200);
+
+  private final SimulatedNode node =
+      new SimulatedNode(1, new LsmSettings(MEMTABLE_BYTES_MAX, 4096, 4, 2048, 500 << 10));
+  private final SortedStore store = node.stores.create("store");
+
+  @Test
+  void stalledFlushesOverloadTheNodeAndThenBlockWrites() {
+    for (int index = 0; !node.stores.isOverloaded(); index++) {
+      writeValue(store, "first" + index, VALUE);
+      assertThat(node.disk.listFiles()).as("files written on the event loop").isEmpty();
+    }
+    for (int index = 0; index < 5000; index++) {
+      writeValue(store, "second" + index, VALUE);
+      assertThat(node.stores.getMemtableBytes()).isLessThanOrEqualTo(MEMTABLE_BYTES_MAX);
+    }
+    node.finishBackgroundTasks();
+    assertThat(node.stores.getMemtableBytes()).isLessThanOrEqualTo(MEMTABLE_BYTES_MAX / 3);
+    assertThat(node.stores.isOverloaded()).isFalse();
+  }
+
+  @Test
+  void overwritesKeepSpaceAndRunCountBounded() {
+    writeRange(2000, VALUE);
+    long liveBytes = node.measureRunFileBytes();
+    SplittableRandom random = new SplittableRandom(1);
+    for (int round = 0; round < 400; round++) {
+      random.ints(30, 0, 2000).forEach(index -> writeValue(store, "key" + index, VALUE));
+      store.flush();
+      node.finishBackgroundTasks();
+      assertThat(node.measureRunFileBytes()).isLessThan(liveBytes * 21 / 10);
+      assertThat(node.listRunFiles()).hasSizeLessThanOrEqualTo(12);
+    }
+  }
+
+  @Test
+  void deletesFreeTheirSpace() {
+    writeRange(2000, VALUE);
+    long liveBytes = node.measureRunFileBytes();
+    writeRange(1500, null);
+    assertThat(node.measureRunFileBytes()).isLessThan(liveBytes / 3);
+    assertThat(store.estimateEntryCount()).isEqualTo(500);
+  }
+
+  @Test
+  void bulkLoadsShareOneFileAndRefuseAnEarlierKey() {
+    for (int index = 100; index < 200; index++) {
+      try (SortedStore.BulkLoad load = store.beginBulkLoad()) {
+        addEntry(load, "key" + index, VALUE);
+        load.commit();
+      }
+    }
+    assertThat(node.listRunFiles()).hasSize(1);
+    try (SortedStore.BulkLoad load = store.beginBulkLoad()) {
+      assertThatThrownBy(() -> addEntry(load, "key199", VALUE))
+          .hasMessageContaining("does not follow");
+    }
+    assertThat(scanEntries(store)).hasSize(100);
+  }
+
+  @Test
+  void entryLargerThanASectionAndAChunkIsCopied() {
+    String largeValue = VALUE.repeat(6000);
+    writeValue(store, "large", largeValue);
+    writeValue(store, "small", "");
+    SortedStore copy = copyStore(store, node.stores, "copy");
+    assertThat(getValue(copy, "large")).isEqualTo(largeValue);
+    assertThat(getValue(copy, "small")).isEmpty();
+  }
+
+  @Test
+  void cacheEvictsItsOldestValuesAboveItsWeight() {
+    List<String> evicted = new ArrayList<>();
+    FifoCache<String> cache = new FifoCache<>(10, evicted::add);
+    List<FifoCache.Slot<String>> slots =
+        Stream.generate(FifoCache.Slot<String>::new).limit(4).toList();
+    cache.put(slots.get(0), "a", 4);
+    cache.put(slots.get(1), "b", 4);
+    cache.put(slots.get(2), "c", 2);
+    cache.put(slots.get(3), "d", 5);
+    assertThat(evicted).containsExactly("a", "b");
+    assertThat(slots)
+        .extracting(FifoCache.Slot::getCachedValue)
+        .containsExactly(null, null, "c", "d");
+  }
+
+  private void writeRange(int keyCount, String value) {
+    IntStream.range(0, keyCount).forEach(index -> writeValue(store, "key" + index, value));
+    store.flush();
+    node.finishBackgroundTasks();
+  }
+}
