@@ -217,4 +217,16 @@ class ReplicationTest {
 
     assertThat(replica.checkpointCount).isEqualTo(2);
   }
+
+  @Test
+  void restartUnderALightLoadAppliesNoOldCommandAgain() {
+    TestCluster cluster = TestCluster.startGroup(3);
+    cluster.commitCommands(3);
+    cluster.world.runFor(Duration.ofMinutes(1));
+    assertThat(cluster.getReplica(2).checkpointCount).isEqualTo(1);
+
+    cluster.getNode(2).restartOn(cluster.getNode(2).disk);
+
+    assertThat(cluster.getReplica(2).getCommandCount()).isEqualTo(3);
+  }
 }

@@ -16,6 +16,7 @@ import io.twoshape.simulator.workload.Submission;
 import io.twoshape.store.control.ControlMessage;
 import io.twoshape.store.replication.StreamChannel;
 import io.twoshape.store.state.ShardState;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -40,6 +41,14 @@ class CutoverScheduleTest extends ScriptedCluster {
     ONE_TARGET_OPENED,
     ABORT_COMMITTED,
     ONE_SOURCE_REOPENED
+  }
+
+  enum NodeFault {
+    KILL,
+    FREEZE,
+    /** Loses requests, but is too short to cause an election. */
+    BRIEF_ISOLATION,
+    NO_INPUT_FROM_PEERS
   }
 
   private long sealNumber;
@@ -80,16 +89,37 @@ class CutoverScheduleTest extends ScriptedCluster {
     Submission cutover = runCutoverTo(step);
     leaders.forEach(node -> node.getProcess().pause());
     harness.awaitSuccess(cutover);
-    load.stop();
-    runMillis(2000);
-    assertThat(listRoutedWrites())
-        .allSatisfy(
-            write -> {
-              assertThat(write.outcome()).isNotInstanceOf(Outcome.Unanswered.class);
-              assertThat(write.completedMicros() - write.sentMicros())
-                  .as("simulated microseconds")
-                  .isLessThan(2_000_000);
-            });
+    assertWritesCompleteWithin(2000);
+  }
+
+  static Stream<Arguments> listSingleFaults() {
+    return Stream.of(Group.CONTROL, new Group(Site.A, 0), new Group(Site.B, 0))
+        .flatMap(group -> Stream.of(NodeFault.values()).map(fault -> Arguments.of(group, fault)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSingleFaults")
+  void noWritePausesOverOneSecondWhenOneLeaderFails(Group group, NodeFault fault) {
+    startLoad();
+    runMillis(300);
+    SimNode leader = waitForLeader(group);
+    Submission cutover = runCutoverTo(Step.SEAL_COMMITTED);
+
+    switch (fault) {
+      case KILL -> leader.getProcess().crash();
+      case FREEZE -> leader.getProcess().pause();
+      case BRIEF_ISOLATION -> {
+        network.isolate(leader.getId());
+        world.schedule(Duration.ofMillis(100), network::heal);
+      }
+      case NO_INPUT_FROM_PEERS ->
+          cluster.getNodes().forEach(peer -> network.cutOneWay(peer.getId(), leader.getId()));
+    }
+    runMillis(1500);
+
+    assertWritesCompleteWithin(1000);
+    network.heal();
+    harness.awaitSuccess(cutover);
   }
 
   @ParameterizedTest
@@ -178,6 +208,19 @@ class CutoverScheduleTest extends ScriptedCluster {
     runMillis(1000);
     assertThat(getShardEpoch(Site.B, 0).summarize())
         .isEqualTo(new EpochSummary(sealNumber + 3, Phase.SITE_CUTOVER, Site.B, false));
+  }
+
+  private void assertWritesCompleteWithin(long millis) {
+    load.stop();
+    runMillis(2000);
+    assertThat(listRoutedWrites())
+        .allSatisfy(
+            write -> {
+              assertThat(write.outcome()).isNotInstanceOf(Outcome.Unanswered.class);
+              assertThat(write.completedMicros() - write.sentMicros())
+                  .as("simulated microseconds")
+                  .isLessThan(millis * 1000);
+            });
   }
 
   private Submission runCutoverTo(Step step) {

@@ -43,6 +43,7 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
   final Elections elections;
   private final SnapshotReceiver snapshots;
   private final MessageDispatcher dispatcher = new MessageDispatcher(this);
+  private final CheckpointTimer checkpointTimer;
   private Role role;
   private @Nullable MembershipGoal goal;
 
@@ -62,6 +63,7 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
     recovery = new Recovery(this, node, log, trustDisk);
     elections = new Elections(this, node, log);
     snapshots = new SnapshotReceiver(stateMachine, applier);
+    checkpointTimer = new CheckpointTimer(groupId, node.timing, log, applier);
     role = new Follower(this, 0);
   }
 
@@ -171,6 +173,7 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
     role.onTick(heartbeatDue);
     recovery.pollPeers();
     applier.startRequestedCheckpoint();
+    checkpointTimer.onTick();
   }
 
   public void onDisconnect(int nodeId) {

@@ -2,8 +2,17 @@ package io.twoshape.rpc.security;
 
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import javax.net.ssl.SSLException;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
 
 /**
  * A node's PEM files.
@@ -19,13 +28,29 @@ public record TlsIdentity(Path caCertificate, Path certificate, Path privateKey)
    * Builds the context of a listener. Netty uses BoringSSL if netty-tcnative is on the class path.
    */
   public SslContext createServerContext() {
-    try {
-      return SslContextBuilder.forServer(certificate.toFile(), privateKey.toFile())
+    try (InputStream input = Files.newInputStream(certificate)) {
+      X509Certificate[] chain =
+          CertificateFactory.getInstance("X.509")
+              .generateCertificates(input)
+              .toArray(X509Certificate[]::new);
+      return SslContextBuilder.forServer(
+              readPrivateKey(chain[0].getPublicKey().getAlgorithm()), chain)
           .protocols(TLS_PROTOCOL)
           .build();
-    } catch (SSLException e) {
+    } catch (IOException | GeneralSecurityException | RuntimeException e) {
       throw new IllegalArgumentException(
           "cannot load certificate " + certificate + " with key " + privateKey, e);
     }
+  }
+
+  /** Netty's own reader would load Bouncy Castle, which adds a second to a node's start. */
+  private PrivateKey readPrivateKey(String algorithm) throws IOException, GeneralSecurityException {
+    byte[] encoded =
+        Base64.getMimeDecoder()
+            .decode(
+                Files.readString(privateKey)
+                    .replaceAll(
+                        "(?s).*-----BEGIN PRIVATE KEY-----|-----END PRIVATE KEY-----.*", ""));
+    return KeyFactory.getInstance(algorithm).generatePrivate(new PKCS8EncodedKeySpec(encoded));
   }
 }

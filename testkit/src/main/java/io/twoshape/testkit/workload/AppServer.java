@@ -1,6 +1,5 @@
 package io.twoshape.testkit.workload;
 
-import java.util.function.Consumer;
 import static io.twoshape.testkit.data.ShipmentGenerator.NEW_SHAPE;
 import static io.twoshape.testkit.data.ShipmentGenerator.OLD_SHAPE;
 import static io.twoshape.testkit.data.ShipmentGenerator.TABLE;
@@ -13,6 +12,7 @@ import io.twoshape.rpc.message.Result;
 import io.twoshape.testkit.measure.RunClock;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One simulated app server. It is used on its loop only. */
