@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Drives the app servers of one event loop from a single timer. It is used on that loop only. */
 final class LoadWorker {
   // Waking for every arrival would cost more than the requests. The delay counts as latency.
-  private static final long TICK_MICROS_MIN = 500;
+  private static final long TICK_MICROS_MIN = 200;
   private static final long TICK_MICROS_MAX = 20_000;
   private static final int REQUESTS_PER_TICK_MAX = 128;
 
