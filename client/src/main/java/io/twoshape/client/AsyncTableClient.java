@@ -2,6 +2,7 @@ package io.twoshape.client;
 
 import io.twoshape.client.routing.CallOptions;
 import io.twoshape.client.routing.Outcome;
+import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.Row;
@@ -37,29 +38,7 @@ public final class AsyncTableClient {
     return runtime.submit(
         (router, future) ->
             router.read(
-                table,
-                shape,
-                key,
-                CallOptions.DEFAULT,
-                outcome -> {
-                  if (outcome.result() instanceof Result.Refused refused
-                      && refused.code() == ErrorCode.NOT_FOUND) {
-                    future.complete(Optional.empty());
-                  } else {
-                    completeFuture(
-                        future,
-                        outcome,
-                        Result.Found.class,
-                        found ->
-                            Optional.of(
-                                new ReadResult(
-                                    found.columns(),
-                                    found.version(),
-                                    found.shape(),
-                                    outcome.epoch().number(),
-                                    outcome.epoch().primarySite())));
-                  }
-                }));
+                table, shape, key, CallOptions.DEFAULT, outcome -> completeRead(future, outcome)));
   }
 
   /** See {@link TableClient#put}. */
@@ -152,9 +131,34 @@ public final class AsyncTableClient {
     Objects.requireNonNull(mutation.kind(), "kind");
     Objects.requireNonNull(mutation.key(), "key");
     Row columns = Objects.requireNonNull(mutation.columns(), "columns");
+    if (columns.isEncoded()) {
+      return;
+    }
     for (int i = 0; i < columns.size(); i++) {
       Objects.requireNonNull(columns.getName(i), "column name");
     }
+  }
+
+  private static void completeRead(
+      CompletableFuture<Optional<ReadResult>> future, Outcome outcome) {
+    if (outcome.result() instanceof Result.Refused refused
+        && refused.code() == ErrorCode.NOT_FOUND) {
+      future.complete(Optional.empty());
+      return;
+    }
+    EpochSummary epoch = outcome.epoch();
+    completeFuture(
+        future,
+        outcome,
+        Result.Found.class,
+        found ->
+            Optional.of(
+                new ReadResult(
+                    found.columns(),
+                    found.version(),
+                    found.shape(),
+                    epoch.number(),
+                    epoch.primarySite())));
   }
 
   private static <R extends Result, T> void completeFuture(

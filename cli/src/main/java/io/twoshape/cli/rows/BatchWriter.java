@@ -2,11 +2,10 @@ package io.twoshape.cli.rows;
 
 import io.twoshape.client.VersionMismatchException;
 import io.twoshape.client.WriteResult;
+import io.twoshape.client.routing.RequestValidator;
 import io.twoshape.core.cluster.ClusterMap;
-import io.twoshape.core.row.Bytes;
 import io.twoshape.core.row.Limits;
 import io.twoshape.core.row.Mutation;
-import io.twoshape.core.row.Row;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,10 +21,9 @@ import java.util.stream.Stream;
  * is sent alone, because a batch applies entirely or not at all. Used by one thread.
  */
 final class BatchWriter {
-  private static final int IN_FLIGHT_COUNT_MAX = 128 / WorkQueue.WORKER_COUNT;
-  private static final int BATCH_BYTES_MAX = Limits.REQUEST_BYTES_MAX / 2;
-  private static final int BUFFERED_BYTES_MAX = (64 << 20) / WorkQueue.WORKER_COUNT;
-  private static final int FIELD_OVERHEAD_BYTES = 16;
+  private static final int IN_FLIGHT_COUNT_MAX = 96 / WorkQueue.WORKER_COUNT;
+  private static final int BATCH_BYTES_MAX = Limits.REQUEST_BYTES_MAX / 4;
+  private static final int BUFFERED_BYTES_MAX = (32 << 20) / WorkQueue.WORKER_COUNT;
 
   private record Request(List<Mutation> mutations, CompletableFuture<WriteResult> result) {}
 
@@ -55,12 +53,14 @@ final class BatchWriter {
       return;
     }
     int shard = ClusterMap.computeShard(mutation.key(), buffers.size());
-    int size = estimateBytes(mutation);
+    // Encoding now, while the row is in this core's cache, is cheaper than on the event loop.
+    Mutation encoded = RequestValidator.encodeMutation(mutation);
+    int size = RequestValidator.measureBytes(encoded);
     if (bufferedBytes[shard] + size > batchBytesMax
         || buffers.get(shard).size() == Limits.BATCH_ROW_COUNT_MAX) {
       flushShard(shard);
     }
-    buffers.get(shard).add(mutation);
+    buffers.get(shard).add(encoded);
     bufferedBytes[shard] += size;
   }
 
@@ -104,20 +104,5 @@ final class BatchWriter {
       skippedCount++;
       onSkippedKey.accept(request.mutations().getFirst().key());
     }
-  }
-
-  /** Returns an upper bound for the encoded size. */
-  private static int estimateBytes(Mutation mutation) {
-    Row row = mutation.columns();
-    int size = FIELD_OVERHEAD_BYTES + 3 * mutation.key().length();
-    for (int i = 0; i < row.size(); i++) {
-      size += FIELD_OVERHEAD_BYTES + row.getName(i).length();
-      if (row.getValue(i) instanceof String text) {
-        size += 3 * text.length();
-      } else if (row.getValue(i) instanceof Bytes bytes) {
-        size += bytes.toByteArray().length;
-      }
-    }
-    return size;
   }
 }

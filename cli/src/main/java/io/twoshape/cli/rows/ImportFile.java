@@ -108,7 +108,7 @@ record ImportFile(String name, Path path, RowFormat format, Table table, Shape s
 
   /** Keeps 8 bytes per row, and reads the file again only if two keys have the same hash. */
   private void requireDistinctKeys(long[] hashes) {
-    Arrays.parallelSort(hashes);
+    Arrays.sort(hashes);
     long[] repeated =
         IntStream.range(1, hashes.length)
             .filter(i -> hashes[i] == hashes[i - 1])

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The operation of a call. */
 sealed interface Payload {
-  /** Validates the operation and returns its shard, or throws a RefusalException. */
-  int selectShard(int shardCount);
+  /** Validates and encodes the operation and returns its shard, or throws a RefusalException. */
+  int prepareForShard(int shardCount);
 
   Operation createOperation();
 
@@ -22,7 +22,7 @@ sealed interface Payload {
   /** A read of one row. */
   record Get(String key) implements Payload {
     @Override
-    public int selectShard(int shardCount) {
+    public int prepareForShard(int shardCount) {
       RequestValidator.validateKey(key);
       return ClusterMap.computeShard(key, shardCount);
     }
@@ -41,7 +41,7 @@ sealed interface Payload {
   /** A read of one page. */
   record Scan(int shard, Operation.Scan operation) implements Payload {
     @Override
-    public int selectShard(int shardCount) {
+    public int prepareForShard(int shardCount) {
       RequestValidator.validateKey(operation.afterKey());
       if (shard < 0 || shard >= shardCount) {
         throw new RefusalException(
@@ -63,7 +63,7 @@ sealed interface Payload {
 
   /** A write, bound to one session and sequence for all its attempts. */
   final class Write implements Payload {
-    private final List<Mutation> mutations;
+    private List<Mutation> mutations;
     private @Nullable Session session;
     private long sequence;
 
@@ -72,8 +72,8 @@ sealed interface Payload {
     }
 
     @Override
-    public int selectShard(int shardCount) {
-      RequestValidator.validateMutations(mutations);
+    public int prepareForShard(int shardCount) {
+      mutations = RequestValidator.encodeMutations(mutations);
       int shard = ClusterMap.computeShard(mutations.get(0).key(), shardCount);
       for (int i = 1; i < mutations.size(); i++) {
         if (ClusterMap.computeShard(mutations.get(i).key(), shardCount) != shard) {

@@ -195,7 +195,7 @@ public final class RequestRouter {
     int shard;
     try {
       RequestValidator.validateNames(call);
-      shard = call.payload.selectShard(cluster.getShardCount());
+      shard = call.payload.prepareForShard(cluster.getShardCount());
     } catch (RefusalException e) {
       refuseCall(call, e.getCode(), e.getMessage());
       return;

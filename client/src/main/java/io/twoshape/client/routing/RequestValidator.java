@@ -1,7 +1,6 @@
 package io.twoshape.client.routing;
 
-import io.twoshape.core.codec.Codec;
-import io.twoshape.core.codec.Codecs;
+import io.netty.buffer.ByteBufUtil;
 import io.twoshape.core.row.Bytes;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Limits;
@@ -10,6 +9,7 @@ import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.row.Row;
 import io.twoshape.rpc.message.ClientNames;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,17 +17,14 @@ import org.jspecify.annotations.Nullable;
  * Refuses a request that the wire cannot carry unchanged. A node would answer an oversized frame by
  * closing the connection, which other calls share.
  */
-final class RequestValidator {
+public final class RequestValidator {
   private static final int NAME_LENGTH_MAX = 255;
 
   /** Leaves room in the frame for three names and the fixed fields. */
   private static final int MUTATION_BYTES_MAX = Limits.REQUEST_BYTES_MAX - 4096;
 
-  /** An upper bound for a type byte with a length prefix or a number. */
-  private static final int FIELD_OVERHEAD_BYTES = 11;
-
-  private static final Codec<List<Mutation>> MUTATIONS_CODEC =
-      Codecs.createListCodec(Codecs.derive(Mutation.class));
+  /** An upper bound for a mutation's kind, version, key length and column count. */
+  private static final int MUTATION_OVERHEAD_BYTES = 16;
 
   private RequestValidator() {}
 
@@ -49,31 +46,48 @@ final class RequestValidator {
     if (hasUnpairedSurrogate(key)) {
       throw new RefusalException(ErrorCode.BAD_REQUEST, "key contains an unpaired surrogate");
     }
-    if (estimateBytes(key) > Limits.KEY_BYTES_MAX) {
-      checkLimit("key", key.getBytes(StandardCharsets.UTF_8).length, "bytes", Limits.KEY_BYTES_MAX);
-    }
+    checkLimit("key", ByteBufUtil.utf8Bytes(key), "bytes", Limits.KEY_BYTES_MAX);
   }
 
-  static void validateMutations(List<Mutation> mutations) {
+  /** Validates one write, and returns it with its rows in their wire form. */
+  static List<Mutation> encodeMutations(List<Mutation> mutations) {
     if (mutations.isEmpty()) {
       throw new RefusalException(ErrorCode.BAD_REQUEST, "mutations is empty");
     }
     checkLimit("batch", mutations.size(), "rows", Limits.BATCH_ROW_COUNT_MAX);
-    long estimatedBytes = 0;
+    List<Mutation> encodedMutations = new ArrayList<>(mutations.size());
+    long totalBytes = 0;
     for (Mutation mutation : mutations) {
       validateKey(mutation.key());
-      Row row = mutation.columns();
-      checkLimit("row", row.size(), "columns", Limits.COLUMN_COUNT_MAX);
-      estimatedBytes += estimateBytes(mutation.key()) + 2 * FIELD_OVERHEAD_BYTES;
-      for (int i = 0; i < row.size(); i++) {
-        validateValue(row.getName(i), row.getValue(i));
-        estimatedBytes += estimateBytes(row.getName(i)) + estimateBytes(row.getValue(i));
-      }
+      Mutation encoded = encodeMutation(mutation);
+      encodedMutations.add(encoded);
+      totalBytes += measureBytes(encoded);
     }
-    // The estimate saves ordinary writes a second encoding.
-    if (estimatedBytes > MUTATION_BYTES_MAX) {
-      checkLimit("write", MUTATIONS_CODEC.encode(mutations).length, "bytes", MUTATION_BYTES_MAX);
+    checkLimit("write", totalBytes, "bytes", MUTATION_BYTES_MAX);
+    return encodedMutations;
+  }
+
+  /**
+   * Validates the row of {@code mutation} and converts it to its wire form, or throws a {@link
+   * RefusalException}. A bulk writer calls it on its own threads, which relieves the event loop.
+   */
+  public static Mutation encodeMutation(Mutation mutation) {
+    Row row = mutation.columns();
+    if (row.isEncoded()) {
+      return mutation;
     }
+    checkLimit("row", row.size(), "columns", Limits.COLUMN_COUNT_MAX);
+    for (int i = 0; i < row.size(); i++) {
+      validateValue(row.getName(i), row.getValue(i));
+    }
+    return new Mutation(mutation.kind(), mutation.key(), row.encode(), mutation.expectedVersion());
+  }
+
+  /** Returns a close upper bound for the size of {@code mutation} in a request. */
+  public static int measureBytes(Mutation mutation) {
+    return MUTATION_OVERHEAD_BYTES
+        + ByteBufUtil.utf8Bytes(mutation.key())
+        + mutation.columns().measureEncodedBytes();
   }
 
   private static void validateValue(String column, @Nullable Object value) {
@@ -97,14 +111,6 @@ final class RequestValidator {
     }
   }
 
-  /** Returns an upper bound for the encoded size of {@code value}. */
-  private static long estimateBytes(@Nullable Object value) {
-    if (value instanceof String text) {
-      return FIELD_OVERHEAD_BYTES + 3L * text.length();
-    }
-    return FIELD_OVERHEAD_BYTES + (value instanceof Bytes bytes ? bytes.toByteArray().length : 0L);
-  }
-
   // UTF-8 encoding would silently replace one with a question mark.
   private static boolean hasUnpairedSurrogate(String text) {
     for (int i = 0; i < text.length(); i++) {
@@ -115,7 +121,7 @@ final class RequestValidator {
     return false;
   }
 
-  private static void checkLimit(String subject, int actual, String unit, int limit) {
+  private static void checkLimit(String subject, long actual, String unit, int limit) {
     if (actual > limit) {
       throw new RefusalException(
           ErrorCode.TOO_LARGE, subject + " has " + actual + " " + unit + "; the limit is " + limit);

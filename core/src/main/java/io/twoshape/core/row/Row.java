@@ -17,6 +17,8 @@ public final class Row {
   public static final Codec<Row> CODEC =
       Codec.of(Row::write, input -> new Row(EncodedRow.read(input)));
 
+  private static final int TYPICAL_COLUMN_BYTES = 96;
+
   private record Columns(String[] names, @Nullable Object[] values) {
     int findIndex(String name) {
       return Row.findIndex(names, names.length, name);
@@ -82,6 +84,21 @@ public final class Row {
     return (String) get(name);
   }
 
+  /** Returns whether the row is in its wire form, so that sending it only copies bytes. */
+  public boolean isEncoded() {
+    return encoded != null;
+  }
+
+  /** Returns an equal row in its wire form. */
+  public Row encode() {
+    return encoded != null ? this : new Row(toEncodedRow());
+  }
+
+  /** Returns the size of the columns in the wire form. */
+  public int measureEncodedBytes() {
+    return toEncodedRow().content().length;
+  }
+
   public Builder toBuilder() {
     return builder().setAll(this);
   }
@@ -143,16 +160,20 @@ public final class Row {
     return -1;
   }
 
+  private EncodedRow toEncodedRow() {
+    if (encoded != null) {
+      return encoded;
+    }
+    ByteWriter output = new ByteWriter(TYPICAL_COLUMN_BYTES * size());
+    for (int i = 0; i < size(); i++) {
+      output.writeString(getName(i));
+      Values.write(output, getValue(i));
+    }
+    return new EncodedRow(size(), output.toByteArray());
+  }
+
   private static void write(ByteWriter output, Row row) {
-    if (row.encoded != null) {
-      row.encoded.write(output);
-      return;
-    }
-    output.writeVarInt(row.size());
-    for (int i = 0; i < row.size(); i++) {
-      output.writeString(row.getName(i));
-      Values.write(output, row.getValue(i));
-    }
+    row.toEncodedRow().write(output);
   }
 
   /** Collects columns. Setting a name again replaces its value. */
