@@ -1,5 +1,7 @@
 package io.twoshape.store.maintenance;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.driver.WorkOrder;
 import io.twoshape.store.shard.LeaderLog;
@@ -13,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Compares the digests of a shard's replicas at both sites, at one position. */
 final class VerificationRound {
-  private final ShardContext shard;
+  private static final Logger LOG = LoggerFactory.getLogger(VerificationRound.class);
+
+private final ShardContext shard;
   private final LeaderLog log;
   private final ReplicaPoller poller;
   private final WorkOrder order;
@@ -85,7 +89,7 @@ final class VerificationRound {
                 + shard.node().self().id()
                 + " at position "
                 + position;
-    concluded = true;
+    LOG.info("the verification of shard {} {}", shard.index(), mismatch.isEmpty() ? "is clean" : "found a mismatch"); concluded = true;
     log.append(
         new Change.FinishVerification(
             new ShardStatus.Verification(

@@ -1,5 +1,7 @@
 package io.twoshape.store.maintenance;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.driver.ShardStatus.Replication;
 import io.twoshape.core.driver.WorkOrder;
@@ -19,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  * verification.
  */
 public final class WorkCoordinator {
-  /** Half of the 500 ms lag target, so the steps that are already running stay under it. */
+  private static final Logger LOG = LoggerFactory.getLogger(WorkCoordinator.class);
+
+/** Half of the 500 ms lag target, so the steps that are already running stay under it. */
   private static final long LAG_MILLIS_MAX = 250;
 
   private final ShardContext shard;
@@ -95,7 +99,7 @@ public final class WorkCoordinator {
     if (state.getStorage().getRewriteCounts().failure().isEmpty()
         && isRewritten(poller.getLocalReplicas())
         && (!state.getEpoch().replicating() || isRewritten(shard.getRemoteReplicas()))) {
-      append(new Change.FinishRewrite(describeRewrite(true)));
+      LOG.info("the replicas of shard {} have finished the rewrite", shard.index()); append(new Change.FinishRewrite(describeRewrite(true)));
     }
   }
 
