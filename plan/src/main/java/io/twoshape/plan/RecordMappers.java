@@ -1,5 +1,7 @@
 package io.twoshape.plan;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.twoshape.core.schema.Migration;
 import io.twoshape.core.schema.RecordMapper;
 import io.twoshape.core.schema.Table;
@@ -10,9 +12,13 @@ import java.util.List;
 
 /** Compiles a table's {@link RecordMapper}. */
 public final class RecordMappers {
+  /** Parsing a plan takes milliseconds, and each of a node's replicas needs it at every stage. */
+  private static final Cache<Table, List<PlanOperation>> OPERATIONS =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(64).build();
+
   private RecordMappers() {}
 
-  /** Parses the table's plan, so callers keep the result for as long as the table is unchanged. */
+  /** Parses the table's plan, unless this process has recently done so. */
   public static RecordMapper create(Table table) {
     return new TableMapper(table, parseOperations(table));
   }
@@ -34,8 +40,13 @@ public final class RecordMappers {
 
   private static List<PlanOperation> parseOperations(Table table) {
     Migration migration = table.migration();
-    return migration == null || migration.stage() == Migration.Stage.DISCARDED
-        ? List.of()
-        : Plan.restore(table, migration).operations();
+    if (migration == null || migration.stage() == Migration.Stage.DISCARDED) {
+      return List.of();
+    }
+    return OPERATIONS
+        .asMap()
+        .computeIfAbsent(
+            table.withStage(Migration.Stage.EXPANDED),
+            _ -> Plan.restore(table, migration).operations());
   }
 }

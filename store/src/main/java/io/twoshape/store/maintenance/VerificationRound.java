@@ -1,7 +1,5 @@
 package io.twoshape.store.maintenance;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.driver.WorkOrder;
 import io.twoshape.store.shard.LeaderLog;
@@ -12,12 +10,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Compares the digests of a shard's replicas at both sites, at one position. */
 final class VerificationRound {
   private static final Logger LOG = LoggerFactory.getLogger(VerificationRound.class);
 
-private final ShardContext shard;
+  private final ShardContext shard;
   private final LeaderLog log;
   private final ReplicaPoller poller;
   private final WorkOrder order;
@@ -89,7 +89,11 @@ private final ShardContext shard;
                 + shard.node().self().id()
                 + " at position "
                 + position;
-    LOG.info("the verification of shard {} {}", shard.index(), mismatch.isEmpty() ? "is clean" : "found a mismatch"); concluded = true;
+    LOG.info(
+        "the verification of shard {} {}",
+        shard.index(),
+        mismatch.isEmpty() ? "is clean" : "found a mismatch");
+    concluded = true;
     log.append(
         new Change.FinishVerification(
             new ShardStatus.Verification(

@@ -1,7 +1,5 @@
 package io.twoshape.store.maintenance;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.driver.ShardStatus.Replication;
 import io.twoshape.core.driver.WorkOrder;
@@ -15,6 +13,8 @@ import io.twoshape.store.storage.TableStorage;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Carries out the orchestrator's {@link WorkOrder} on a shard's leader: first the rewrite, then the
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class WorkCoordinator {
   private static final Logger LOG = LoggerFactory.getLogger(WorkCoordinator.class);
 
-/** Half of the 500 ms lag target, so the steps that are already running stay under it. */
+  /** Half of the 500 ms lag target, so the steps that are already running stay under it. */
   private static final long LAG_MILLIS_MAX = 250;
 
   private final ShardContext shard;
@@ -99,7 +99,8 @@ public final class WorkCoordinator {
     if (state.getStorage().getRewriteCounts().failure().isEmpty()
         && isRewritten(poller.getLocalReplicas())
         && (!state.getEpoch().replicating() || isRewritten(shard.getRemoteReplicas()))) {
-      LOG.info("the replicas of shard {} have finished the rewrite", shard.index()); append(new Change.FinishRewrite(describeRewrite(true)));
+      LOG.info("the replicas of shard {} have finished the rewrite", shard.index());
+      append(new Change.FinishRewrite(describeRewrite(true)));
     }
   }
 
