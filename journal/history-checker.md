@@ -59,7 +59,9 @@ epoch and site, the first acknowledgement and the last send, outside the partiti
 - 10 million synthetic operations on 2 million loaded and audited rows, with 1,001 unanswered writes, took
   18.0 s on one thread and 4.0 s on eight. They also passed in a 400 MB heap on two threads, in 8.3 s.
 
-## Where the search gives up
+## Many unanswered writes on one key
+
+The first version had only the search above.
 
 Valid histories with one burst of consecutive unanswered patches on one key, 10 histories per size:
 
@@ -72,6 +74,34 @@ Valid histories with one burst of consecutive unanswered patches on one key, 10 
 A read's digest does not say which column differs, so the search must guess the last writer of each column
 together. Per-column hashes in reads would fix that, and would nearly double the history. A client retries
 until its deadline, so such a burst needs an outage longer than that deadline on a very hot key.
+
+Overloaded runs then produced such keys. The search fails there for a second reason: each insertion creates one state
+per unanswered write, so a hundred ordinary insertions among thousands of writes exhaust the limit.
+
+The checker now first builds one linearization greedily (`IncrementalSearch`). Where a group is illegal, it selects a few
+writes, runs the same search over the last steps with only those, and keeps the result. Every step is still checked by
+`Replay`, so this can only turn "undecided" into "pass". The full search runs afterwards, to prove a violation.
+
+Single runs on a machine with more runnable threads than cores:
+
+| History | Full search, then restarts over a growing subset | Incremental search |
+| --- | --- | --- |
+| Real cluster, 20 loaded rows, 30 ms client timeout: 52,430 of 68,718 writes unanswered | no verdict after 240 s | pass in 20 s |
+| Synthetic key, four outages of 10,000 writes each | pass in 218 s | pass in 1 to 6 s |
+
+40,000 corrupted random histories got the same verdict as the brute-force search.
+
+What failed on the way:
+
+- Growing the backtracking window together with the state limit. The search then had to derive all earlier insertions
+  again before it reached the new one. Each limit now starts with the shortest window.
+- Enumerating all pairs of writes for a digest. Only a patch that keeps some column can be second, and equal patches need
+  one trial.
+- Selecting only writes sent before the next deadline. If a read of no row sets that deadline, the put that follows it was
+  never selected. The earlier subset search had this bug too.
+
+Per-column fingerprints in reads were considered and not built: the recorded workload needs at most two writes per half of
+the digest. A wrong value on such a key stays "undecided", because refuting it means excluding every combination of writes.
 
 ## What it cannot see
 

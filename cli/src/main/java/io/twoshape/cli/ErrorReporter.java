@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,8 @@ final class ErrorReporter {
           CommandException.forBadInput(message);
       case NoSuchFileException _ ->
           CommandException.forBadInput(message + ": no such file or directory");
+      case FileAlreadyExistsException _ ->
+          CommandException.forBadInput(message + ": a file with this name already exists");
       case AccessDeniedException _ -> CommandException.forFailure(message + ": permission denied");
       case ClusterException _, TwoshapeException _, IOException _ ->
           CommandException.forFailure(message);

@@ -116,7 +116,7 @@ final class FormatLayoutTest {
                             Map.of(7L, new byte[] {1})))));
   }
 
-  private record Sample(
+  record Sample(
       boolean flag,
       int count,
       long version,
