@@ -2,6 +2,7 @@ package io.twoshape.server.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.rpc.loop.NettyEventLoop;
@@ -74,7 +75,8 @@ final class LsmConcurrencyTest {
       }
       store.close();
       stores.delete("store");
-      assertThat(directory).isEmptyDirectory();
+      stores.deleteSpareFiles();
+      await().untilAsserted(() -> assertThat(directory).isEmptyDirectory());
       assertThat(stores.getMemtableBytes()).isZero();
     }
     assertThat(failures).isEmpty();

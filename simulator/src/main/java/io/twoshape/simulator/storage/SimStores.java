@@ -60,6 +60,16 @@ public final class SimStores implements SortedStores {
   }
 
   @Override
+  public void deleteSpareFiles() {
+    getEngine().deleteSpareFiles();
+  }
+
+  @Override
+  public boolean hasDeletedData(String namePrefix) {
+    return getEngine().hasDeletedData(namePrefix);
+  }
+
+  @Override
   public boolean isOverloaded() {
     return overloaded || getEngine().isOverloaded();
   }

@@ -158,7 +158,7 @@ final class LsmStore implements SortedStore {
     private final List<Run> oldest = reservations.reserveOldest(1);
     private final RunWriter writer =
         oldest.isEmpty()
-            ? files.beginRun()
+            ? files.beginLargeRun()
             : files.continueRun(oldest.getFirst(), oldest.getFirst().listSections());
 
     @Override

@@ -74,6 +74,16 @@ public final class LsmStores implements SortedStores {
   }
 
   @Override
+  public void deleteSpareFiles() {
+    directory.runFiles.drainSpares().forEach(directory::deleteInBackground);
+  }
+
+  @Override
+  public boolean hasDeletedData(String namePrefix) {
+    return directory.runFiles.hasOrigin(namePrefix);
+  }
+
+  @Override
   public boolean isOverloaded() {
     return shared.flushes().isOverloaded();
   }

@@ -24,6 +24,7 @@ final class RunFile {
   private final String name;
   private final FifoCache.Slot<Descriptor> descriptor = new FifoCache.Slot<>();
   private final List<Section> sections = new ArrayList<>();
+  private final Object appendLock = new Object();
   private volatile long endPosition;
   private volatile long syncedPosition;
 
@@ -89,23 +90,26 @@ final class RunFile {
   }
 
   void append(byte[] source, int length) {
-    long position = endPosition;
-    useFile(file -> file.write(position, source, 0, length));
-    endPosition = position + length;
+    synchronized (appendLock) {
+      long position = endPosition;
+      useFile(file -> file.write(position, source, 0, length));
+      endPosition = position + length;
+    }
     if (endPosition - syncedPosition >= UNSYNCED_BYTES_MAX) {
       sync();
     }
   }
 
-  /** Makes the completed appends durable. */
-  void sync() {
-    if (syncedPosition < endPosition) {
-      directory.runSync(
-          () -> {
-            long position = endPosition;
-            useFile(Disk.File::sync);
-            syncedPosition = position;
-          });
+  /** Makes the completed appends durable, and removes what a recycled file holds after them. */
+  void trimAndSync() {
+    if (directory.runFiles.isRecycled(name)) {
+      synchronized (appendLock) {
+        useFile(file -> RunFileRegistry.truncateInSteps(file, endPosition));
+      }
+      sync();
+      directory.runFiles.clearOrigin(name);
+    } else if (syncedPosition < endPosition) {
+      sync();
     }
   }
 
@@ -115,9 +119,18 @@ final class RunFile {
     sections.forEach(directory.indexes::evict);
   }
 
+  private void sync() {
+    directory.runSync(
+        () -> {
+          long position = endPosition;
+          useFile(Disk.File::sync);
+          syncedPosition = position;
+        });
+  }
+
   private void delete() {
     unload();
-    directory.deleteRunFile(name);
+    directory.runFiles.deleteFile(name);
   }
 
   private void useFile(Consumer<Disk.File> operation) {

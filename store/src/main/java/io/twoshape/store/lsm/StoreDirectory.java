@@ -5,9 +5,7 @@ import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.store.storage.VersionedFile;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
@@ -24,18 +22,14 @@ final class StoreDirectory {
   private static final Pattern FILE_NAME =
       Pattern.compile("([^.]+)\\.(?:runs|runs\\.tmp|corrupt|(\\d{1,18})\\.run)");
 
-  /**
-   * Freeing a large file at once delays the fsyncs of the Raft log, on a disk that discards blocks.
-   */
-  private static final long TRUNCATION_BYTES = 2 << 20;
-
   final Disk disk;
   final FifoCache<int[]> indexes;
   final FifoCache<RunFile.Descriptor> descriptors;
   final TaskQueue deletions;
+  final RunFileRegistry runFiles;
 
   private final Set<String> storeNames = new ConcurrentSkipListSet<>();
-  private final NavigableMap<String, Object> deletionLocksByRunFile = new ConcurrentSkipListMap<>();
+
   private final AtomicLong lastFileNumber = new AtomicLong();
   private final Lock syncLock = new ReentrantLock(true);
   private @Nullable UncheckedIOException syncFailure;
@@ -45,12 +39,13 @@ final class StoreDirectory {
     indexes = new FifoCache<>(settings.indexBytesMax(), _ -> {});
     descriptors = new FifoCache<>(settings.openFileCountMax(), open -> open.references().release());
     deletions = new TaskQueue(loop);
+    runFiles = new RunFileRegistry(disk);
     for (String name : disk.listFiles()) {
       Matcher parts = FILE_NAME.matcher(name);
       if (parts.matches()) {
         storeNames.add(parts.group(1));
         if (parts.group(2) != null) {
-          deletionLocksByRunFile.put(name, new Object());
+          runFiles.addFile(name);
           lastFileNumber.accumulateAndGet(Long.parseLong(parts.group(2)), Math::max);
         }
       }
@@ -81,12 +76,8 @@ final class StoreDirectory {
 
   RunFile createRunFile(String storeName) {
     RunFile file = new RunFile(this, storeName, lastFileNumber.incrementAndGet(), 0);
-    deletionLocksByRunFile.put(file.getName(), new Object());
+    runFiles.addFile(file.getName());
     return file;
-  }
-
-  List<String> listRunFiles(String storeName) {
-    return List.copyOf(deletionLocksByRunFile.subMap(storeName + ".", storeName + ".~").keySet());
   }
 
   /** Makes the next start of the node discard the store. */
@@ -117,23 +108,8 @@ final class StoreDirectory {
     }
   }
 
-  /** Returns once the file is gone, even if another thread deletes it. */
-  void deleteRunFile(String name) {
-    Object lock = deletionLocksByRunFile.get(name);
-    if (lock == null) {
-      return;
-    }
-    synchronized (lock) {
-      if (disk.exists(name)) {
-        try (Disk.File file = disk.open(name)) {
-          for (long size = file.size() - TRUNCATION_BYTES; size > 0; size -= TRUNCATION_BYTES) {
-            file.truncate(size);
-          }
-        }
-        disk.delete(name);
-      }
-      deletionLocksByRunFile.remove(name);
-    }
+  void deleteInBackground(String runFileName) {
+    deletions.submit(() -> runFiles.deleteFile(runFileName));
   }
 
   void deleteStore(String storeName) {
@@ -141,7 +117,7 @@ final class StoreDirectory {
         .map(storeName::concat)
         .filter(disk::exists)
         .forEach(disk::delete);
-    listRunFiles(storeName).forEach(this::deleteRunFile);
+    runFiles.recycleFiles(storeName);
     storeNames.remove(storeName);
   }
 }

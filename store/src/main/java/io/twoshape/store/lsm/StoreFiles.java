@@ -1,7 +1,6 @@
 package io.twoshape.store.lsm;
 
 import io.twoshape.core.codec.ByteSlice;
-import io.twoshape.core.runtime.Disk;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +41,7 @@ final class StoreFiles {
     if (runList == null || directory.isMarkedCorrupt(storeName)) {
       return null;
     }
-    List<String> unlistedFiles = new ArrayList<>(directory.listRunFiles(storeName));
+    List<String> unlistedFiles = new ArrayList<>(directory.runFiles.listFiles(storeName));
     List<Run> runs = new ArrayList<>();
     for (RunList.StoredRun run : runList.runs()) {
       RunFile file =
@@ -51,12 +50,13 @@ final class StoreFiles {
               storeName,
               run.fileNumber(),
               run.sections().getLast().computeEndPosition());
-      if (!unlistedFiles.remove(file.getName()) || isShort(directory.disk, file)) {
+      if (directory.runFiles.measureBytes(file.getName()) < file.getEndPosition()) {
         return null;
       }
+      unlistedFiles.remove(file.getName());
       runs.add(new Run(file, run.sections().stream().map(file::addSection).toList()));
     }
-    unlistedFiles.forEach(name -> directory.deletions.submit(() -> directory.deleteRunFile(name)));
+    unlistedFiles.forEach(directory::deleteInBackground);
     StoreFiles files = new StoreFiles(directory, storeName, sectionBytes, runList.hashSeed(), runs);
     files.runListExists = true;
     return files;
@@ -86,6 +86,13 @@ final class StoreFiles {
     return new RunWriter(directory.createRunFile(storeName), List.of(), sectionBytes, hashSeed);
   }
 
+  /** As {@link #beginRun}, but overwrites a spare file if there is one. */
+  RunWriter beginLargeRun() {
+    RunFile file = directory.createRunFile(storeName);
+    directory.runFiles.reuseSpare(file.getName());
+    return new RunWriter(file, List.of(), sectionBytes, hashSeed);
+  }
+
   /** Begins a run in the file of {@code run}, with some of its sections. It overwrites none. */
   RunWriter continueRun(Run run, List<Section> sections) {
     run.getFile().references.retain();
@@ -97,7 +104,7 @@ final class StoreFiles {
     // A failure leaks this reference, because the run list on disk may then be either.
     StoreVersion next = current.retainRuns();
     if (!runListExists || !next.runs.equals(durable.runs)) {
-      next.runs.forEach(run -> run.getFile().sync());
+      next.runs.forEach(run -> run.getFile().trimAndSync());
       if (!listFiles(durable).containsAll(listFiles(next))) {
         directory.disk.syncDirectory();
       }
@@ -114,12 +121,6 @@ final class StoreFiles {
 
   void unloadFiles() {
     getDurableRuns().forEach(run -> run.getFile().unload());
-  }
-
-  private static boolean isShort(Disk disk, RunFile runFile) {
-    try (Disk.File file = disk.open(runFile.getName())) {
-      return file.size() < runFile.getEndPosition();
-    }
   }
 
   private static List<RunFile> listFiles(StoreVersion version) {

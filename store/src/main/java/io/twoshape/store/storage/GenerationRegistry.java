@@ -45,6 +45,11 @@ final class GenerationRegistry {
     return generations.size();
   }
 
+  /** Returns whether a recycled file still has records of a deleted generation. */
+  boolean hasDeletedData() {
+    return stores.hasDeletedData(namePrefix);
+  }
+
   List<Generation> retain(List<String> names) {
     List<Generation> retained = new ArrayList<>();
     for (String name : names) {

@@ -80,7 +80,9 @@ public final class ShardStorage {
    * copy.
    */
   public boolean isFullyRewritten() {
-    return !hasPendingRewrite() && registry.getGenerationCount() == tables.size();
+    return !hasPendingRewrite()
+        && registry.getGenerationCount() == tables.size()
+        && !registry.hasDeletedData();
   }
 
   public boolean hasPendingRewrite() {

@@ -28,8 +28,19 @@ public interface SortedStores {
 
   Import beginImport(String name);
 
-  /** Deletes a store that is not open, if it exists. */
+  /**
+   * Deletes a store that is not open, if it exists. One of its files may stay as a spare, for a
+   * bulk load to overwrite.
+   */
   void delete(String name);
+
+  /** Starts to delete the spare files, without blocking. Call it when no bulk load is expected. */
+  void deleteSpareFiles();
+
+  /**
+   * Returns, without blocking, whether a file has entries of a deleted store with this name prefix.
+   */
+  boolean hasDeletedData(String namePrefix);
 
   /** Returns, without blocking, whether unflushed writes exceed their bound. */
   boolean isOverloaded();

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.twoshape.store.storage.SortedStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -77,6 +78,29 @@ final class LsmBoundsTest {
           .hasMessageContaining("does not follow");
     }
     assertThat(scanEntries(store)).hasSize(100);
+  }
+
+  @Test
+  void recycledFileCountsAsDeletedDataUntilItsFlush() {
+    writeRange(100, VALUE);
+    store.close();
+    node.stores.delete("store");
+    long spareBytes = node.measureRunFileBytes();
+    SortedStore next = node.stores.create("next");
+    try (SortedStore.BulkLoad load = next.beginBulkLoad()) {
+      addEntry(load, "key", "new");
+      load.commit();
+    }
+    node.deleteSpareFiles();
+    assertThat(node.measureRunFileBytes()).isEqualTo(spareBytes);
+    assertThat(node.stores.hasDeletedData("store")).isTrue();
+    assertThat(node.stores.hasDeletedData("next")).isFalse();
+    next.flush();
+    assertThat(node.stores.hasDeletedData("store")).isFalse();
+    node.disk.losePower();
+    node.restartProcess();
+    assertThat(node.measureRunFileBytes()).isLessThan(VALUE.length());
+    assertThat(scanEntries(node.stores.open("next"))).isEqualTo(Map.of("key", "new"));
   }
 
   @Test

@@ -85,6 +85,7 @@ final class LsmCorruptionTest {
       node.restartProcess();
       assertThat(node.stores.open("store")).isNull();
       node.stores.delete("store");
+      node.deleteSpareFiles();
       assertThat(node.disk.listFiles()).isEmpty();
     }
   }

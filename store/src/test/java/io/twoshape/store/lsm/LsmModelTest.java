@@ -91,7 +91,7 @@ final class LsmModelTest {
       node.disk.setFull(false);
       snapshots.forEach(open -> open.snapshot.close());
       flushStore();
-      node.finishBackgroundTasks();
+      node.deleteSpareFiles();
       assertThat(node.stores.getMemtableBytes()).isZero();
       assertThat(node.stores.isOverloaded()).isFalse();
       RunList runList =
@@ -100,6 +100,7 @@ final class LsmModelTest {
       assertThat(node.listRunFiles()).hasSameSizeAs(runList.runs());
       store.close();
       node.stores.delete(NAME);
+      node.deleteSpareFiles();
       assertThat(node.disk.listFiles()).isEmpty();
     }
 

@@ -33,6 +33,11 @@ final class SimulatedNode {
     world.runFor(Duration.ofSeconds(10));
   }
 
+  void deleteSpareFiles() {
+    stores.deleteSpareFiles();
+    finishBackgroundTasks();
+  }
+
   List<String> listRunFiles() {
     return disk.listFiles().stream().filter(name -> name.endsWith(".run")).toList();
   }

@@ -124,6 +124,9 @@ final class ShardStorageTest {
     assertThat(storage.isFullyRewritten()).isFalse();
     assertThat(readAllFiles()).contains(value);
     checkpointStorage();
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(storage.isFullyRewritten()).as("while the old file is a spare").isFalse();
+    stores.deleteSpareFiles();
     world.runUntil(storage::isFullyRewritten, Duration.ofSeconds(1));
     assertThat(readAllFiles()).doesNotContain(value);
   }
