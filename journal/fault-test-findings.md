@@ -97,9 +97,51 @@ Test: `LinearizabilityTest.findsTheFewAppliedWritesAmongHundredsThatTimedOut`.
 The full-disk test started an idle node under a 1 MiB file size limit, and hung: only a busy log prewrites a segment.
 `SelfRepairIT.aWriteFailureUnderLoadStopsOnlyThatNode` replaces it, and sets the limit on a shard leader under load.
 
+## A lost request cost 1.2 s
+
+One switch with a single fault paused a write for 1,680 ms, on a machine that ran four clusters. Split votes and stacked election
+timeouts were the guess, and were not found. These are the worst simulated pauses in ms, over ten moments of a switch with a 30 ms link:
+
+| Fault of one leader | Control | Source | Target |
+| --- | --- | --- | --- |
+| Killed | 63 | 69 | 128 |
+| Frozen | 270 | 342 | 331 |
+| Cut off from its peers only | 271 | 342 | 457 |
+| Sends but receives nothing | 669 | 735 | 699 |
+| Isolated for 100 ms | 305 | 242 | **1,406** |
+
+The shortest fault was the worst. It loses requests but changes no leader, so the client waited for its attempt timeout of 1.2 s. The client
+now resends after about 400 ms, and the same survey gives 535 ms. One such timeout fits the 1,680 ms, and two fit the 2,828 ms below, but
+neither run was kept, so that is an inference. Test: `CutoverScheduleTest.noWritePausesOverOneSecondWhenOneLeaderFails`.
+
+## A site was slow to return from a power loss
+
+On 2-core machines, a primary site that lost power for 2 s served again after 17 to 20 s. Restart recovery was the suspect, but needs only a few round trips.
+The time is CPU time of cold JVMs. With a control and a store node pinned to two cores, class-load timestamps showed:
+
+| Step of the store node | Seconds |
+| --- | --- |
+| The `node run` launcher's own JVM | 1.2 |
+| JVM, configuration and Netty | 2.2 |
+| The TLS key, for which Netty loaded Bouncy Castle from its signed jar | 1.2 |
+| Reading the log and opening the stores | 1.5 |
+| Handshakes with peers and 40 clients, recovery and elections, mostly interpreted | 2.7 |
+| Applying a full log again | 1.5 to 4 more |
+
+The JDK now parses the key. Only log growth caused checkpoints, so even a lightly loaded node applied hundreds of MB again; `CheckpointTimer`
+limits that to 20 to 40 s of writes. Seconds from the start of the processes until all 16 shards have a leader, with TLS, 600,000 rows and 5,000 requests/s:
+
+| Variant | Three restarts |
+| --- | --- |
+| Before | 11.3, 10.4, 9.1 |
+| Key parsed by the JDK, alternating with the first row | 9.8, 9.6, 9.3 |
+| And after the timer's checkpoints, measured last | 8.2, 7.5, 8.2 |
+
+These were kills with a warm page cache, not power losses. A class data archive saved another 1.8 s in one run, but takes 10 s to
+create from a running node, so it is left to `jvm_options`.
+
 ## Not explained
 
 - One of three `rollback-faults` runs had a switch pause of 1,135 ms.
 - On six 2-core machines, before the fixes above, a switch among partitions and power losses paused a write for 2,828 ms.
-- On those machines, a primary site that loses power for 2 s serves again only after 17 to 20 s.
 - In the soak, the control nodes' peak memory rose from 253 to 306 MiB, while their median stayed flat.

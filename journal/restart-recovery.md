@@ -62,7 +62,10 @@ Each guard was removed in turn.
 | Committing only through an entry of the current term | 0 | 2 |
 | Adopting the polled term | 0 | 1 |
 | The departing voter | 0 | 1 |
-| The second poll | 0 | 0 |
-| The ballot id | 0 | 0 |
+| The second poll | 0 | 1 |
+| The ballot id | 0 | 1 |
 
-Random faults rarely reach these schedules, which is why they are scripted. The last two guards rest on reasoning alone.
+Random faults rarely reach these schedules, which is why they are scripted.
+
+**Wrong guess:** that the ballot id guards against a vote for a longer log that the candidate has since lost. The floor already covers that.
+The schedule that fails without it has a *pre-vote* for a term arrive after an old disk has made the candidate campaign for that term again.

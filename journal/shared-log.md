@@ -12,6 +12,9 @@ share one log. The price is that a segment can be removed only when every group 
   restart would need a snapshot of every shard.
 - Each group checkpoints once in 12 to 24 segments. The period depends on the group id, so memtable flushes do not coincide.
 - A group that cannot checkpoint, such as one with uncommitted entries and no quorum, has its entries copied to the end of the log.
+- A replica that awaits a snapshot used to store entries without limit, and so pinned every group's segments. It now checkpoints its last state and
+  stops storing after `backlogBytesMax`, which is little enough to be copied. Dropping its oldest entries instead would lose acknowledged ones at a restart.
+  It still stores for a leader that has not committed the snapshot's index, which may need its acknowledgement first.
 - Replay stops at the first invalid record, wherever it is. The result is an old disk, which [restart recovery](restart-recovery.md)
   already handles. Repairing single records would fetch less data but needs a second protocol. Replaying a full log (about 400 MB, in the page cache) took 1.1 to 1.3 s.
 - Spare files are prewritten only once a node has written 1 MiB, so start-up and idle nodes pay nothing.

@@ -58,9 +58,12 @@ majorities". The second found bug 11 within 4,000 seeds, after 16,000 had missed
 | 15 | `migrate cancel` found nothing to cancel, and the earlier start then ran. | A start first compiles its plan off the loop, and later commands overtook it. | Commands wait behind that step. |
 | 16 | A standby shard stopped permanently. | A site copy was staged on a majority, but the voters changed during the relay. The one holder among the new voters was then wiped, so no replica could apply the entry. | The majority is counted among the voters at the proposal. |
 | 17 | A purge was reported finished while two standby followers still had the old column on disk (seed 4518). | A standby that awaited a new copy was left out of the purge's completion, because the copy brings purged files. But the files that a copy replaces stay until the next checkpoint. The exclusion existed because the copy in turn waited for the purge's completion. | No standby is left out. The copy waits only for the leader's own rewrite, which also starts it sooner. |
+| 18 | The control log stopped after two of five nodes lost their disks. | It had moved to site B without two lagging nodes, and so had three voters. | The move [keeps the group's size](membership-changes.md). |
+| 19 | Two leaders in one term. | A replaced voter on an old disk, an empty disk and a voter that had missed the change resumed the old membership. | A voter [leaves only once the others hold the change](membership-changes.md). |
 
 Bugs 12 to 15 came from the first run of 100,000 seeds, in which each failed one to four seeds. The
-20,000 seeds before it had all passed. Bug 16 came from the second run.
+20,000 seeds before it had all passed. Bugs 16 and 19 came from later runs, and bugs 17 and 18 were
+the two failures among 100,054 seeds at bc0730c.
 
 A scripted schedule found one more: a throttled backfill never ended when inserts ahead of its cursor
 were faster than the cap, because each counted as a row of work. Only older rows count now.
@@ -76,16 +79,5 @@ while an unfinished import there was still waiting for its timeout. It now waits
 product's limit is real: the end of a purge covers the assigned replicas, and a node that has just
 lost a replica deletes its files a little later.
 
-The fault injector counted a node with an old disk as repaired once its group had removed it. One
-seed then broke `SINGLE_LEADER`: {4,5,6} became {4,6,13} while 6 was cut off, 5 returned on an old disk,
-4 on an empty one, and 13 was paused. No reachable node knew of the change, so 4, 5 and 6 resumed the old
-membership. That is two lost disks of three, which recovery cannot detect from the group alone. The
-product is unchanged; a former member now counts as damaged until it has dropped its replica.
-
-## Open failures
-
-Seeds 1 to 100,000 passed at 5ba9938. After the later tuning, at bc0730c, two of 100,054 fail. One is bug 17. The other is not fixed.
-
-- **49993, `PROGRESS`.** The control group moved to site B while two of its five nodes there were behind, so it ended with three voters. Two of those
-  then had empty disks, and the group waits for `node trust-disk`. Nothing wrong was answered. Either the move must keep old voters until five
-  new ones are promoted, or the fault model must count the actual voters.
+For a while the fault model hid bug 19, by counting a former member on an old disk as damaged until it had
+dropped its replica. It counts as repaired again as soon as its group has removed it.
