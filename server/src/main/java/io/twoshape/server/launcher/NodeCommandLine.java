@@ -45,7 +45,10 @@ final class NodeCommandLine {
                 // The thread name tells a rehearsal's lines from the node's own.
                 "-Dorg.slf4j.simpleLogger.showThreadName=true",
                 "-Dorg.slf4j.simpleLogger.defaultLogLevel=info"));
-    command.addAll(selectRuntimeOptions(config, node, memory));
+    long colocatedCount =
+        config.nodes().stream().filter(other -> other.host().equals(node.host())).count();
+    command.addAll(selectRuntimeOptions(colocatedCount, node, memory));
+    command.addAll(RehearsalTrigger.selectJvmOptions(colocatedCount));
     Arrays.stream(config.settings().jvmOptions().split(" "))
         .filter(option -> !option.isEmpty())
         .forEach(command::add);
@@ -66,9 +69,7 @@ final class NodeCommandLine {
   }
 
   private static List<String> selectRuntimeOptions(
-      ClusterConfig config, NodeEntry node, MemoryBudget memory) {
-    long colocatedCount =
-        config.nodes().stream().filter(other -> other.host().equals(node.host())).count();
+      long colocatedCount, NodeEntry node, MemoryBudget memory) {
     int coreCount = Runtime.getRuntime().availableProcessors();
     if (colocatedCount > 2L * coreCount) {
       // Optimizing compilers and concurrent collectors would take the cores from the nodes.
@@ -90,7 +91,6 @@ final class NodeCommandLine {
         "-XX:MaxInlineLevel=8",
         "-XX:FreqInlineSize=150",
         "-XX:InlineSmallCode=1000",
-        "-D" + RehearsalTrigger.ENABLED_PROPERTY + "=" + (colocatedCount <= 1.1 * coreCount),
         "-Xms" + initialHeapBytes,
         "-XX:ActiveProcessorCount=" + Math.clamp(3L * coreCount / colocatedCount, 1, coreCount));
   }

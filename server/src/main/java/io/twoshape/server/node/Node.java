@@ -64,7 +64,8 @@ public final class Node {
             runtime.data().createSubdirectory("rehearsal"),
             self.role(),
             runtime.config().allowsLinkEmulation())
-        .startWhenReady(runtime.loop(), () -> node.service.findUnreadyReason().isEmpty());
+        .startWhenReady(
+            runtime.loop(), runtime.founding(), () -> node.service.findUnreadyReason().isEmpty());
     LOG.info(
         "{} node {} of site {} listens on {}:{} and {}",
         self.role(),

@@ -31,9 +31,12 @@ final class Rehearsal {
       Path directory, int requestCount, LinkConditions link, Duration timeout) {
     CompletableFuture<Status> finalStatus = new CompletableFuture<>();
     NettyEventLoop loop = new NettyEventLoop(THREAD_NAME, finalStatus::completeExceptionally);
+    NettyEventLoop ioLoop =
+        new NettyEventLoop(THREAD_NAME + "-io", finalStatus::completeExceptionally);
     RehearsalCluster cluster = new RehearsalCluster(loop, directory);
-    try (loop) {
-      cluster.bindPorts();
+    try (ioLoop;
+        loop) {
+      cluster.bindPorts(ioLoop);
       loop.execute(
           () -> {
             RehearsalTable table = new RehearsalTable();

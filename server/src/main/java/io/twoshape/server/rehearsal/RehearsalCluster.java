@@ -61,10 +61,10 @@ final class RehearsalCluster {
   }
 
   /** Binds the nodes' ports. It blocks, so call it off the loop. */
-  void bindPorts() {
+  void bindPorts(NettyEventLoop ioLoop) {
     for (Site site : Site.values()) {
-      bindPort(NodeInfo.Role.CONTROL, site);
-      IntStream.range(0, REPLICA_COUNT).forEach(_ -> bindPort(NodeInfo.Role.STORE, site));
+      bindPort(NodeInfo.Role.CONTROL, site, loop);
+      IntStream.range(0, REPLICA_COUNT).forEach(_ -> bindPort(NodeInfo.Role.STORE, site, ioLoop));
     }
   }
 
@@ -100,11 +100,12 @@ final class RehearsalCluster {
     FileTrees.deleteTree(directory);
   }
 
-  private void bindPort(NodeInfo.Role role, Site site) {
+  private void bindPort(NodeInfo.Role role, Site site, NettyEventLoop ioLoop) {
     int id = networks.size() + 1;
     String host = "127.0.0.1";
     NettyNetwork network =
-        NettyNetwork.listen(loop, new NodeInfo(id, role, site, host, 0, 0), credentials);
+        NettyNetwork.listen(
+            loop, List.of(ioLoop), new NodeInfo(id, role, site, host, 0, 0), credentials);
     networks.put(new NodeInfo(id, role, site, host, network.getPort(), 0), network);
   }
 

@@ -16,11 +16,10 @@ import org.slf4j.LoggerFactory;
 /** Runs one {@link Rehearsal} in the background, once its node is ready. */
 public final class RehearsalTrigger {
   /**
-   * The system property that enables the rehearsal, which shortens the first cutover and the stalls
-   * on entering a phase. The launcher sets it if the machine has about one core per node or more.
-   * With fewer, it would slow them all (journal/first-cutover.md).
+   * Enables the rehearsal, which shortens the first cutover and the stall on entering a phase
+   * (journal/first-cutover.md). See {@link #selectJvmOptions} for its default.
    */
-  public static final String ENABLED_PROPERTY = "twoshape.rehearsal";
+  private static final String ENABLED_PROPERTY = "twoshape.rehearsal";
 
   /** Enough for each kind of request to reach the optimizing compiler's thresholds. */
   private static final int STORE_REQUEST_COUNT = 60_000;
@@ -31,6 +30,10 @@ public final class RehearsalTrigger {
   private static final LinkConditions EMULATED_LINK =
       new LinkConditions(1000, 1_000_000_000, 0, List.of());
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  /** A node that joins a running cluster first needs its cores to take back its shards. */
+  private static final Duration RESTART_POLL_INTERVAL = Duration.ofSeconds(20);
+
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
   private static final Logger LOG = LoggerFactory.getLogger(RehearsalTrigger.class);
 
@@ -46,18 +49,35 @@ public final class RehearsalTrigger {
     FileTrees.deleteTree(directory);
   }
 
+  /**
+   * Enables the rehearsal if each of the machine's {@code nodeCount} nodes has about a core. With
+   * fewer cores, it would slow them all for minutes.
+   */
+  public static List<String> selectJvmOptions(long nodeCount) {
+    if (nodeCount > 1.1 * Runtime.getRuntime().availableProcessors()) {
+      return List.of();
+    }
+    return List.of(
+        "-D" + ENABLED_PROPERTY + "=true",
+        // By default, a long compiler queue postpones methods until they run again, under real
+        // load.
+        "-XX:Tier4LoadFeedback=1000",
+        "-XX:Tier3DelayOn=1000",
+        "-XX:TieredCompileTaskTimeout=" + TIMEOUT.toMillis());
+  }
+
   /** Polls {@code isReady} on the node's {@code loop}, so that start-up and recovery go first. */
-  public void startWhenReady(EventLoop loop, BooleanSupplier isReady) {
+  public void startWhenReady(EventLoop loop, boolean founding, BooleanSupplier isReady) {
     if (!Boolean.getBoolean(ENABLED_PROPERTY)) {
       return;
     }
     loop.schedule(
-        POLL_INTERVAL,
+        founding ? POLL_INTERVAL : RESTART_POLL_INTERVAL,
         () -> {
           if (isReady.getAsBoolean()) {
             Thread.ofPlatform().name("warm-up").daemon().start(this::runRehearsal);
           } else {
-            startWhenReady(loop, isReady);
+            startWhenReady(loop, founding, isReady);
           }
         });
   }

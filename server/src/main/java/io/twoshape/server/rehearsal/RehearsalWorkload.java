@@ -23,7 +23,7 @@ final class RehearsalWorkload {
   /** The idle time between bursts leaves a share of the core to the node. */
   private static final Duration BURST_DELAY = Duration.ofMillis(1);
 
-  private static final int WRITE_PERCENT = 30;
+  private static final int WRITE_PERCENT = 50;
 
   private final EventLoop loop;
   private final RandomGenerator random;

@@ -11,6 +11,8 @@ import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
 import io.twoshape.core.runtime.Peer;
+import io.twoshape.core.schema.RecordMapper;
+import io.twoshape.core.schema.Table;
 import io.twoshape.plan.Translators;
 import io.twoshape.raft.GroupStatus;
 import io.twoshape.raft.Membership;
@@ -49,6 +51,9 @@ public final class ControlLink {
     /** Delivers a newer map, whose addresses the network already has. */
     void onClusterMap(ClusterMap map);
 
+    /** Delivers the mapper of each stage of a migration that is about to start. */
+    void onPlanCompiled(Map<Table, RecordMapper> mappers);
+
     /** Returns the status of each shard that this node leads. */
     List<ShardStatus> getLeaderStatuses();
 
@@ -86,7 +91,7 @@ public final class ControlLink {
     this.network = network;
     this.node = node;
     usageSampler = new UsageSampler(loop);
-    planPreloader = new PlanPreloader(loop, network);
+    planPreloader = new PlanPreloader(loop, network, node::onPlanCompiled);
     nextFetchNanos = loop.nanoTime();
     network.register(ControlMessage.PROTOCOL, this::onMessage);
     loop.execute(this::sendHeartbeat);
