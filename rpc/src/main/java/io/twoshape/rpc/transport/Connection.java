@@ -200,7 +200,7 @@ final class Connection extends ByteToMessageDecoder {
         if (inputDeferred) {
           return;
         }
-        Frame frame = group.frames.readFrame(input, payloadBytesMax);
+        Frame frame = FrameCodec.getForThread().readFrame(input, payloadBytesMax);
         if (frame == null) {
           liveness.onDataReceived();
           return;

@@ -1,13 +1,14 @@
 package io.twoshape.rpc.transport;
 
+import java.time.Duration;
 import io.twoshape.rpc.loop.NettyEventLoop;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** The connections of one network on one thread, and what they share. */
 final class ConnectionGroup {
   final NettyEventLoop loop;
-  final FrameCodec frames = new FrameCodec();
   final LinkEmulator link;
   final OutputBudget budget;
   final Connection.Listener listener;
@@ -21,7 +22,9 @@ final class ConnectionGroup {
     this.link = new LinkEmulator(loop, self);
     this.budget = new OutputBudget(outputBytesMax);
     this.listener = listener;
-    loop.schedule(LivenessMonitor.TICK_INTERVAL, this::onTick);
+    // A random phase keeps the many clients of one loop from delaying it with simultaneous ticks.
+    long phaseNanos = ThreadLocalRandom.current().nextLong(LivenessMonitor.TICK_INTERVAL.toNanos());
+    loop.schedule(Duration.ofNanos(phaseNanos), this::onTick);
   }
 
   void addConnection(Connection connection) {

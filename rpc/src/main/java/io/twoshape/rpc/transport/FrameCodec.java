@@ -1,6 +1,7 @@
 package io.twoshape.rpc.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.util.concurrent.FastThreadLocal;
 import io.twoshape.core.codec.ByteReader;
 import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.core.codec.Codec;
@@ -11,7 +12,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Converts between messages and frames through buffers that all connections of a network share.
+ * Converts between messages and frames through buffers that all connections of a thread share.
  *
  * <pre>
  * | payload length: 4 bytes, big-endian | protocol id: 1 byte | payload |
@@ -44,8 +45,20 @@ final class FrameCodec {
     }
   }
 
+  private static final FastThreadLocal<FrameCodec> THREAD_CODEC =
+      new FastThreadLocal<>() {
+        @Override
+        protected FrameCodec initialValue() {
+          return new FrameCodec();
+        }
+      };
+
   private final ByteWriter outputPayload = new ByteWriter();
   private byte[] inputPayload = new byte[0];
+
+  static FrameCodec getForThread() {
+    return THREAD_CODEC.get();
+  }
 
   <M> Frame encode(int protocolId, Codec<M> codec, M message) {
     outputPayload.clear();

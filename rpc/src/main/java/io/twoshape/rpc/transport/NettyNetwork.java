@@ -161,7 +161,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   @Override
   public <M> void send(int peerId, Protocol<M> protocol, M message) {
-    Frame frame = group.frames.encode(protocol.id(), protocol.codec(), message);
+    Frame frame = FrameCodec.getForThread().encode(protocol.id(), protocol.codec(), message);
     if (frame.length() > MESSAGE_BYTES_MAX) {
       throw new IllegalArgumentException(
           "message of protocol "
