@@ -8,7 +8,6 @@ import io.twoshape.cli.rowfile.PageWriter;
 import io.twoshape.cli.rowfile.RowFormat;
 import io.twoshape.client.AsyncTableClient;
 import io.twoshape.client.ScanPage;
-import io.twoshape.client.TwoshapeClient;
 import io.twoshape.core.row.Limits;
 import io.twoshape.core.schema.Shape;
 import io.twoshape.core.schema.Table;
@@ -96,7 +95,7 @@ public final class ExportCommand implements Callable<Integer> {
                 fileShape,
                 output);
         writer.writeHeader();
-        copyTable(cluster.client(), table, shape, writer);
+        copyTable(table, shape, cluster.client().getShardCount(), writer);
         output.flush();
         command
             .commandLine()
@@ -111,12 +110,19 @@ public final class ExportCommand implements Callable<Integer> {
     return ExitStatus.DONE;
   }
 
-  private void copyTable(TwoshapeClient client, Table table, Shape shape, PageWriter writer) {
-    AsyncTableClient rows = client.getTable(table.name(), shape.name()).async();
-    Queue<Integer> shards =
-        new ArrayDeque<>(IntStream.range(0, client.getShardCount()).boxed().toList());
+  private void copyTable(Table table, Shape shape, int shardCount, PageWriter writer) {
+    Queue<Integer> shards = new ArrayDeque<>(IntStream.range(0, shardCount).boxed().toList());
     WorkQueue.<Integer>processItems(
-        shards::poll, workerShards -> copyRows(rows, workerShards, writer));
+        shards::poll,
+        workerShards -> {
+          // One client receives all its rows on one thread, so each worker has its own.
+          try (ClusterConnection connection = ClusterConnection.open(directory.getPath())) {
+            copyRows(
+                connection.client().getTable(table.name(), shape.name()).async(),
+                workerShards,
+                writer);
+          }
+        });
   }
 
   /** Scans several shards at once, and requests each one's next page before writing its last. */

@@ -75,7 +75,7 @@ public final class ImportCommand implements Callable<Integer> {
       throw CommandException.forBadInput(
           "--generate must be between 0 and " + GENERATED_COUNT_MAX + ", not " + count);
     }
-    try (ClusterConnection cluster = ClusterConnection.open(directory.getPath(), REQUEST_TIMEOUT)) {
+    try (ClusterConnection cluster = openConnection()) {
       Table table = tableOption.selectTable(cluster.epoch());
       List<Shape> shapes =
           shapeName == null
@@ -85,6 +85,7 @@ public final class ImportCommand implements Callable<Integer> {
       Importer importer =
           new Importer(
               cluster.client(),
+              this::openConnection,
               table,
               command.commandLine().getOut(),
               command.commandLine().getErr());
@@ -95,6 +96,10 @@ public final class ImportCommand implements Callable<Integer> {
       }
     }
     return ExitStatus.DONE;
+  }
+
+  private ClusterConnection openConnection() {
+    return ClusterConnection.open(directory.getPath(), REQUEST_TIMEOUT);
   }
 
   private void importFile(Importer importer, Path source, List<Shape> shapes) throws IOException {

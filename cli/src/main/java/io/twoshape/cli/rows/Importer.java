@@ -39,6 +39,7 @@ final class Importer {
   }
 
   private final TwoshapeClient client;
+  private final Supplier<ClusterConnection> connector;
   private final Table table;
   private final PrintWriter results;
   private final PrintWriter progress;
@@ -47,8 +48,18 @@ final class Importer {
   private final AtomicLong writtenCount = new AtomicLong();
   private final AtomicLong skippedCount = new AtomicLong();
 
-  Importer(TwoshapeClient client, Table table, PrintWriter results, PrintWriter progress) {
+  /**
+   * Each worker calls {@code connector}, because one client's thread sends only about 450,000
+   * rows/s.
+   */
+  Importer(
+      TwoshapeClient client,
+      Supplier<ClusterConnection> connector,
+      Table table,
+      PrintWriter results,
+      PrintWriter progress) {
     this.client = client;
+    this.connector = connector;
     this.table = table;
     this.results = results;
     this.progress = progress;
@@ -139,19 +150,21 @@ final class Importer {
   }
 
   private void writeChunks(Shape shape, long rowCount, Iterator<List<Mutation>> chunks) {
-    AsyncTableClient rows = client.getTable(table.name(), shape.name()).async();
-    BatchWriter writer =
-        new BatchWriter(client.getShardCount(), rows::writeBatch, this::reportSkippedKey);
-    try {
-      chunks.forEachRemaining(
-          chunk -> {
-            chunk.forEach(writer::addMutation);
-            reportProgress(chunk.size(), rowCount);
-          });
-      writer.finishWrites();
-    } finally {
-      writtenCount.addAndGet(writer.getWrittenCount());
-      skippedCount.addAndGet(writer.getSkippedCount());
+    try (ClusterConnection connection = connector.get()) {
+      AsyncTableClient rows = connection.client().getTable(table.name(), shape.name()).async();
+      BatchWriter writer =
+          new BatchWriter(client.getShardCount(), rows::writeBatch, this::reportSkippedKey);
+      try {
+        chunks.forEachRemaining(
+            chunk -> {
+              chunk.forEach(writer::addMutation);
+              reportProgress(chunk.size(), rowCount);
+            });
+        writer.finishWrites();
+      } finally {
+        writtenCount.addAndGet(writer.getWrittenCount());
+        skippedCount.addAndGet(writer.getSkippedCount());
+      }
     }
   }
 

@@ -1,7 +1,7 @@
 package io.twoshape.rpc.transport;
 
-import java.time.Duration;
 import io.twoshape.rpc.loop.NettyEventLoop;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
