@@ -10,8 +10,6 @@ import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
-import io.twoshape.core.schema.RecordMapper;
-import io.twoshape.core.schema.Table;
 import io.twoshape.raft.GroupStatus;
 import io.twoshape.raft.RaftHost;
 import io.twoshape.rpc.message.ClientMessage;
@@ -27,7 +25,6 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -54,7 +51,6 @@ public final class StoreNode implements ControlLink.Node, NodeContext.Control {
   private final ControlLink controlLink;
   private final LocalReplicas replicas;
   private final TrafficMeter traffic;
-  private final Catalog.Cache catalogs = new Catalog.Cache();
 
   private Epoch epoch = Epoch.INITIAL;
   private WorkOrder workOrder = WorkOrder.NONE;
@@ -70,7 +66,8 @@ public final class StoreNode implements ControlLink.Node, NodeContext.Control {
     mapFile = new ClusterMapFile(disk, loop, config.initialMap);
     network.updateNodes(mapFile.getMap().nodes());
     NodeContext node =
-        new NodeContext(config.self, config.settings, loop, network, raft, stores, catalogs, this);
+        new NodeContext(
+            config.self, config.settings, loop, network, raft, stores, new Catalog.Cache(), this);
     controlLink = new ControlLink(config.self, mapFile.getMap(), loop, network, this);
     replicas = new LocalReplicas(node, disk);
     traffic = new TrafficMeter(node);
@@ -105,11 +102,6 @@ public final class StoreNode implements ControlLink.Node, NodeContext.Control {
   @Override
   public void onWork(WorkOrder order) {
     workOrder = order;
-  }
-
-  @Override
-  public void onPlanCompiled(Map<Table, RecordMapper> mappers) {
-    catalogs.addMappers(mappers);
   }
 
   @Override

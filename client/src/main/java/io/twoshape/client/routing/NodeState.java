@@ -5,6 +5,13 @@ import io.twoshape.core.cluster.Site;
 
 /** What the client has observed of one store node. */
 final class NodeState {
+  /** The first connection to a node that was announced as a standby leader. */
+  enum WarmUp {
+    NOT_STARTED,
+    SCHEDULED,
+    DONE
+  }
+
   final int id;
   final Site site;
 
@@ -16,6 +23,8 @@ final class NodeState {
 
   /** The consecutive ticks with an attempt in flight and no reply. */
   int silentTickCount;
+
+  WarmUp warmUp = WarmUp.NOT_STARTED;
 
   private boolean suspected;
   private boolean failureConfirmed;

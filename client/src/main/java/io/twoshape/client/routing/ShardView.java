@@ -6,6 +6,7 @@ import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.rpc.message.ClientMessage.Reply;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** The epoch of one shard and its leader at each site, as replies have reported them. */
@@ -15,6 +16,9 @@ final class ShardView {
    * closed.
    */
   private static final long WARM_UP_INTERVAL_NANOS = 1_000_000_000;
+
+  /** At expand, every client learns every standby leader at once. This spreads their handshakes. */
+  private static final long WARM_UP_DELAY_MILLIS_MAX = 3000;
 
   private final EventLoop loop;
   private final ClusterView cluster;
@@ -107,7 +111,21 @@ final class ShardView {
     }
     announcedLeaderId = nodeId;
     nextWarmUpNanos = loop.nanoTime() + WARM_UP_INTERVAL_NANOS;
-    messenger.openConnection(nodeId);
+    openConnection(node);
     return getLocator(node.site).updateLeader(node);
+  }
+
+  private void openConnection(NodeState node) {
+    if (node.warmUp == NodeState.WarmUp.DONE) {
+      messenger.openConnection(node.id);
+    } else if (node.warmUp == NodeState.WarmUp.NOT_STARTED) {
+      node.warmUp = NodeState.WarmUp.SCHEDULED;
+      loop.schedule(
+          Duration.ofMillis(loop.getRandom().nextLong(WARM_UP_DELAY_MILLIS_MAX)),
+          () -> {
+            node.warmUp = NodeState.WarmUp.DONE;
+            openConnection(node);
+          });
+    }
   }
 }

@@ -54,6 +54,14 @@ public interface EventLoop {
    */
   <T> void offload(Pool pool, Callable<T> work, Consumer<T> onResult);
 
+  /**
+   * Runs a garbage collection now if one would soon pause the process, and then {@code onReady} on
+   * the loop.
+   */
+  default void collectGarbageIfDue(Runnable onReady) {
+    onReady.run();
+  }
+
   /** Runs {@code task} after every {@code interval}, for the life of the loop. */
   default void scheduleRepeating(Duration interval, Runnable task) {
     schedule(

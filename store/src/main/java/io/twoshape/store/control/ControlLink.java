@@ -2,7 +2,6 @@ package io.twoshape.store.control;
 
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
-import io.twoshape.core.driver.NodeDriver;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.driver.TrafficTotals;
@@ -11,11 +10,7 @@ import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
 import io.twoshape.core.runtime.Peer;
-import io.twoshape.core.schema.RecordMapper;
-import io.twoshape.core.schema.Table;
-import io.twoshape.plan.Translators;
 import io.twoshape.raft.GroupStatus;
-import io.twoshape.raft.Membership;
 import io.twoshape.store.control.ControlMessage.Committed;
 import io.twoshape.store.control.ControlMessage.Fetch;
 import io.twoshape.store.control.ControlMessage.Heartbeat;
@@ -23,11 +18,8 @@ import io.twoshape.store.control.ControlMessage.Order;
 import io.twoshape.store.control.ControlMessage.Report;
 import io.twoshape.store.control.ControlMessage.ShardReport;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A store node's end of the control protocol. Use it on the event loop only. */
@@ -51,9 +43,6 @@ public final class ControlLink {
     /** Delivers a newer map, whose addresses the network already has. */
     void onClusterMap(ClusterMap map);
 
-    /** Delivers the mapper of each stage of a migration that is about to start. */
-    void onPlanCompiled(Map<Table, RecordMapper> mappers);
-
     /** Returns the status of each shard that this node leads. */
     List<ShardStatus> getLeaderStatuses();
 
@@ -70,15 +59,14 @@ public final class ControlLink {
   private final EventLoop loop;
   private final Network network;
   private final Node node;
-  private final UsageSampler usageSampler;
+  private final ReportBuilder reports;
   private final PlanPreloader planPreloader;
-  private final RequestDelayMeter delayMeter = new RequestDelayMeter();
-  private final Map<Integer, List<Object>> reportedMilestones = new HashMap<>();
 
   private ClusterMap map;
   private Epoch epoch = Epoch.INITIAL;
   private Order order = new Order(0, 0, 0, null, WorkOrder.NONE);
   private int controlLeaderId = NodeInfo.NO_NODE;
+  private long answeredRefreshId;
   private long reportSequence;
   private long nextFetchNanos;
   private boolean reportQueued;
@@ -90,8 +78,8 @@ public final class ControlLink {
     this.loop = loop;
     this.network = network;
     this.node = node;
-    usageSampler = new UsageSampler(loop);
-    planPreloader = new PlanPreloader(loop, network, node::onPlanCompiled);
+    reports = new ReportBuilder(self.site(), loop, network, node);
+    planPreloader = new PlanPreloader(loop, network);
     nextFetchNanos = loop.nanoTime();
     network.register(ControlMessage.PROTOCOL, this::onMessage);
     loop.execute(this::sendHeartbeat);
@@ -149,7 +137,14 @@ public final class ControlLink {
     Order previous = order;
     order = received;
     controlLeaderId = senderId;
-    heartbeatDue |= !sameTerm || received.refreshId() != previous.refreshId();
+    if (!sameTerm) {
+      heartbeatDue = true;
+      answeredRefreshId = 0;
+    }
+    if (received.refreshId() != (sameTerm ? previous.refreshId() : 0)) {
+      // A seal follows a refresh, and a collector pause on any leader would add to the write pause.
+      loop.collectGarbageIfDue(() -> answerRefresh(received));
+    }
     if (!received.work().equals(previous.work())) {
       node.onWork(received.work());
     }
@@ -161,11 +156,18 @@ public final class ControlLink {
     }
   }
 
+  private void answerRefresh(Order request) {
+    if (request.term() == order.term()) {
+      answeredRefreshId = Math.max(answeredRefreshId, request.refreshId());
+      sendHeartbeat();
+    }
+  }
+
   private void acceptEpoch(@Nullable Epoch received) {
     if (received != null && received.number() > epoch.number()) {
       epoch = received;
       node.onEpoch(received);
-      usageSampler.observeEpoch(received);
+      reports.observeEpoch(received);
       if (received.sealed()) {
         scheduleSealRetry(received.number(), SEAL_RETRY_DELAY_MIN);
       }
@@ -210,7 +212,7 @@ public final class ControlLink {
       return;
     }
     if (self.site() != epoch.primarySite()) {
-      reportedMilestones.clear();
+      reports.clearReportedMilestones();
       reportNow();
     }
     fetchEpoch();
@@ -227,8 +229,8 @@ public final class ControlLink {
   private void sendReport() {
     reportQueued = false;
     List<GroupStatus> groups = node.getGroupStatuses();
-    List<ShardReport> shards = collectShardReports(groups);
-    Heartbeat heartbeat = heartbeatDue ? createHeartbeat(groups) : null;
+    List<ShardReport> shards = reports.collectShardReports(groups, heartbeatDue);
+    Heartbeat heartbeat = heartbeatDue ? reports.createHeartbeat(groups, map) : null;
     heartbeatDue = false;
     network.send(
         controlLeaderId,
@@ -236,65 +238,10 @@ public final class ControlLink {
         new Report(
             order.term(),
             order.sequence(),
-            order.refreshId(),
+            answeredRefreshId,
             epoch.number(),
             ++reportSequence,
             shards,
             heartbeat));
-  }
-
-  private List<ShardReport> collectShardReports(List<GroupStatus> groups) {
-    Map<Integer, ShardStatus> statuses = new HashMap<>();
-    for (ShardStatus status : node.getLeaderStatuses()) {
-      List<Object> milestones = extractMilestones(status);
-      if (!milestones.equals(reportedMilestones.put(status.shard(), milestones)) || heartbeatDue) {
-        statuses.put(status.shard(), status);
-      }
-    }
-    List<ShardReport> reports = new ArrayList<>();
-    for (GroupStatus group : groups) {
-      ShardStatus status = statuses.get(group.groupId());
-      if (status != null) {
-        Membership members = group.membership();
-        reports.add(
-            new ShardReport(
-                status,
-                new NodeDriver.ReplicaSet(
-                    members.voters(), members.learners(), group.healthyMembers())));
-      }
-    }
-    return reports;
-  }
-
-  /** Returns the fields of {@code status} that a gate waits for, without the counters. */
-  private static List<Object> extractMilestones(ShardStatus status) {
-    ShardStatus.Replication replication = status.replication();
-    ShardStatus.Work work = status.work();
-    return List.of(
-        status.term(),
-        status.epoch(),
-        replication.state(),
-        replication.peerReachable(),
-        replication.lagMillis() == ShardStatus.Replication.LAG_UNKNOWN,
-        work.rewrite().done() ? work.rewrite().id() : 0,
-        work.verification().done() ? work.verification().id() : 0);
-  }
-
-  private Heartbeat createHeartbeat(List<GroupStatus> groups) {
-    List<NodeDriver.Recovery> recoveries =
-        groups.stream()
-            .filter(group -> group.recovering() && !group.awaitedMembers().isEmpty())
-            .map(group -> new NodeDriver.Recovery(group.groupId(), group.awaitedMembers()))
-            .toList();
-    int siteNodeCount = Math.max(1, map.getNodeIds(NodeInfo.Role.STORE, self.site()).size());
-    TrafficTotals traffic = node.getTraffic();
-    return new Heartbeat(
-        map.version(),
-        Translators.getVersions(),
-        recoveries,
-        usageSampler.sampleUsage(node.getShapeUsage(), siteNodeCount),
-        traffic,
-        delayMeter.sampleDelayMillis(
-            loop.nanoTime(), network.getClientBacklogNanos(), traffic.writeLatency()));
   }
 }

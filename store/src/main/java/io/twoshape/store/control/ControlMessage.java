@@ -30,7 +30,7 @@ public sealed interface ControlMessage {
   /**
    * The control leader's current order. A node follows the highest term and sequence.
    *
-   * @param refreshId a new value asks for a complete report at once
+   * @param refreshId a new value announces a seal, and asks for a complete report
    * @param epoch null if the node has reported that it has it
    */
   @Tag(1)

@@ -2,15 +2,9 @@ package io.twoshape.store.control;
 
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
-import io.twoshape.core.schema.Migration.Stage;
-import io.twoshape.core.schema.RecordMapper;
 import io.twoshape.core.schema.Table;
 import io.twoshape.plan.RecordMappers;
 import io.twoshape.plan.input.InvalidInputException;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,16 +15,11 @@ import org.slf4j.LoggerFactory;
 final class PlanPreloader {
   private static final Logger LOG = LoggerFactory.getLogger(PlanPreloader.class);
 
-  private static final List<Stage> FORWARD_STAGES =
-      List.of(Stage.EXPANDED, Stage.DUAL, Stage.FLIPPED, Stage.CONTRACTED);
-
   private final EventLoop loop;
   private final Network network;
-  private final Consumer<Map<Table, RecordMapper>> onCompiled;
   private boolean compiling;
 
-  PlanPreloader(EventLoop loop, Network network, Consumer<Map<Table, RecordMapper>> onCompiled) {
-    this.onCompiled = onCompiled;
+  PlanPreloader(EventLoop loop, Network network) {
     this.loop = loop;
     this.network = network;
   }
@@ -44,10 +33,9 @@ final class PlanPreloader {
     loop.offload(
         EventLoop.Pool.BACKGROUND,
         () -> compilePlan(request.table()),
-        mappers -> {
+        compiled -> {
           compiling = false;
-          if (!mappers.isEmpty()) {
-            onCompiled.accept(mappers);
+          if (compiled) {
             network.send(
                 senderId,
                 ControlMessage.PROTOCOL,
@@ -56,17 +44,13 @@ final class PlanPreloader {
         });
   }
 
-  /** Returns no mapper if the plan is invalid on this node. */
-  private static Map<Table, RecordMapper> compilePlan(Table table) {
+  private static boolean compilePlan(Table table) {
     try {
       RecordMappers.preloadPlan(table);
-      Map<Table, RecordMapper> mappers = new LinkedHashMap<>();
-      FORWARD_STAGES.forEach(
-          stage -> mappers.computeIfAbsent(table.withStage(stage), RecordMappers::create));
-      return mappers;
+      return true;
     } catch (InvalidInputException e) {
       LOG.warn("cannot compile the plan of table {}: {}", table.name(), e.getMessage());
-      return Map.of();
+      return false;
     }
   }
 }

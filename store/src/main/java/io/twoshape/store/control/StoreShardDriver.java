@@ -105,6 +105,7 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
 
   @Override
   public void refreshStatuses(Runnable onRefreshed) {
+    loop.collectGarbageIfDue(() -> {});
     getReports()
         .awaitRefresh(getTerm().orders().requestRefresh(), map.getShardCount(), onRefreshed);
   }

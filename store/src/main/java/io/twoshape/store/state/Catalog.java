@@ -43,27 +43,17 @@ public final class Catalog {
     private final LinkedHashMap<Table, RecordMapper> mappers = new LinkedHashMap<>(16, 0.75f, true);
     private Catalog latest = new Catalog(Epoch.INITIAL);
 
-    /** Adds mappers that were compiled off the event loop. */
-    public void addMappers(Map<Table, RecordMapper> compiled) {
-      mappers.putAll(compiled);
-      evictMappers();
-    }
-
     public Catalog getCatalog(Epoch epoch) {
       if (latest.epoch.number() != epoch.number()) {
         latest = new Catalog(epoch);
         for (Table table : epoch.tables()) {
           latest.mappers.put(table.id(), mappers.computeIfAbsent(table, RecordMappers::create));
         }
-        evictMappers();
+        while (mappers.size() > epoch.tables().size() + SPARE_MAPPER_COUNT) {
+          mappers.pollFirstEntry();
+        }
       }
       return latest;
-    }
-
-    private void evictMappers() {
-      while (mappers.size() > latest.epoch.tables().size() + SPARE_MAPPER_COUNT) {
-        mappers.pollFirstEntry();
-      }
     }
   }
 }

@@ -8,7 +8,6 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.driver.TrafficTotals;
 import io.twoshape.core.driver.WorkOrder;
-import io.twoshape.core.schema.Migration;
 import io.twoshape.plan.Translators;
 import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simruntime.SimNetwork;
@@ -198,8 +197,6 @@ class ControlProtocolTest {
     cluster.runForMillis(400);
 
     assertThat(prepared).isTrue();
-    assertThat(cluster.nodes.get(14).compiledTables)
-        .contains(LinkedCluster.TABLE, LinkedCluster.TABLE.withStage(Migration.Stage.CONTRACTED));
   }
 
   @Test

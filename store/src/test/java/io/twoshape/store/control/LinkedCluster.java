@@ -12,7 +12,6 @@ import io.twoshape.core.driver.TrafficTotals;
 import io.twoshape.core.driver.WorkOrder;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
-import io.twoshape.core.schema.RecordMapper;
 import io.twoshape.core.schema.Table;
 import io.twoshape.plan.Plan;
 import io.twoshape.plan.SchemaFile;
@@ -47,7 +46,6 @@ final class LinkedCluster {
     final SimProcess process;
     final Map<Integer, Long> termsByShard = new TreeMap<>();
     final Map<String, Long> lastUseNanosByClient = new TreeMap<>();
-    final List<Table> compiledTables = new ArrayList<>();
     ControlLink link;
     long epochNumber;
     WorkOrder work = WorkOrder.NONE;
@@ -74,11 +72,6 @@ final class LinkedCluster {
     public void onWork(WorkOrder order) {
       assertThat(order.epoch()).isLessThanOrEqualTo(epochNumber);
       work = order;
-    }
-
-    @Override
-    public void onPlanCompiled(Map<Table, RecordMapper> mappers) {
-      compiledTables.addAll(mappers.keySet());
     }
 
     @Override
