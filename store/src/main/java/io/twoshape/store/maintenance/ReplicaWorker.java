@@ -20,7 +20,10 @@ public final class ReplicaWorker {
    */
   private static final Duration DIGEST_TIMEOUT = Duration.ofSeconds(10);
 
-  /** Bounds the files of one rewrite, however low the rate cap is. */
+  /** Bounds how long the views of a deferred verification keep replaced files on disk. */
+private static final Duration DEFERRAL_MAX = Duration.ofSeconds(15);
+
+/** Bounds the files of one rewrite, however low the rate cap is. */
   private static final int STEP_COUNT_MAX = 2000;
 
   /**
@@ -34,7 +37,7 @@ public final class ReplicaWorker {
   private int coordinatorId = NodeInfo.NO_NODE;
   private long restoreId;
   private long permitEndNanos;
-  private long digestNeededNanos;
+  private long digestStartNanos; private long digestNeededNanos;
   private long lastStepNanos;
   private long lastStepRowCount;
   private long unsavedSinceNanos;
@@ -62,8 +65,7 @@ public final class ReplicaWorker {
     switch (change) {
       case Change.BeginVerification _ -> {
         dropDigest();
-        digestScan = new DigestScan(shard.state(), node.loop(), coordinating);
-        digestNeededNanos = node.loop().nanoTime();
+        digestScan = new DigestScan(shard.state(), node.loop(), coordinating); digestStartNanos = node.loop().nanoTime(); digestNeededNanos = digestStartNanos;
       }
       case Change.FinishVerification _, Change.InstallEpoch _ -> dropDigest();
       case Change.Write _,
@@ -91,7 +93,10 @@ public final class ReplicaWorker {
     }
   }
 
-  /** Starts a step if one is due, and returns whether it did. */
+  /** Returns whether this replica's work is a verification that may wait for other shards' rewrites. */
+boolean isDeferrable() { return digestScan != null && !node.hasElapsed(DEFERRAL_MAX, digestStartNanos); }
+
+/** Starts a step if one is due, and returns whether it did. */
   boolean startStep(Runnable onDone) {
     if (digestScan != null && node.hasElapsed(DIGEST_TIMEOUT, digestNeededNanos)) {
       dropDigest();
