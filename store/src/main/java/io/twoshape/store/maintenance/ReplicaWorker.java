@@ -21,9 +21,9 @@ public final class ReplicaWorker {
   private static final Duration DIGEST_TIMEOUT = Duration.ofSeconds(10);
 
   /** Bounds how long the views of a deferred verification keep replaced files on disk. */
-private static final Duration DEFERRAL_MAX = Duration.ofSeconds(15);
+  private static final Duration DEFERRAL_MAX = Duration.ofSeconds(15);
 
-/** Bounds the files of one rewrite, however low the rate cap is. */
+  /** Bounds the files of one rewrite, however low the rate cap is. */
   private static final int STEP_COUNT_MAX = 2000;
 
   /**
@@ -37,7 +37,8 @@ private static final Duration DEFERRAL_MAX = Duration.ofSeconds(15);
   private int coordinatorId = NodeInfo.NO_NODE;
   private long restoreId;
   private long permitEndNanos;
-  private long digestStartNanos; private long digestNeededNanos;
+  private long digestStartNanos;
+  private long digestNeededNanos;
   private long lastStepNanos;
   private long lastStepRowCount;
   private long unsavedSinceNanos;
@@ -65,7 +66,9 @@ private static final Duration DEFERRAL_MAX = Duration.ofSeconds(15);
     switch (change) {
       case Change.BeginVerification _ -> {
         dropDigest();
-        digestScan = new DigestScan(shard.state(), node.loop(), coordinating); digestStartNanos = node.loop().nanoTime(); digestNeededNanos = digestStartNanos;
+        digestScan = new DigestScan(shard.state(), node.loop(), coordinating);
+        digestStartNanos = node.loop().nanoTime();
+        digestNeededNanos = digestStartNanos;
       }
       case Change.FinishVerification _, Change.InstallEpoch _ -> dropDigest();
       case Change.Write _,
@@ -93,10 +96,14 @@ private static final Duration DEFERRAL_MAX = Duration.ofSeconds(15);
     }
   }
 
-  /** Returns whether this replica's work is a verification that may wait for other shards' rewrites. */
-boolean isDeferrable() { return digestScan != null && !node.hasElapsed(DEFERRAL_MAX, digestStartNanos); }
+  /**
+   * Returns whether this replica's work is a verification that may wait for other shards' rewrites.
+   */
+  boolean isDeferrable() {
+    return digestScan != null && !node.hasElapsed(DEFERRAL_MAX, digestStartNanos);
+  }
 
-/** Starts a step if one is due, and returns whether it did. */
+  /** Starts a step if one is due, and returns whether it did. */
   boolean startStep(Runnable onDone) {
     if (digestScan != null && node.hasElapsed(DIGEST_TIMEOUT, digestNeededNanos)) {
       dropDigest();

@@ -49,7 +49,8 @@ final class OutboundCopy {
   private Duration delay = START_DELAY;
   private FileTransfer.@Nullable Handle transfer;
   private long position;
-  private long catchUpPosition; private long copiedBytes;
+  private long catchUpPosition;
+  private long copiedBytes;
 
   OutboundCopy(ShardContext shard, Semaphore permits, Runnable onSent) {
     this.shard = shard;
@@ -111,15 +112,19 @@ final class OutboundCopy {
   }
 
   /** Reacts to a standby that the retained changes reach. */
-void finish() {
-  if (stage != Stage.UNNEEDED) { catchUpPosition = shard.state().getPosition(); }
-  cancel();
-}
+  void finish() {
+    if (stage != Stage.UNNEEDED) {
+      catchUpPosition = shard.state().getPosition();
+    }
+    cancel();
+  }
 
-/** Returns whether the standby still lacks changes that were committed during its copy. */
-boolean isCatchingUp(long acknowledgedPosition) { return acknowledgedPosition < catchUpPosition; }
+  /** Returns whether the standby still lacks changes that were committed during its copy. */
+  boolean isCatchingUp(long acknowledgedPosition) {
+    return acknowledgedPosition < catchUpPosition;
+  }
 
-private boolean isRunning() {
+  private boolean isRunning() {
     return stage == Stage.SENDING || stage == Stage.INSTALLING;
   }
 

@@ -97,7 +97,8 @@ public final class StreamSender implements StreamEnd {
       }
       return;
     }
-    copy.finish(); trimThrough(acknowledgedPosition);
+    copy.finish();
+    trimThrough(acknowledgedPosition);
     if (newPeer || (ack.round() == round && ack.resendFrom() != 0)) {
       round++;
       nextPosition = Math.min(ack.resendFrom(), retained.getEndPosition());
@@ -134,7 +135,9 @@ public final class StreamSender implements StreamEnd {
     if (acknowledgedPosition == UNKNOWN) {
       return Replication.State.CONNECTING;
     }
-    return isStreaming() && !copy.isCatchingUp(acknowledgedPosition) ? Replication.State.STREAMING : Replication.State.COPYING;
+    return isStreaming() && !copy.isCatchingUp(acknowledgedPosition)
+        ? Replication.State.STREAMING
+        : Replication.State.COPYING;
   }
 
   private long computeLagMillis() {
