@@ -69,7 +69,7 @@ final class StorageEngine {
     measurePhase("put", totalCount / 7 * 12, () -> putRows(totalCount / 7, 12));
     measurePhase("get after put", GET_COUNT, this::getRows);
     measurePerStore("scan after put", this::scanStore);
-    measurePerStore("delete", index -> deleteStore(stores[index], "next-" + index));
+    
   }
 
   private void loadStore(int index) {

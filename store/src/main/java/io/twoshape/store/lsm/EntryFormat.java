@@ -46,15 +46,18 @@ final class EntryFormat {
     INT.set(buffer, offset, computeChecksum(buffer, offset, output.size() - offset, salt));
   }
 
-  /** Returns the entry's size according to its header, which has not been verified yet. */
+  /** Returns the entry's size according to its header, which may be corrupt. */
   static long readEntryBytes(byte[] buffer, int offset) {
     return (long) HEADER_BYTES
         + readKeyLength(buffer, offset)
         + Math.max(0, readValueLength(buffer, offset));
   }
 
-  static boolean hasValidChecksum(byte[] buffer, int offset, int entryBytes, int salt) {
-    return (int) INT.get(buffer, offset) == computeChecksum(buffer, offset, entryBytes, salt);
+  /** Returns whether {@code buffer} starts with a whole entry that matches its checksum. */
+  static boolean isIntact(byte[] buffer, int salt) {
+    long entryBytes = readEntryBytes(buffer, 0);
+    return entryBytes <= buffer.length
+        && (int) INT.get(buffer, 0) == computeChecksum(buffer, 0, (int) entryBytes, salt);
   }
 
   static int readKeyLength(byte[] buffer, int offset) {
@@ -66,9 +69,14 @@ final class EntryFormat {
     return (int) INT.get(buffer, offset + VALUE_LENGTH_OFFSET);
   }
 
-  private static int computeChecksum(byte[] buffer, int offset, int entryBytes, int salt) {
+  static int computeCrc(byte[] buffer, int offset, int length) {
     CRC32C checksum = new CRC32C();
-    checksum.update(buffer, offset + VALUE_LENGTH_OFFSET, entryBytes - VALUE_LENGTH_OFFSET);
-    return (int) checksum.getValue() ^ salt;
+    checksum.update(buffer, offset, length);
+    return (int) checksum.getValue();
+  }
+
+  private static int computeChecksum(byte[] buffer, int offset, int entryBytes, int salt) {
+    return computeCrc(buffer, offset + VALUE_LENGTH_OFFSET, entryBytes - VALUE_LENGTH_OFFSET)
+        ^ salt;
   }
 }

@@ -73,13 +73,13 @@ final class EntryLog {
   }
 
   /**
-   * Loads the bytes from each of {@code addresses[start..end)} on into the CPU cache, unless they
-   * pass {@code endAddress}. These loads are independent, so their cache misses overlap.
+   * Loads the bytes from each of the first {@code count} addresses on into the CPU cache, unless
+   * they pass {@code endAddress}. These loads are independent, so their cache misses overlap.
    */
-  void prefetchEntries(int[] addresses, int start, int end, int entryBytes, int endAddress) {
+  void prefetchEntries(int[] addresses, int count, int entryBytes, int endAddress) {
     int sum = 0;
     for (int offset = 0; offset < entryBytes + CACHE_LINE_BYTES; offset += CACHE_LINE_BYTES) {
-      for (int index = start; index < end; index++) {
+      for (int index = 0; index < count; index++) {
         sum += readInt(Math.min(addresses[index] + offset, endAddress - HEADER_BYTES));
       }
     }

@@ -1,11 +1,9 @@
 package io.twoshape.store.lsm;
 
-import java.nio.IntBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The addresses of a memtable's entries, by key and then in the order of their writes. Each scan
@@ -15,8 +13,8 @@ final class MemtableOrder {
   /** Bounds the temporary objects of a sort. */
   private static final int BATCH_ENTRY_COUNT_MAX = 1 << 17;
 
-  private static final int PREFETCH_ENTRY_COUNT = 32;
-  private static final int PREFETCH_BYTES_MAX = 512;
+  /** Marks an address whose successor in the order has the same key. Addresses are even. */
+  static final int REPLACED_BIT = 1;
 
   private record KeyedAddress(byte[] key, int address) {}
 
@@ -45,24 +43,33 @@ final class MemtableOrder {
       batch.sort((left, right) -> Arrays.compareUnsigned(left.key, right.key));
       sortedAddresses = mergeBatch(batch);
     }
-    return new AddressCursor(findIndexAfter(afterKey, 0), endAddress);
+    return new MemtableCursor(
+        log, sortedAddresses, sortedEndAddress, findIndexAfter(afterKey, 0), endAddress);
   }
 
   private int[] mergeBatch(List<KeyedAddress> batch) {
-    IntBuffer merged = IntBuffer.allocate(sortedAddresses.length + batch.size());
+    int[] merged = new int[sortedAddresses.length + batch.size()];
     int start = 0;
-    for (KeyedAddress entry : batch) {
-      int end = findIndexAfter(entry.key, start);
-      merged.put(sortedAddresses, start, end - start).put(entry.address);
+    for (int index = 0; index < batch.size(); index++) {
+      byte[] key = batch.get(index).key;
+      int end = findIndexAfter(key, start);
+      System.arraycopy(sortedAddresses, start, merged, start + index, end - start);
+      if (end > start
+          ? Arrays.equals(key, readKey(end - 1))
+          : index > 0 && Arrays.equals(key, batch.get(index - 1).key)) {
+        merged[end + index - 1] |= REPLACED_BIT;
+      }
+      merged[end + index] = batch.get(index).address;
       start = end;
     }
-    return merged.put(sortedAddresses, start, sortedAddresses.length - start).array();
+    System.arraycopy(
+        sortedAddresses, start, merged, start + batch.size(), sortedAddresses.length - start);
+    return merged;
   }
 
   /** An exponential search from {@code start}, which reads few keys if the result is near. */
   private int findIndexAfter(byte[] key, int start) {
-    IntPredicate followsKey =
-        index -> Arrays.compareUnsigned(log.readKey(sortedAddresses[index]), key) > 0;
+    IntPredicate followsKey = index -> Arrays.compareUnsigned(readKey(index), key) > 0;
     int low = start;
     int high = start;
     while (high < sortedAddresses.length && !followsKey.test(high)) {
@@ -72,55 +79,7 @@ final class MemtableOrder {
     return Keys.findFirstIndex(low, Math.min(high, sortedAddresses.length), followsKey);
   }
 
-  /** Returns each key's last entry before {@code endAddress}. */
-  private final class AddressCursor extends Cursor {
-    private final int[] addresses = sortedAddresses;
-    private final int logBytes = sortedEndAddress;
-    private final int endAddress;
-    private int index;
-    private @Nullable KeyedAddress next;
-
-    AddressCursor(int index, int endAddress) {
-      this.index = index;
-      this.endAddress = endAddress;
-      next = readVisibleEntry();
-    }
-
-    @Override
-    boolean advance() {
-      KeyedAddress newest = next;
-      if (newest == null) {
-        return false;
-      }
-      for (next = readVisibleEntry();
-          next != null && Arrays.equals(next.key, newest.key);
-          next = readVisibleEntry()) {
-        newest = next;
-      }
-      byte[] content = log.readValue(newest.address);
-      key.wrap(newest.key, 0, newest.key.length);
-      value.wrap(content, 0, content.length);
-      tombstone = StoreVersion.isTombstone(content);
-      return true;
-    }
-
-    private @Nullable KeyedAddress readVisibleEntry() {
-      while (index < addresses.length) {
-        if (index % PREFETCH_ENTRY_COUNT == 0) {
-          int end = Math.min(addresses.length, index + PREFETCH_ENTRY_COUNT);
-          log.prefetchEntries(
-              addresses,
-              index,
-              end,
-              Math.min(PREFETCH_BYTES_MAX, logBytes / addresses.length),
-              logBytes);
-        }
-        int address = addresses[index++];
-        if (address < endAddress) {
-          return new KeyedAddress(log.readKey(address), address);
-        }
-      }
-      return null;
-    }
+  private byte[] readKey(int index) {
+    return log.readKey(sortedAddresses[index] & ~REPLACED_BIT);
   }
 }

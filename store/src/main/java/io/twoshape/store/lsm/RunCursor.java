@@ -3,14 +3,14 @@ package io.twoshape.store.lsm;
 import java.util.Iterator;
 import java.util.List;
 
-/** Reads the entries after a key, one section at a time, and verifies each. */
+/** Reads the entries after a key, one verified section at a time. */
 final class RunCursor extends Cursor {
   private final RunFile file;
   private final Iterator<Section> sections;
   private final byte[] afterKey;
   private boolean positioned;
   private byte[] buffer = new byte[0];
-  private long bufferPosition;
+
   private int offset;
   private int limit;
 
@@ -37,24 +37,24 @@ final class RunCursor extends Cursor {
       return false;
     }
     Section.Extent extent = sections.next().getExtent();
-    bufferPosition = extent.position();
+
     offset = 0;
     limit = extent.dataBytes();
     if (buffer.length < limit) {
       // Sections differ slightly in size.
       buffer = new byte[limit + limit / 16];
     }
-    file.readFully(bufferPosition, buffer, limit);
+    file.readSection(extent, buffer);
     return true;
   }
 
   private void decodeEntry() {
-    int entryBytes = file.verifyEntry(buffer, offset, limit, bufferPosition + offset);
+
     int keyLength = EntryFormat.readKeyLength(buffer, offset);
     int valueLength = EntryFormat.readValueLength(buffer, offset);
     key.wrap(buffer, offset + EntryFormat.HEADER_BYTES, keyLength);
     value.wrap(buffer, offset + EntryFormat.HEADER_BYTES + keyLength, Math.max(0, valueLength));
     tombstone = valueLength < 0;
-    offset += entryBytes;
+    offset = value.getOffset() + value.getLength();
   }
 }

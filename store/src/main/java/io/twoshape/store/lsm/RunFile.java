@@ -76,17 +76,17 @@ final class RunFile {
     }
   }
 
-  /**
-   * Returns the size of the entry at {@code offset}, which was read from {@code position}. It
-   * throws if the entry is corrupt or does not end by {@code limit}.
-   */
-  int verifyEntry(byte[] buffer, int offset, int limit, long position) {
-    long entryBytes = EntryFormat.readEntryBytes(buffer, offset);
-    if (entryBytes > limit - offset
-        || !EntryFormat.hasValidChecksum(buffer, offset, (int) entryBytes, computeSalt(position))) {
-      throw reportCorruption("checksum mismatch", position);
-    }
-    return (int) entryBytes;
+  /** Throws unless {@code buffer}, read from {@code position}, starts with an intact entry. */
+  void verifyEntry(byte[] buffer, long position) {
+    requireChecksumMatch(EntryFormat.isIntact(buffer, computeSalt(position)), position);
+  }
+
+  /** Reads and verifies the entries of a section. */
+  void readSection(Section.Extent extent, byte[] target) {
+    readFully(extent.position(), target, extent.dataBytes());
+    requireChecksumMatch(
+        EntryFormat.computeCrc(target, 0, extent.dataBytes()) == extent.checksum(),
+        extent.position());
   }
 
   void append(byte[] source, int length) {
@@ -152,6 +152,12 @@ final class RunFile {
     opened.references.retain();
     directory.descriptors.put(descriptor, opened, 1);
     return opened;
+  }
+
+  private void requireChecksumMatch(boolean matches, long position) {
+    if (!matches) {
+      throw reportCorruption("checksum mismatch", position);
+    }
   }
 
   private CorruptFileException reportCorruption(String problem, long position) {

@@ -4,6 +4,8 @@ import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,7 @@ final class RunWriter implements AutoCloseable {
   private final List<Section> sections;
   private final int sectionBytes;
   private final long hashSeed;
+  private final Queue<ByteWriter> idleBuffers;
   private final ByteWriter output;
   private final ByteSlice lastKey;
   private final long[] hashes;
@@ -32,12 +35,18 @@ final class RunWriter implements AutoCloseable {
   private int tombstoneCount;
 
   /** Starts a run with {@code sections}, which {@code file} already holds. */
-  RunWriter(RunFile file, List<Section> sections, int sectionBytes, long hashSeed) {
+  RunWriter(
+      RunFile file,
+      List<Section> sections,
+      int sectionBytes,
+      long hashSeed,
+      Queue<ByteWriter> idleBuffers) {
+    this.idleBuffers = idleBuffers;
     this.file = file;
     this.sections = new ArrayList<>(sections);
     this.sectionBytes = sectionBytes;
     this.hashSeed = hashSeed;
-    output = new ByteWriter(sectionBytes / 3);
+    output = Objects.requireNonNullElseGet(idleBuffers.poll(), ByteWriter::new);
     lastKey =
         ByteSlice.of(sections.isEmpty() ? Keys.START : sections.getLast().getExtent().lastKey());
     hashes = new long[Math.min(SECTION_ENTRY_COUNT_MAX, sectionBytes)];
@@ -77,15 +86,19 @@ final class RunWriter implements AutoCloseable {
   @Override
   public void close() {
     file.references.release();
+    output.clear();
+    idleBuffers.offer(output);
   }
 
   private void finishSection() {
+    int dataBytes = output.size() - sectionStart;
     Section.Extent extent =
         new Section.Extent(
             file.getEndPosition() + sectionStart,
-            output.size() - sectionStart,
+            dataBytes,
             entryCount,
             tombstoneCount,
+            EntryFormat.computeCrc(output.getBuffer(), sectionStart, dataBytes),
             lastKey.toByteArray());
     int[] slots = SectionIndex.buildSlots(hashes, offsets, entryCount);
     writeEntry(new ByteSlice(), ByteSlice.of(SectionIndex.encodeSlots(slots)));

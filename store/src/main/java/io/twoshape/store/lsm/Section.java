@@ -14,8 +14,15 @@ final class Section extends FifoCache.Slot<int[]> {
    *
    * @param dataBytes the size of the entries without the index
    * @param entryCount includes the tombstones
+   * @param checksum of all entries, which a scan verifies faster than that of each
    */
-  record Extent(long position, int dataBytes, int entryCount, int tombstoneCount, byte[] lastKey) {
+  record Extent(
+      long position,
+      int dataBytes,
+      int entryCount,
+      int tombstoneCount,
+      int checksum,
+      byte[] lastKey) {
     long computeEndPosition() {
       return position + dataBytes + computeIndexBytes(entryCount);
     }
@@ -62,7 +69,7 @@ final class Section extends FifoCache.Slot<int[]> {
 
   int[] loadIndex() {
     byte[] entry = readBytes(dataBytes, computeIndexBytes(entryCount));
-    file.verifyEntry(entry, 0, entry.length, position + dataBytes);
+    file.verifyEntry(entry, position + dataBytes);
     int[] slots = SectionIndex.decodeSlots(entry, EntryFormat.HEADER_BYTES);
     cacheIndex(slots);
     return slots;
@@ -93,7 +100,7 @@ final class Section extends FifoCache.Slot<int[]> {
     if (entryBytes > entry.length && entryBytes <= bytesMax) {
       entry = readBytes(offset, (int) entryBytes);
     }
-    file.verifyEntry(entry, 0, entry.length, position + offset);
+    file.verifyEntry(entry, position + offset);
     return entry;
   }
 

@@ -1,11 +1,14 @@
 package io.twoshape.store.lsm;
 
+import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.store.storage.VersionedFile;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
@@ -22,11 +25,14 @@ final class StoreDirectory {
   private static final Pattern FILE_NAME =
       Pattern.compile("([^.]+)\\.(?:runs|runs\\.tmp|corrupt|(\\d{1,18})\\.run)");
 
+  private static final int IDLE_BUFFER_COUNT_MAX = 4;
+
   final Disk disk;
   final FifoCache<int[]> indexes;
   final FifoCache<RunFile.Descriptor> descriptors;
   final TaskQueue deletions;
   final RunFileRegistry runFiles;
+  final Queue<ByteWriter> idleWriteBuffers = new ArrayBlockingQueue<>(IDLE_BUFFER_COUNT_MAX);
 
   private final Set<String> storeNames = new ConcurrentSkipListSet<>();
 

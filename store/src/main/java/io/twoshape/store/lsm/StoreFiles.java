@@ -83,20 +83,20 @@ final class StoreFiles {
   }
 
   RunWriter beginRun() {
-    return new RunWriter(directory.createRunFile(storeName), List.of(), sectionBytes, hashSeed);
+    return createWriter(directory.createRunFile(storeName), List.of());
   }
 
   /** As {@link #beginRun}, but overwrites a spare file if there is one. */
   RunWriter beginLargeRun() {
     RunFile file = directory.createRunFile(storeName);
     directory.runFiles.reuseSpare(file.getName());
-    return new RunWriter(file, List.of(), sectionBytes, hashSeed);
+    return createWriter(file, List.of());
   }
 
   /** Begins a run in the file of {@code run}, with some of its sections. It overwrites none. */
   RunWriter continueRun(Run run, List<Section> sections) {
     run.getFile().references.retain();
-    return new RunWriter(run.getFile(), sections, sectionBytes, hashSeed);
+    return createWriter(run.getFile(), sections);
   }
 
   /** Makes the current runs durable. */
@@ -121,6 +121,10 @@ final class StoreFiles {
 
   void unloadFiles() {
     getDurableRuns().forEach(run -> run.getFile().unload());
+  }
+
+  private RunWriter createWriter(RunFile file, List<Section> sections) {
+    return new RunWriter(file, sections, sectionBytes, hashSeed, directory.idleWriteBuffers);
   }
 
   private static List<RunFile> listFiles(StoreVersion version) {

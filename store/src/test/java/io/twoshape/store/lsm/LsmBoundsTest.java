@@ -42,6 +42,21 @@ final class LsmBoundsTest {
   }
 
   @Test
+  void memtablesOfOpenSnapshotsCountTowardTheBudget() {
+    List<SortedStore.Snapshot> snapshots = new ArrayList<>();
+    for (int index = 1; index <= 2400; index++) {
+      writeValue(store, "key" + index, VALUE);
+      node.finishBackgroundTasks();
+      if (index % 400 == 0) {
+        snapshots.add(store.openSnapshot());
+      }
+      assertThat(node.stores.getMemtableBytes()).isLessThanOrEqualTo(MEMTABLE_BYTES_MAX);
+      assertThat(node.stores.isOverloaded()).isFalse();
+    }
+    assertThat(scanEntries(snapshots.getFirst(), "")).hasSize(400);
+  }
+
+  @Test
   void overwritesKeepSpaceAndRunCountBounded() {
     writeRange(2000, VALUE);
     long liveBytes = node.measureRunFileBytes();
