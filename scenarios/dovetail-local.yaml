@@ -1,9 +1,9 @@
 # Dovetail Freight's migration at its full load, with both sites and the generator on one 32-core
-# machine. A node has one protocol thread, so each site has 9 store nodes.
+# machine. A node has one protocol thread, so each site has 6 store nodes.
 name: dovetail-local
 cluster:
   shards: 64
-  nodes_per_site: 9
+  nodes_per_site: 6
   settings: {memory_mib: 4096}
 link: {round_trip: 30ms, replication_mbit_per_second: 2000}
 rows: {count: 10_000_000, bytes_min: 200, bytes_max: 400}

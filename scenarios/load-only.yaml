@@ -1,7 +1,7 @@
 # Dovetail's load with no background work, for profiling: first on site A alone, then in dual-shape
 # while site B follows. The report has the CPU use of each step.
 name: load-only
-cluster: {shards: 64, nodes_per_site: 9}
+cluster: {shards: 64, nodes_per_site: 6}
 link: {round_trip: 30ms, replication_mbit_per_second: 2000}
 rows: {count: 2_000_000}
 clients: {count: 400}

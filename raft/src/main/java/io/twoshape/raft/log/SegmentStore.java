@@ -4,6 +4,7 @@ import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.EventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -13,11 +14,15 @@ import java.util.function.Consumer;
 
 /** The retained segments. Reads and removals run one at a time, so no read finds its file gone. */
 final class SegmentStore {
+  private static final int EXPIRY_PAUSE_FACTOR = 10;
+  private static final long PAUSE_NANOS_MAX = 300_000_000;
+
   private final EventLoop loop;
   private final Disk disk;
   private final SpareFiles spareFiles;
   private final Deque<Segment> segments;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final Queue<Integer> removedSequences = new ArrayDeque<>();
   private int expiryEnd;
 
   SegmentStore(EventLoop loop, Disk disk, SpareFiles spareFiles, List<Segment> segments) {
@@ -64,11 +69,33 @@ final class SegmentStore {
 
   void removeBefore(int sequence) {
     while (getFirstSequence() < sequence) {
-      int removed = segments.remove().sequence();
-      addTask(
-          () ->
-              spareFiles.removeSegment(
-                  Segment.formatFileName(removed), removed >= expiryEnd, this::finishTask));
+      removedSequences.add(segments.remove().sequence());
+      if (removedSequences.size() == 1) {
+        addTask(this::removeOldestFile);
+      }
+    }
+  }
+
+  private void removeOldestFile() {
+    int sequence = removedSequences.element();
+    boolean reusable = sequence >= expiryEnd;
+    long startNanos = loop.nanoTime();
+    spareFiles.removeSegment(
+        Segment.formatFileName(sequence),
+        reusable,
+        () -> {
+          finishTask();
+          // Expiry deletes many files at once, and each deletion can delay the log's fsync.
+          long pauseNanos = reusable ? 0 : EXPIRY_PAUSE_FACTOR * (loop.nanoTime() - startNanos);
+          loop.schedule(
+              Duration.ofNanos(Math.min(pauseNanos, PAUSE_NANOS_MAX)), this::finishRemoval);
+        });
+  }
+
+  private void finishRemoval() {
+    removedSequences.remove();
+    if (!removedSequences.isEmpty()) {
+      addTask(this::removeOldestFile);
     }
   }
 

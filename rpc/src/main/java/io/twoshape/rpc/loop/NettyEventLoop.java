@@ -13,6 +13,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import io.twoshape.core.runtime.EventLoop;
+import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.EnumMap;
@@ -48,7 +49,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private static final int COMPACTION_THREAD_COUNT = 4;
 
   private static final class PacedLoop extends SingleThreadIoEventLoop {
-    private final PollPacer pacer = new PollPacer(System.nanoTime());
+    private final PollPacer pacer = new PollPacer(System.nanoTime(), PacedLoop::readCpuNanos);
 
     PacedLoop(String name) {
       super(
@@ -66,9 +67,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
       if (delayNanos > 0) {
         LockSupport.parkNanos(delayNanos);
       }
-      int eventCount = super.runIo();
-      pacer.addEvents(eventCount);
-      return eventCount;
+      return super.runIo();
+    }
+
+    private static long readCpuNanos() {
+      return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
   }
 

@@ -5,32 +5,32 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 final class PollPacerTest {
-  private static final long WINDOW = PollPacer.WINDOW_NANOS;
-
-  private final PollPacer pacer = new PollPacer(0);
+  private long nowNanos;
+  private long cpuNanos;
+  private final PollPacer pacer = new PollPacer(0, () -> cpuNanos);
 
   @Test
-  void quietLoopPollsWithoutDelay() {
-    finishWindow(PollPacer.WINDOW_EVENT_COUNT_MIN - 1, WINDOW);
-    assertThat(pacer.computeDelayNanos(WINDOW + 1, false)).isZero();
+  void intervalFollowsTheUtilization() {
+    assertThat(measureInterval(0.1)).isZero();
+    assertThat(measureInterval(0.3)).isStrictlyBetween(0L, PollPacer.INTERVAL_NANOS_MAX);
+    assertThat(measureInterval(0.9)).isEqualTo(PollPacer.INTERVAL_NANOS_MAX);
+    assertThat(measureInterval(0.1)).isZero();
   }
 
   @Test
-  void busyLoopWaitsForTheRestOfTheIntervalUnlessItHasTasks() {
-    finishWindow(PollPacer.WINDOW_EVENT_COUNT_MIN, WINDOW);
-    assertThat(pacer.computeDelayNanos(WINDOW, true)).isZero();
-    assertThat(pacer.computeDelayNanos(WINDOW + 10, false))
-        .isEqualTo(PollPacer.INTERVAL_NANOS - 10);
+  void loopWithTasksOrALongIterationDoesNotWait() {
+    measureInterval(0.9);
+    assertThat(pacer.computeDelayNanos(nowNanos, true)).isZero();
+    assertThat(pacer.computeDelayNanos(nowNanos + PollPacer.INTERVAL_NANOS_MAX, false)).isZero();
   }
 
-  @Test
-  void eventsBeforeAnIdlePeriodDoNotCount() {
-    finishWindow(PollPacer.WINDOW_EVENT_COUNT_MIN, 10 * WINDOW);
-    assertThat(pacer.computeDelayNanos(10 * WINDOW + 1, false)).isZero();
-  }
-
-  private void finishWindow(int eventCount, long nowNanos) {
-    pacer.addEvents(eventCount);
-    assertThat(pacer.computeDelayNanos(nowNanos, false)).isZero();
+  private long measureInterval(double utilization) {
+    for (int poll = 0; poll < 1000; poll++) {
+      pacer.computeDelayNanos(nowNanos, true);
+    }
+    nowNanos += PollPacer.WINDOW_NANOS;
+    cpuNanos += (long) (utilization * PollPacer.WINDOW_NANOS);
+    pacer.computeDelayNanos(nowNanos, true);
+    return pacer.computeDelayNanos(nowNanos, false);
   }
 }

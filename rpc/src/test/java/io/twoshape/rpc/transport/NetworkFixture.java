@@ -70,7 +70,8 @@ abstract class NetworkFixture {
     }
 
     void setLinkConditions(LinkConditions conditions) {
-      loop.execute(() -> network.setLinkConditions(conditions));
+      loop.runCleanup(() -> network.setLinkConditions(conditions));
+      ioLoop.runCleanup(() -> {});
     }
 
     Received takeMessage() throws InterruptedException {

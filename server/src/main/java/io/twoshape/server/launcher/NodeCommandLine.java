@@ -83,6 +83,9 @@ final class NodeCommandLine {
         "-XX:+UseTransparentHugePages",
         "-XX:G1HeapRegionSize=4m",
         "-XX:MaxTenuringThreshold=2",
+        // The event loops mostly wait for memory.
+        "-XX:+UseCompactObjectHeaders",
+        "-XX:AllocatePrefetchDistance=512",
         "-Xmn" + initialHeapBytes / 2,
         // Each phase takes new branches. Code that assumed otherwise would be compiled again under
         // load.

@@ -40,7 +40,7 @@ public final class Node {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
   /** More would outrun the protocol loop. */
-  private static final int IO_THREAD_COUNT_MAX = 2;
+  private static final int IO_THREAD_COUNT = 2;
 
   private final NodeRuntime runtime;
   private final NodeService service;
@@ -116,9 +116,9 @@ public final class Node {
 
   /** Sockets cost more CPU than the protocol, so a node with cores to spare gives them threads. */
   private static List<NettyEventLoop> createIoLoops(NodeEntry self, NettyEventLoop loop) {
-    int threadCount = Math.min(IO_THREAD_COUNT_MAX, Runtime.getRuntime().availableProcessors() / 3);
-    return self.role() == NodeInfo.Role.STORE && threadCount > 0
-        ? createLoops("io", threadCount)
+    return self.role() == NodeInfo.Role.STORE
+            && Runtime.getRuntime().availableProcessors() >= 2 * IO_THREAD_COUNT
+        ? createLoops("io", IO_THREAD_COUNT)
         : List.of(loop);
   }
 
