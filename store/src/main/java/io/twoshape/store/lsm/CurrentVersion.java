@@ -3,6 +3,7 @@ package io.twoshape.store.lsm;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,12 +11,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class CurrentVersion {
   private final String storeName;
-  private final SlabPool slabs;
+  private final Supplier<Memtable> memtableFactory;
   private volatile @Nullable StoreVersion version;
 
-  CurrentVersion(String storeName, SlabPool slabs, List<Run> runs) {
+  CurrentVersion(String storeName, Supplier<Memtable> memtableFactory, List<Run> runs) {
     this.storeName = storeName;
-    this.slabs = slabs;
+    this.memtableFactory = memtableFactory;
     version = new StoreVersion(List.of(), runs);
     freezeMemtables();
   }
@@ -50,7 +51,7 @@ final class CurrentVersion {
   /** Directs later writes to a new memtable, and returns the others. */
   synchronized List<Memtable> freezeMemtables() {
     StoreVersion previous = peekVersion();
-    Memtable active = new Memtable(slabs);
+    Memtable active = memtableFactory.get();
     List<Memtable> memtables = new ArrayList<>(previous.memtables);
     memtables.addFirst(active);
     replaceVersion(new StoreVersion(memtables, previous.runs));
@@ -78,9 +79,14 @@ final class CurrentVersion {
   }
 
   /** Returns 0 after {@link #close}. */
-  long getMemtableBytes() {
+  long getUnflushedBytes() {
     StoreVersion current = version;
     return current == null ? 0 : current.getMemtableBytes();
+  }
+
+  boolean isFlushed(Memtable memtable) {
+    StoreVersion current = version;
+    return current != null && !current.memtables.contains(memtable);
   }
 
   boolean isClosed() {

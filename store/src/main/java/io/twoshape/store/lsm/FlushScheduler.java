@@ -5,24 +5,22 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Bounds a node's unflushed writes, by flushing the store that has the most. */
+/**
+ * Bounds the memory of a node's memtables, including flushed ones that snapshots keep, by
+ * reclaiming that of the store that has the most.
+ */
 final class FlushScheduler {
   /** Bounds the time that growing a memtable's hash table takes on the event loop. */
   private static final long STORE_BYTES_MAX = 32 << 20;
 
-  /** The part of the budget that stays available however much snapshots keep. */
-  private static final int RESERVE_DIVISOR = 16;
-
   private final long bytesMax;
-  private final SlabPool slabs;
   private final Collection<LsmStore> stores;
   private final TaskQueue queue;
-  private final Runnable flushTask = this::flushLargestStore;
-  private final AtomicLong unflushedBytes = new AtomicLong();
+  private final Runnable reclaimTask = this::reclaimLargestStore;
+  private final AtomicLong usedBytes = new AtomicLong();
 
   /** Takes a live view of the open stores. */
-  FlushScheduler(long bytesMax, SlabPool slabs, Collection<LsmStore> stores, EventLoop loop) {
-    this.slabs = slabs;
+  FlushScheduler(long bytesMax, Collection<LsmStore> stores, EventLoop loop) {
     this.bytesMax = bytesMax;
     this.stores = stores;
     queue = new TaskQueue(loop);
@@ -30,43 +28,36 @@ final class FlushScheduler {
 
   /** Records that the memtable of {@code store} has grown. */
   void addBytes(LsmStore store, long bytes) {
-    if (unflushedBytes.addAndGet(bytes) > computeBudgetBytes()) {
+    if (usedBytes.addAndGet(bytes) > bytesMax) {
       // A follower cannot refuse writes, so this is what bounds its memory on a stalled disk.
-      flushLargestStore();
-    } else if (needsFlush(store)) {
-      queue.submit(flushTask);
+      reclaimLargestStore();
+    } else if (needsReclaim(store)) {
+      queue.submit(reclaimTask);
     }
   }
 
+  /** Records that a memtable has been freed. */
   void removeBytes(long bytes) {
-    unflushedBytes.addAndGet(-bytes);
+    usedBytes.addAndGet(-bytes);
   }
 
   boolean isOverloaded() {
-    return unflushedBytes.get() > computeBudgetBytes() / 3 * 2;
+    return usedBytes.get() > bytesMax / 3 * 2;
   }
 
-  /**
-   * Leaves out the flushed memtables that snapshots keep, which a verification may do for hours.
-   */
-  private long computeBudgetBytes() {
-    long pinnedBytes = slabs.getUsedBytes() - unflushedBytes.get();
-    return Math.clamp(bytesMax - pinnedBytes, bytesMax / RESERVE_DIVISOR, bytesMax);
+  private boolean needsReclaim(LsmStore store) {
+    return usedBytes.get() > bytesMax / 3 || store.getUnflushedBytes() > STORE_BYTES_MAX;
   }
 
-  private boolean needsFlush(LsmStore store) {
-    return unflushedBytes.get() > computeBudgetBytes() / 3
-        || store.getMemtableBytes() > STORE_BYTES_MAX;
-  }
-
-  private void flushLargestStore() {
+  private void reclaimLargestStore() {
     stores.stream()
-        .max(Comparator.comparingLong(LsmStore::getMemtableBytes))
-        .filter(this::needsFlush)
+        .filter(this::needsReclaim)
+        .max(Comparator.comparingLong(LsmStore::getReclaimableBytes))
+        .filter(store -> store.getReclaimableBytes() > 0)
         .ifPresent(
             store -> {
-              store.flushIfOpen();
-              queue.submit(flushTask);
+              store.reclaimMemory();
+              queue.submit(reclaimTask);
             });
   }
 }

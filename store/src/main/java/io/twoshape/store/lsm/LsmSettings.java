@@ -3,8 +3,8 @@ package io.twoshape.store.lsm;
 /**
  * The bounds of one node's stores.
  *
- * @param memtableBytesMax direct memory for unflushed writes. Flushing starts at a third of it, the
- *     node is overloaded at two thirds, and above it a write waits for a flush.
+ * @param memtableBytesMax direct memory for memtables. Flushing starts at a third of it, the node
+ *     is overloaded at two thirds, and above it a write waits for a flush.
  * @param indexBytesMax heap for cached section indexes
  * @param openFileCountMax the cached file descriptors
  * @param sectionBytes the size at which a section takes no more entries

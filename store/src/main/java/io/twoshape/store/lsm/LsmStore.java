@@ -12,6 +12,7 @@ final class LsmStore implements SortedStore {
   private final CurrentVersion current;
   private final RunReservations reservations;
   private final Compactor compactor;
+  private final OpenSnapshots snapshots;
   private final Runnable onClosed;
   private final Object flushLock = new Object();
 
@@ -19,7 +20,12 @@ final class LsmStore implements SortedStore {
     this.shared = shared;
     this.files = files;
     this.onClosed = onClosed;
-    current = new CurrentVersion(name, shared.slabs(), files.getDurableRuns());
+    current =
+        new CurrentVersion(
+            name,
+            () -> new Memtable(shared.slabs(), shared.flushes()::removeBytes),
+            files.getDurableRuns());
+    snapshots = new OpenSnapshots(current, files);
     reservations = new RunReservations(current);
     compactor = new Compactor(shared, files, current, reservations);
     compactor.requestCompaction();
@@ -66,7 +72,7 @@ final class LsmStore implements SortedStore {
 
   @Override
   public SortedStore.Snapshot openSnapshot() {
-    return new StoreSnapshot(current.retainVersion());
+    return snapshots.openSnapshot();
   }
 
   @Override
@@ -78,14 +84,13 @@ final class LsmStore implements SortedStore {
   public SortedStore.Export beginExport() {
     // An export may stay open for hours, so it must keep no memtable.
     flush();
-    return new StoreExport(
-        new StoreSnapshot(current.retainRuns()), shared.settings().exportChunkBytes());
+    return new StoreExport(current.retainRuns(), shared.settings().exportChunkBytes());
   }
 
   @Override
   public void flush() {
     synchronized (flushLock) {
-      if (getMemtableBytes() > 0) {
+      if (getUnflushedBytes() > 0) {
         writeMemtables(current.freezeMemtables());
         compactor.requestCompaction();
       }
@@ -93,16 +98,23 @@ final class LsmStore implements SortedStore {
     }
   }
 
-  void flushIfOpen() {
+  /** Frees the larger part of {@link #getReclaimableBytes}. After {@link #close} there is none. */
+  void reclaimMemory() {
     synchronized (flushLock) {
-      if (!current.isClosed()) {
+      if (snapshots.getPinnedBytes() > getUnflushedBytes()) {
+        snapshots.spillSnapshots();
+      } else if (getUnflushedBytes() > 0) {
         flush();
       }
     }
   }
 
-  long getMemtableBytes() {
-    return current.getMemtableBytes();
+  long getReclaimableBytes() {
+    return getUnflushedBytes() + snapshots.getPinnedBytes();
+  }
+
+  long getUnflushedBytes() {
+    return current.getUnflushedBytes();
   }
 
   @Override
@@ -119,7 +131,6 @@ final class LsmStore implements SortedStore {
   public void close() {
     reservations.close();
     synchronized (flushLock) {
-      shared.flushes().removeBytes(getMemtableBytes());
       current.close();
     }
     files.unloadFiles();
@@ -133,12 +144,9 @@ final class LsmStore implements SortedStore {
                 .map(memtable -> memtable.openCursor(Keys.START, memtable.getEndAddress()))
                 .toList());
     try (RunWriter writer = files.beginRun()) {
-      while (cursor.advance()) {
-        writer.copyEntry(cursor);
-      }
+      writer.copyEntries(cursor);
       current.replaceFrozenMemtables(writer.finishRun());
     }
-    shared.flushes().removeBytes(frozen.stream().mapToLong(Memtable::getSizeBytes).sum());
   }
 
   private void truncateRun(Run run, byte[] lastKey) {

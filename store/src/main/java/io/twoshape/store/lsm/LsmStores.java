@@ -27,11 +27,12 @@ public final class LsmStores implements SortedStores {
   /** Opens the directory. Call it on {@code loop}, whose pool runs flushes and compactions. */
   public LsmStores(Disk disk, EventLoop loop, LsmSettings settings) {
     directory = new StoreDirectory(disk, loop, settings);
-    SlabPool slabs = new SlabPool();
+
     FlushScheduler flushes =
-        new FlushScheduler(settings.memtableBytesMax(), slabs, loadedStores.values(), loop);
+        new FlushScheduler(settings.memtableBytesMax(), loadedStores.values(), loop);
     shared =
-        new SharedResources(settings, slabs, flushes, new TaskQueue(loop), new TaskQueue(loop));
+        new SharedResources(
+            settings, new SlabPool(), flushes, new TaskQueue(loop), new TaskQueue(loop));
     hashSeed = loop.getRandom().nextLong();
     List<String> names = listNames();
     suspectNames =

@@ -1,6 +1,7 @@
 package io.twoshape.store.lsm;
 
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,10 +23,16 @@ final class Memtable {
   private int keyCount;
   private long sizeBytes;
 
-  Memtable(SlabPool pool) {
+  /** {@code onFreed} receives the final {@link #getSizeBytes}. */
+  Memtable(SlabPool pool, LongConsumer onFreed) {
     log = new EntryLog(pool);
     order = new MemtableOrder(log);
-    references = new ReferenceCount(log::freeSlabs);
+    references =
+        new ReferenceCount(
+            () -> {
+              log.freeSlabs();
+              onFreed.accept(getSizeBytes());
+            });
   }
 
   /** Returns the key's value, {@link StoreVersion#TOMBSTONE}, or null if it has no entry. */

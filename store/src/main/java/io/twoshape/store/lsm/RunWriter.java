@@ -70,6 +70,12 @@ final class RunWriter implements AutoCloseable {
     }
   }
 
+  void copyEntries(Cursor source) {
+    while (source.advance()) {
+      copyEntry(source);
+    }
+  }
+
   void copyEntry(Cursor source) {
     addEntry(source.key, source.tombstone ? null : source.value);
   }

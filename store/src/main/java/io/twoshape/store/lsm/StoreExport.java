@@ -12,16 +12,17 @@ import org.jspecify.annotations.Nullable;
  * and then a byte that is 1 if it is the last part.
  */
 final class StoreExport implements SortedStore.Export {
-  private final StoreSnapshot snapshot;
+  private final StoreVersion version;
   private final Cursor cursor;
   private final int chunkBytesMax;
   private final ByteWriter batch = new ByteWriter();
   private int sentBytes;
 
-  StoreExport(StoreSnapshot snapshot, int chunkBytesMax) {
-    this.snapshot = snapshot;
+  /** Takes over the caller's reference to {@code version}. */
+  StoreExport(StoreVersion version, int chunkBytesMax) {
+    this.version = version;
     this.chunkBytesMax = chunkBytesMax;
-    cursor = snapshot.openCursor(Keys.START);
+    cursor = new VersionView(version).openCursor(Keys.START);
   }
 
   @Override
@@ -41,7 +42,7 @@ final class StoreExport implements SortedStore.Export {
 
   @Override
   public void close() {
-    snapshot.close();
+    version.references.release();
   }
 
   private void fillBatch() {

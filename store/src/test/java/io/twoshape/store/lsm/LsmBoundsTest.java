@@ -42,18 +42,18 @@ final class LsmBoundsTest {
   }
 
   @Test
-  void memtablesOfOpenSnapshotsCountTowardTheBudget() {
+  void memtablesOfOpenSnapshotsAreSpilled() {
     List<SortedStore.Snapshot> snapshots = new ArrayList<>();
-    for (int index = 1; index <= 2400; index++) {
+    for (int index = 1; index <= 20_000; index++) {
       writeValue(store, "key" + index, VALUE);
       node.finishBackgroundTasks();
-      if (index % 400 == 0) {
+      if (index % 40 == 0) {
         snapshots.add(store.openSnapshot());
       }
       assertThat(node.stores.getMemtableBytes()).isLessThanOrEqualTo(MEMTABLE_BYTES_MAX);
       assertThat(node.stores.isOverloaded()).isFalse();
     }
-    assertThat(scanEntries(snapshots.getFirst(), "")).hasSize(400);
+    assertThat(scanEntries(snapshots.getFirst(), "")).hasSize(40);
   }
 
   @Test

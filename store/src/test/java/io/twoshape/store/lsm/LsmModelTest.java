@@ -46,6 +46,25 @@ final class LsmModelTest {
     schedule.assertNothingLeaks();
   }
 
+  /** The restarted node deletes files that only the previous, still durable run list names. */
+  @Property(tries = 400, seed = "1", shrinking = ShrinkingMode.OFF)
+  void storeSurvivesACrashInACompactionAndThenAPowerLoss(@ForAll long seed) {
+    SimulatedNode node = new SimulatedNode(seed, LsmSettings.forMemory(1 << 20, 1 << 20));
+    SortedStore store = node.stores.create(NAME);
+    for (String key : List.of("a", "b")) {
+      writeValue(store, key, "value");
+      store.flush();
+    }
+    node.disk.failAfterOperations(Math.floorMod(seed, 12));
+    node.finishBackgroundTasks();
+    node.restartProcess();
+    assertThat(node.stores.open(NAME)).isNotNull();
+    node.finishBackgroundTasks();
+    node.disk.losePower();
+    node.restartProcess();
+    assertThat(scanEntries(node.stores.open(NAME))).containsOnlyKeys("a", "b");
+  }
+
   private static final class Schedule {
     private final SplittableRandom random;
     private final SimulatedNode node;
