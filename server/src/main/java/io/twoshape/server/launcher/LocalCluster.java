@@ -1,5 +1,6 @@
 package io.twoshape.server.launcher;
 
+import io.twoshape.server.Posix;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.plan.SchemaFile;

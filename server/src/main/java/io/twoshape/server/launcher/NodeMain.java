@@ -1,5 +1,6 @@
 package io.twoshape.server.launcher;
 
+import io.twoshape.server.Posix;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.node.FatalErrors;
 import io.twoshape.server.node.Node;

@@ -1,5 +1,6 @@
 package io.twoshape.server.launcher;
 
+import io.twoshape.server.Posix;
 import io.twoshape.server.ClusterException;
 import io.twoshape.server.Deadline;
 import io.twoshape.server.config.ClusterConfig;

@@ -6,8 +6,7 @@ package io.twoshape.store.maintenance;
  * otherwise.
  */
 final class LatencyGovernor {
-  /** Lets a migration finish on a node that is always busy. */
-  static final double THREAD_SHARE_MIN = 0.5;
+  
 
   private static final double INCREASE = 0.1;
   private static final double DECREASE_FACTOR = 0.7;
@@ -19,12 +18,14 @@ final class LatencyGovernor {
   private static final int SETTLING_SAMPLE_COUNT = 30;
 
   private final int threadCountMax;
-  private double threadShare = THREAD_SHARE_MIN;
+  /** Lets a migration finish on a node that is always busy. */ private final double threadShareMin;
+
+private double threadShare;
   private double baselineNanos;
   private long idleSampleCount = SETTLING_SAMPLE_COUNT;
 
   LatencyGovernor(int threadCountMax) {
-    this.threadCountMax = threadCountMax;
+    this.threadCountMax = threadCountMax; this.threadShareMin = threadCountMax / 2.0; this.threadShare = threadShareMin;
   }
 
   double getThreadShare() {
@@ -38,9 +39,9 @@ final class LatencyGovernor {
     if (idleSampleCount > SETTLING_SAMPLE_COUNT) {
       // The cap keeps one stall from raising the baseline.
       baselineNanos += BASELINE_WEIGHT * (Math.min(latencyNanos, 2 * limitNanos) - baselineNanos);
-      threadShare = THREAD_SHARE_MIN;
+      threadShare = threadShareMin;
     } else if (latencyNanos > limitNanos) {
-      threadShare = Math.max(THREAD_SHARE_MIN, threadShare * DECREASE_FACTOR);
+      threadShare = Math.max(threadShareMin, threadShare * DECREASE_FACTOR);
     } else {
       threadShare = Math.min(threadCountMax, threadShare + INCREASE);
     }

@@ -20,6 +20,6 @@ public record StoreSettings(
 
   public static StoreSettings forHardware(long heapBytes, int coreCount) {
     return new StoreSettings(
-        heapBytes / 4, 4 << 20, 256 << 10, 10_000, Math.clamp(coreCount - 1, 1, 3));
+        heapBytes / 4, 4 << 20, 256 << 10, 25_000, Math.clamp(coreCount - 1, 1, 3));
   }
 }

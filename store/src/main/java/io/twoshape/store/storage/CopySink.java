@@ -23,10 +23,10 @@ final class CopySink implements ChunkSink {
   private List<TableLayout> layouts = List.of();
   private SortedStores.@Nullable Import currentImport;
 
-  CopySink(SortedStores stores, GenerationRegistry registry, EventLoop loop, Committer committer) {
+  CopySink(SortedStores stores, GenerationRegistry registry, SerialWorker worker, Committer committer) {
     this.stores = stores;
     this.registry = registry;
-    this.worker = new SerialWorker(loop);
+    this.worker = worker;
     this.committer = committer;
   }
 

@@ -26,11 +26,11 @@ final class CopySource implements ChunkSource {
   private SortedStore.@Nullable Export export;
 
   CopySource(
-      List<TableLayout> layouts, boolean compressed, GenerationRegistry registry, EventLoop loop) {
+      List<TableLayout> layouts, boolean compressed, GenerationRegistry registry, SerialWorker worker) {
     this.compressed = compressed;
     this.layouts = layouts;
     this.registry = registry;
-    this.worker = new SerialWorker(loop);
+    this.worker = worker;
     this.remaining = new ArrayDeque<>(registry.retain(TableLayout.listGenerations(layouts)));
   }
 

@@ -11,18 +11,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class SerialWorker {
   private final EventLoop loop;
-  private boolean busy;
+  private final EventLoop.Pool pool; private boolean busy;
   private @Nullable Runnable cleanUp;
 
-  SerialWorker(EventLoop loop) {
-    this.loop = loop;
+  SerialWorker(EventLoop loop, EventLoop.Pool pool) { this.loop = loop; this.pool = pool;
   }
 
   /** Runs {@code work}. Its result is dropped if the worker has been closed by then. */
   <T> void run(Callable<T> work, Consumer<T> onResult) {
     busy = true;
     loop.offload(
-        EventLoop.Pool.STORAGE,
+        pool,
         work,
         result -> {
           busy = false;
@@ -45,7 +44,7 @@ final class SerialWorker {
     cleanUp =
         () ->
             loop.offload(
-                EventLoop.Pool.STORAGE,
+                pool,
                 () -> {
                   blockingCleanUp.run();
                   return onClosed;

@@ -114,12 +114,12 @@ public final class ShardStorage {
   }
 
   public ChunkSource exportCopy() {
-    return new CopySource(listLayouts(), false, registry, loop);
+    return new CopySource(listLayouts(), false, registry, new SerialWorker(loop, EventLoop.Pool.STORAGE));
   }
 
   /** As {@link #exportCopy}, trading CPU time for link bandwidth. */
   public ChunkSource exportCompressedCopy() {
-    return new CopySource(listLayouts(), true, registry, loop);
+    return new CopySource(listLayouts(), true, registry, createSiteCopyWorker());
   }
 
   /**
@@ -129,9 +129,7 @@ public final class ShardStorage {
     return new CopySink(
         stores,
         registry,
-        loop,
-        (layouts, onDurable) ->
-            writeCheckpoint(
+        new SerialWorker(loop, EventLoop.Pool.STORAGE), (layouts, onDurable) -> writeCheckpoint(
                 position,
                 layouts,
                 metadata,
@@ -151,9 +149,7 @@ public final class ShardStorage {
     return new CopySink(
         stores,
         registry,
-        loop,
-        (layouts, onDurable) ->
-            manifest.update(
+        createSiteCopyWorker(), (layouts, onDurable) -> manifest.update(
                 layouts,
                 current ->
                     destroyed ? current : current.withStagedCopy(position, layouts, keepThrough),
@@ -163,7 +159,7 @@ public final class ShardStorage {
   /** Exports the copy staged at {@code position}, or returns null if there is none. */
   public @Nullable ChunkSource exportStagedCopy(long position) {
     List<TableLayout> layouts = manifest.getDurable().stagedCopies().get(position);
-    return layouts == null ? null : new CopySource(layouts, false, registry, loop);
+    return layouts == null ? null : new CopySource(layouts, false, registry, createSiteCopyWorker());
   }
 
   /**
@@ -196,7 +192,9 @@ public final class ShardStorage {
         layouts, current -> current.withCheckpoint(position, layouts, metadata), onDurable);
   }
 
-  private TableStorage createTable(int tableId) {
+  private SerialWorker createSiteCopyWorker() { return new SerialWorker(loop, EventLoop.Pool.SITE_COPY); }
+
+private TableStorage createTable(int tableId) {
     TableLayout layout = TableLayout.create(tableId, registry.createName());
     TableStorage table = new TableStorage(layout, registry, loop);
     tables.put(tableId, table);

@@ -27,7 +27,7 @@ final class LatencyGovernorTest {
     for (int i = 0; i < 100; i++) {
       addSamples(5, 4 * BASELINE_NANOS, i % 2 == 0);
     }
-    assertThat(governor.getThreadShare()).isEqualTo(LatencyGovernor.THREAD_SHARE_MIN);
+    assertThat(governor.getThreadShare()).isEqualTo(1.5);
   }
 
   private void addSamples(int count, double latencyNanos, boolean working) {
