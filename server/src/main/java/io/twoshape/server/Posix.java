@@ -17,7 +17,7 @@ public final class Posix {
 
   private static final int SCHED_IDLE = 5;
 
-private static final MethodHandle KILL =
+  private static final MethodHandle KILL =
       linkFunction("kill", ValueLayout.JAVA_INT, ValueLayout.JAVA_INT);
 
   private Posix() {}
@@ -36,13 +36,21 @@ private static final MethodHandle KILL =
   }
 
   /** On Linux, moves the calling thread to SCHED_IDLE. If the kernel refuses, nothing changes. */
-public static void setIdleSchedulingPolicy() {
-  if (LINUX) {
-    invokeFunction(linkFunction("sched_setscheduler", ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.ADDRESS), 0, SCHED_IDLE, Arena.ofAuto().allocate(ValueLayout.JAVA_INT));
+  public static void setIdleSchedulingPolicy() {
+    if (LINUX) {
+      invokeFunction(
+          linkFunction(
+              "sched_setscheduler",
+              ValueLayout.JAVA_INT,
+              ValueLayout.JAVA_INT,
+              ValueLayout.ADDRESS),
+          0,
+          SCHED_IDLE,
+          Arena.ofAuto().allocate(ValueLayout.JAVA_INT));
+    }
   }
-}
 
-/** Replaces this process with {@code command}, keeping its pid and standard streams. */
+  /** Replaces this process with {@code command}, keeping its pid and standard streams. */
   public static void replaceProcess(List<String> command) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment arguments = arena.allocate(ValueLayout.ADDRESS, command.size() + 1L);

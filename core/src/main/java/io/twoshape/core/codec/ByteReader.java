@@ -77,6 +77,12 @@ public final class ByteReader {
     return Arrays.copyOfRange(buffer, start, offset);
   }
 
+  /** As {@link #readBytes}, without copying. */
+  public ByteSlice readSlice() {
+    int length = readVarInt();
+    return ByteSlice.of(buffer, skip(length), length);
+  }
+
   public String readString() {
     int length = readLength();
     return new String(buffer, skip(length), length, StandardCharsets.UTF_8);

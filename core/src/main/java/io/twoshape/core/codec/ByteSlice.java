@@ -5,6 +5,10 @@ import java.util.Arrays;
 
 /** A reusable view of a range of a byte array. It lets a scan pass rows without copying them. */
 public final class ByteSlice {
+  /** A decoded slice is a view of the input, so it suits no message whose buffer is reused. */
+  public static final Codec<ByteSlice> CODEC =
+      Codec.of(ByteWriter::writeSlice, ByteReader::readSlice);
+
   private static final byte[] EMPTY = new byte[0];
 
   private byte[] array = EMPTY;
@@ -13,8 +17,12 @@ public final class ByteSlice {
 
   /** Returns a view of all of {@code array}. */
   public static ByteSlice of(byte[] array) {
+    return of(array, 0, array.length);
+  }
+
+  public static ByteSlice of(byte[] array, int offset, int length) {
     ByteSlice slice = new ByteSlice();
-    slice.wrap(array, 0, array.length);
+    slice.wrap(array, offset, length);
     return slice;
   }
 

@@ -64,6 +64,12 @@ public final class ByteWriter {
     writeRaw(value, 0, value.length);
   }
 
+  /** As {@link #writeBytes}. */
+  public void writeSlice(ByteSlice value) {
+    writeVarLong(value.getLength());
+    writeRaw(value.getArray(), value.getOffset(), value.getLength());
+  }
+
   public void writeString(String value) {
     writeBytes(value.getBytes(StandardCharsets.UTF_8));
   }

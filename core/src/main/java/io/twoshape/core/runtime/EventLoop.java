@@ -28,8 +28,9 @@ public interface EventLoop {
     PREFETCH,
     /** Memtable flushes, compactions and file deletions. */
     COMPACTION,
-    /** Reading, compressing and storing a shard's copy for the other site. */ SITE_COPY,
-/** Backfill, verification and purge. */
+    /** Reading, compressing and storing a shard's copy for the other site. */
+    SITE_COPY,
+    /** Backfill, verification and purge. */
     BACKGROUND
   }
 

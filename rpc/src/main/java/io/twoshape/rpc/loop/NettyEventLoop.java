@@ -1,6 +1,5 @@
 package io.twoshape.rpc.loop;
 
-import java.util.concurrent.Executor;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -78,15 +78,20 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   private final SingleThreadIoEventLoop nettyLoop;
   private final Map<Pool, ExecutorService> pools = new EnumMap<>(Pool.class);
-  private final Map<Pool, Executor> externalPools; private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+  private final Map<Pool, Executor> externalPools;
+  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final Consumer<Throwable> onFatalError;
   private volatile boolean stopped;
 
   /** Creates a loop that passes the first exception that escapes a task to {@code onFatalError}. */
-  public NettyEventLoop(String name, Consumer<Throwable> onFatalError) { this(name, onFatalError, Map.of()); }
+  public NettyEventLoop(String name, Consumer<Throwable> onFatalError) {
+    this(name, onFatalError, Map.of());
+  }
 
-/** Creates a loop that uses the caller's {@code externalPools} instead of its own. */
-public NettyEventLoop(String name, Consumer<Throwable> onFatalError, Map<Pool, Executor> externalPools) { this.externalPools = externalPools;
+  /** Creates a loop that uses the caller's {@code externalPools} instead of its own. */
+  public NettyEventLoop(
+      String name, Consumer<Throwable> onFatalError, Map<Pool, Executor> externalPools) {
+    this.externalPools = externalPools;
     this.onFatalError = onFatalError;
     nettyLoop = new PacedLoop(name);
     int threadCount = Math.min(8, Runtime.getRuntime().availableProcessors());
@@ -95,7 +100,8 @@ public NettyEventLoop(String name, Consumer<Throwable> onFatalError, Map<Pool, E
     pools.put(Pool.PREFETCH, createPool(name + "-prefetch", PREFETCH_THREAD_COUNT));
 
     pools.put(Pool.COMPACTION, createPool(name + "-compaction", COMPACTION_THREAD_COUNT));
-    pools.put(Pool.SITE_COPY, createPool(name + "-copy", threadCount)); pools.put(Pool.BACKGROUND, createPool(name + "-background", threadCount));
+    pools.put(Pool.SITE_COPY, createPool(name + "-copy", threadCount));
+    pools.put(Pool.BACKGROUND, createPool(name + "-background", threadCount));
   }
 
   // Callers bound the queue: each waits for its results before it submits more.

@@ -1,11 +1,11 @@
 package io.twoshape.server.launcher;
 
-import io.twoshape.server.Posix;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.plan.SchemaFile;
 import io.twoshape.rpc.transport.LinkConditions;
 import io.twoshape.server.ClusterException;
+import io.twoshape.server.Posix;
 import io.twoshape.server.config.ClusterConfig;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.ClusterInitializer;

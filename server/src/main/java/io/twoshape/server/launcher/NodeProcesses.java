@@ -1,8 +1,8 @@
 package io.twoshape.server.launcher;
 
-import io.twoshape.server.Posix;
 import io.twoshape.server.ClusterException;
 import io.twoshape.server.Deadline;
+import io.twoshape.server.Posix;
 import io.twoshape.server.config.ClusterConfig;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.NodeEntry;

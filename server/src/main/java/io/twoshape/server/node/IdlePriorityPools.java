@@ -1,12 +1,12 @@
 package io.twoshape.server.node;
 
-import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Executor;
-import io.twoshape.core.runtime.EventLoop;
-import java.util.Map;
 import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.server.Posix;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 
 /**
  * Runs a store node's migration work on threads that any other thread preempts at once.

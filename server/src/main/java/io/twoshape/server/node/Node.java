@@ -1,6 +1,5 @@
 package io.twoshape.server.node;
 
-import java.util.Map;
 import io.netty.handler.codec.http.HttpMethod;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
@@ -84,7 +83,9 @@ public final class Node {
         directory.getCredentials().loadNodeCredentials(config, self.host());
     DataDirectory data =
         DataDirectory.open(directory.resolveDataDirectory(nodeId), config.clusterId(), nodeId);
-    NettyEventLoop loop = new NettyEventLoop("node", FatalErrors::haltNode, IdlePriorityPools.createPools(self.role()));
+    NettyEventLoop loop =
+        new NettyEventLoop(
+            "node", FatalErrors::haltNode, IdlePriorityPools.createPools(self.role()));
     NettyNetwork network =
         NettyNetwork.listen(loop, createIoLoops(self, loop), self.toNodeInfo(), credentials);
     LinkEmulation links = new LinkEmulation(directory);

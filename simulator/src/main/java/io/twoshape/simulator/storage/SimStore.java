@@ -100,7 +100,7 @@ final class SimStore implements SortedStore {
     SortedStore.Export export = store.beginExport();
     return new SortedStore.Export() {
       @Override
-      public byte @Nullable [] readChunk() {
+      public @Nullable ByteSlice readChunk() {
         requireOpen();
         return export.readChunk();
       }

@@ -3,7 +3,6 @@ package io.twoshape.store.lsm;
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.store.storage.SortedStore;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +15,7 @@ final class StoreExport implements SortedStore.Export {
   private final Cursor cursor;
   private final int chunkBytesMax;
   private final ByteWriter batch = new ByteWriter();
+  private final ByteWriter chunk = new ByteWriter();
   private int sentBytes;
 
   /** Takes over the caller's reference to {@code version}. */
@@ -26,7 +26,7 @@ final class StoreExport implements SortedStore.Export {
   }
 
   @Override
-  public byte @Nullable [] readChunk() {
+  public @Nullable ByteSlice readChunk() {
     if (sentBytes == batch.size()) {
       fillBatch();
     }
@@ -34,10 +34,11 @@ final class StoreExport implements SortedStore.Export {
     if (length == 0) {
       return null;
     }
-    byte[] chunk = Arrays.copyOfRange(batch.getBuffer(), sentBytes, sentBytes + length + 1);
+    chunk.clear();
+    chunk.writeRaw(batch.getBuffer(), sentBytes, length);
     sentBytes += length;
-    chunk[length] = (byte) (sentBytes == batch.size() ? 1 : 0);
-    return chunk;
+    chunk.writeBoolean(sentBytes == batch.size());
+    return ByteSlice.of(chunk.getBuffer(), 0, chunk.size());
   }
 
   @Override
@@ -51,14 +52,9 @@ final class StoreExport implements SortedStore.Export {
     // The margin lets a batch of ordinary rows fit one chunk.
     while (batch.size() < chunkBytesMax - chunkBytesMax / 16 && cursor.advance()) {
       if (!cursor.tombstone) {
-        writeSlice(cursor.key);
-        writeSlice(cursor.value);
+        batch.writeSlice(cursor.key);
+        batch.writeSlice(cursor.value);
       }
     }
-  }
-
-  private void writeSlice(ByteSlice slice) {
-    batch.writeVarLong(slice.getLength());
-    batch.writeRaw(slice.getArray(), slice.getOffset(), slice.getLength());
   }
 }

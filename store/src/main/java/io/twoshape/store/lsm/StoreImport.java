@@ -21,9 +21,10 @@ final class StoreImport implements SortedStores.Import {
   }
 
   @Override
-  public void writeChunk(byte[] chunk) {
-    batch.writeRaw(chunk, 0, chunk.length - 1);
-    if (chunk[chunk.length - 1] == 1) {
+  public void writeChunk(ByteSlice chunk) {
+    int length = chunk.getLength() - 1;
+    batch.writeRaw(chunk.getArray(), chunk.getOffset(), length);
+    if (chunk.getArray()[chunk.getOffset() + length] == 1) {
       ByteReader reader = new ByteReader(batch.getBuffer(), 0, batch.size());
       while (reader.hasRemaining()) {
         readSlice(reader, key);

@@ -6,7 +6,6 @@ package io.twoshape.store.maintenance;
  * otherwise.
  */
 final class LatencyGovernor {
-  
 
   private static final double INCREASE = 0.1;
   private static final double DECREASE_FACTOR = 0.7;
@@ -18,14 +17,18 @@ final class LatencyGovernor {
   private static final int SETTLING_SAMPLE_COUNT = 30;
 
   private final int threadCountMax;
-  /** Lets a migration finish on a node that is always busy. */ private final double threadShareMin;
 
-private double threadShare;
+  /** Lets a migration finish on a node that is always busy. */
+  private final double threadShareMin;
+
+  private double threadShare;
   private double baselineNanos;
   private long idleSampleCount = SETTLING_SAMPLE_COUNT;
 
   LatencyGovernor(int threadCountMax) {
-    this.threadCountMax = threadCountMax; this.threadShareMin = threadCountMax / 2.0; this.threadShare = threadShareMin;
+    this.threadCountMax = threadCountMax;
+    this.threadShareMin = threadCountMax / 2.0;
+    this.threadShare = threadShareMin;
   }
 
   double getThreadShare() {

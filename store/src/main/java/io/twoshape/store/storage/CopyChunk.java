@@ -1,5 +1,6 @@
 package io.twoshape.store.storage;
 
+import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.codec.Codec;
 import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.codec.Tag;
@@ -16,12 +17,12 @@ sealed interface CopyChunk {
   record Layouts(List<TableLayout> tables) implements CopyChunk {}
 
   @Tag(2)
-  record Data(byte[] content) implements CopyChunk {}
+  record Data(ByteSlice content) implements CopyChunk {}
 
   @Tag(3)
   record EndOfGeneration() implements CopyChunk {}
 
   /** {@link Data} as a Zstandard frame, for the link between the sites. */
   @Tag(4)
-  record CompressedData(byte[] frame) implements CopyChunk {}
+  record CompressedData(int contentLength, ByteSlice frame) implements CopyChunk {}
 }

@@ -1,8 +1,6 @@
 package io.twoshape.store.storage;
 
-import com.github.luben.zstd.Zstd;
 import io.twoshape.core.runtime.ChunkSink;
-import io.twoshape.core.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -20,10 +18,12 @@ final class CopySink implements ChunkSink {
   private final SerialWorker worker;
   private final Committer committer;
   private final Deque<String> remaining = new ArrayDeque<>();
+  private final ChunkCompressor compressor = new ChunkCompressor();
   private List<TableLayout> layouts = List.of();
   private SortedStores.@Nullable Import currentImport;
 
-  CopySink(SortedStores stores, GenerationRegistry registry, SerialWorker worker, Committer committer) {
+  CopySink(
+      SortedStores stores, GenerationRegistry registry, SerialWorker worker, Committer committer) {
     this.stores = stores;
     this.registry = registry;
     this.worker = worker;
@@ -77,7 +77,7 @@ final class CopySink implements ChunkSink {
     switch (chunk) {
       case CopyChunk.Layouts _ -> {}
       case CopyChunk.Data data -> openImport().writeChunk(data.content());
-      case CopyChunk.CompressedData data -> openImport().writeChunk(Zstd.decompress(data.frame()));
+      case CopyChunk.CompressedData data -> openImport().writeChunk(compressor.decompress(data));
       case CopyChunk.EndOfGeneration _ -> {
         openImport().finish();
         closeImport();

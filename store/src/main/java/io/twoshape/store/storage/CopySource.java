@@ -1,8 +1,8 @@
 package io.twoshape.store.storage;
 
-import com.github.luben.zstd.Zstd;
+import io.twoshape.core.codec.ByteSlice;
+import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.core.runtime.ChunkSource;
-import io.twoshape.core.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -15,18 +15,22 @@ import org.jspecify.annotations.Nullable;
  * layouts, which the receiver's log replay overwrites.
  */
 final class CopySource implements ChunkSource {
-  private static final int COMPRESSION_LEVEL = 1;
 
   private final List<TableLayout> layouts;
   private final boolean compressed;
   private final GenerationRegistry registry;
   private final SerialWorker worker;
   private final Deque<Generation> remaining;
+  private final ChunkCompressor compressor = new ChunkCompressor();
+  private final ByteWriter output = new ByteWriter();
   private boolean layoutsSent;
   private SortedStore.@Nullable Export export;
 
   CopySource(
-      List<TableLayout> layouts, boolean compressed, GenerationRegistry registry, SerialWorker worker) {
+      List<TableLayout> layouts,
+      boolean compressed,
+      GenerationRegistry registry,
+      SerialWorker worker) {
     this.compressed = compressed;
     this.layouts = layouts;
     this.registry = registry;
@@ -36,7 +40,7 @@ final class CopySource implements ChunkSource {
 
   @Override
   public void readNext(Consumer<Optional<byte[]>> onChunk) {
-    worker.run(() -> Optional.ofNullable(readChunk()).map(CopyChunk.CODEC::encode), onChunk);
+    worker.run(() -> Optional.ofNullable(readChunk()).map(this::encodeChunk), onChunk);
   }
 
   @Override
@@ -55,14 +59,18 @@ final class CopySource implements ChunkSource {
       }
       export = remaining.removeFirst().getStore().beginExport();
     }
-    byte[] content = export.readChunk();
+    ByteSlice content = export.readChunk();
     if (content != null) {
-      return compressed
-          ? new CopyChunk.CompressedData(Zstd.compress(content, COMPRESSION_LEVEL))
-          : new CopyChunk.Data(content);
+      return compressed ? compressor.compress(content) : new CopyChunk.Data(content);
     }
     closeExport();
     return new CopyChunk.EndOfGeneration();
+  }
+
+  private byte[] encodeChunk(CopyChunk chunk) {
+    output.clear();
+    CopyChunk.CODEC.write(output, chunk);
+    return output.toByteArray();
   }
 
   private void closeExport() {

@@ -11,10 +11,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class SerialWorker {
   private final EventLoop loop;
-  private final EventLoop.Pool pool; private boolean busy;
+  private final EventLoop.Pool pool;
+  private boolean busy;
   private @Nullable Runnable cleanUp;
 
-  SerialWorker(EventLoop loop, EventLoop.Pool pool) { this.loop = loop; this.pool = pool;
+  SerialWorker(EventLoop loop, EventLoop.Pool pool) {
+    this.loop = loop;
+    this.pool = pool;
   }
 
   /** Runs {@code work}. Its result is dropped if the worker has been closed by then. */

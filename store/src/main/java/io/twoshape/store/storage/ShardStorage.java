@@ -114,7 +114,8 @@ public final class ShardStorage {
   }
 
   public ChunkSource exportCopy() {
-    return new CopySource(listLayouts(), false, registry, new SerialWorker(loop, EventLoop.Pool.STORAGE));
+    return new CopySource(
+        listLayouts(), false, registry, new SerialWorker(loop, EventLoop.Pool.STORAGE));
   }
 
   /** As {@link #exportCopy}, trading CPU time for link bandwidth. */
@@ -129,7 +130,9 @@ public final class ShardStorage {
     return new CopySink(
         stores,
         registry,
-        new SerialWorker(loop, EventLoop.Pool.STORAGE), (layouts, onDurable) -> writeCheckpoint(
+        new SerialWorker(loop, EventLoop.Pool.STORAGE),
+        (layouts, onDurable) ->
+            writeCheckpoint(
                 position,
                 layouts,
                 metadata,
@@ -149,7 +152,9 @@ public final class ShardStorage {
     return new CopySink(
         stores,
         registry,
-        createSiteCopyWorker(), (layouts, onDurable) -> manifest.update(
+        createSiteCopyWorker(),
+        (layouts, onDurable) ->
+            manifest.update(
                 layouts,
                 current ->
                     destroyed ? current : current.withStagedCopy(position, layouts, keepThrough),
@@ -159,7 +164,9 @@ public final class ShardStorage {
   /** Exports the copy staged at {@code position}, or returns null if there is none. */
   public @Nullable ChunkSource exportStagedCopy(long position) {
     List<TableLayout> layouts = manifest.getDurable().stagedCopies().get(position);
-    return layouts == null ? null : new CopySource(layouts, false, registry, createSiteCopyWorker());
+    return layouts == null
+        ? null
+        : new CopySource(layouts, false, registry, createSiteCopyWorker());
   }
 
   /**
@@ -192,9 +199,11 @@ public final class ShardStorage {
         layouts, current -> current.withCheckpoint(position, layouts, metadata), onDurable);
   }
 
-  private SerialWorker createSiteCopyWorker() { return new SerialWorker(loop, EventLoop.Pool.SITE_COPY); }
+  private SerialWorker createSiteCopyWorker() {
+    return new SerialWorker(loop, EventLoop.Pool.SITE_COPY);
+  }
 
-private TableStorage createTable(int tableId) {
+  private TableStorage createTable(int tableId) {
     TableLayout layout = TableLayout.create(tableId, registry.createName());
     TableStorage table = new TableStorage(layout, registry, loop);
     tables.put(tableId, table);

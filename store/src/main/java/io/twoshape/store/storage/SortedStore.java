@@ -39,8 +39,8 @@ public interface SortedStore extends AutoCloseable {
 
   /** The store's files as opaque chunks of at most 512 KiB. */
   interface Export extends AutoCloseable {
-    /** Returns null after the last chunk. */
-    byte @Nullable [] readChunk();
+    /** Returns a slice that is valid until the next call, or null after the last chunk. */
+    @Nullable ByteSlice readChunk();
 
     @Override
     void close();

@@ -1,5 +1,6 @@
 package io.twoshape.store.storage;
 
+import io.twoshape.core.codec.ByteSlice;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 public interface SortedStores {
   /** Receives the chunks of a {@link SortedStore.Export}. */
   interface Import extends AutoCloseable {
-    void writeChunk(byte[] chunk);
+    void writeChunk(ByteSlice chunk);
 
     /** Makes the store durable and ready to open. */
     void finish();

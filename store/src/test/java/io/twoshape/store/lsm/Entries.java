@@ -55,8 +55,8 @@ final class Entries {
   static SortedStore copyStore(SortedStore source, SortedStores stores, String name) {
     try (SortedStore.Export export = source.beginExport();
         SortedStores.Import target = stores.beginImport(name)) {
-      for (byte[] chunk = export.readChunk(); chunk != null; chunk = export.readChunk()) {
-        assertThat(chunk.length).isLessThanOrEqualTo(512 << 10);
+      for (ByteSlice chunk = export.readChunk(); chunk != null; chunk = export.readChunk()) {
+        assertThat(chunk.getLength()).isLessThanOrEqualTo(512 << 10);
         target.writeChunk(chunk);
       }
       target.finish();

@@ -1,0 +1,43 @@
+package io.twoshape.store.storage;
+
+import com.github.luben.zstd.Zstd;
+import io.twoshape.core.codec.ByteSlice;
+
+/** Applies Zstandard to the chunks of one copy. Each result is valid until the next call. */
+final class ChunkCompressor {
+  private static final int LEVEL = 1;
+
+  private byte[] buffer = new byte[0];
+
+  CopyChunk.CompressedData compress(ByteSlice content) {
+    reserveBuffer(Math.toIntExact(Zstd.compressBound(content.getLength())));
+    long length =
+        Zstd.compressByteArray(
+            buffer,
+            0,
+            buffer.length,
+            content.getArray(),
+            content.getOffset(),
+            content.getLength(),
+            LEVEL);
+    return new CopyChunk.CompressedData(content.getLength(), sliceBuffer(length));
+  }
+
+  ByteSlice decompress(CopyChunk.CompressedData data) {
+    reserveBuffer(data.contentLength());
+    ByteSlice frame = data.frame();
+    return sliceBuffer(
+        Zstd.decompressByteArray(
+            buffer, 0, buffer.length, frame.getArray(), frame.getOffset(), frame.getLength()));
+  }
+
+  private void reserveBuffer(int length) {
+    if (buffer.length < length) {
+      buffer = new byte[length];
+    }
+  }
+
+  private ByteSlice sliceBuffer(long length) {
+    return ByteSlice.of(buffer, 0, Math.toIntExact(length));
+  }
+}
