@@ -18,7 +18,11 @@ The cost is the one that any group has: while one of three voters is dead, a res
 Only a swap of voters and learners promotes a failed node, and only while a majority of the new voters is healthy. A replacement at the
 same site waits for the new node. It used to remove the old one anyway, which left two voters.
 
-Tests: `MembershipChangeTest.swapWithTwoFailedLearnersStillToleratesTwoEmptyDisks`, `CutoverTest.deadControlNodeAtEachSiteBlocksNoSwitch`,
+**The first fix had a bug**, found by 1 of 20,000 seeds of the Raft simulation. It promoted a failed learner that had never received an entry. One lost disk
+then made a majority of empty logs, which waits for the operator. A configuration now names the learners that have never caught up, and a swap waits for those.
+The leader's own memory would not do: after an election, every dead learner would look new.
+
+Tests: `MembershipChangeTest.swapWithTwoFailedLearnersStillToleratesTwoEmptyDisks` and `swapWaitsForALearnerThatHasNeverCaughtUp`, `CutoverTest.deadControlNodeAtEachSiteBlocksNoSwitch`,
 `PlacementTest.controlVoterIsNotRemovedWhileItsReplacementIsDown`.
 
 ## A replaced voter revived its membership (seed 3484)

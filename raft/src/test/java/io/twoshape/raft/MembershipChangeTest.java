@@ -96,4 +96,18 @@ class MembershipChangeTest {
     sites.awaitConvergence();
     assertThat(sites.getReplica(6).getCommandCount()).isEqualTo(1);
   }
+
+  @Test
+  void swapWaitsForALearnerThatHasNeverCaughtUp() {
+    cluster.network.isolate(6);
+    cluster.setTarget(new Membership(List.of(4, 5, 6), List.of(1, 2, 3)), 0);
+    cluster.world.runFor(SETTLE_TIME);
+    cluster.commitCommands(1);
+
+    cluster.getNode(4).restartOn(cluster.world.createDisk());
+    cluster.network.heal();
+
+    cluster.awaitConvergence();
+    assertThat(cluster.getReplica(6).getCommandCount()).isEqualTo(1);
+  }
 }

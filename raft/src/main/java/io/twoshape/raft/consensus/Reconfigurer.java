@@ -68,11 +68,12 @@ final class Reconfigurer {
       return;
     }
     Configuration next =
-        goal.planNextChange(
-            current,
-            node.nodeId,
-            leader::isHealthy,
-            id -> !log.hasConfigurationAfter(leader.getMatchIndex(id)));
+        new MembershipPlanner(
+                goal,
+                current,
+                leader::isHealthy,
+                id -> !log.hasConfigurationAfter(leader.getMatchIndex(id)))
+            .planNextChange(node.nodeId);
     if (next != null) {
       leader.appendConfiguration(next);
     }

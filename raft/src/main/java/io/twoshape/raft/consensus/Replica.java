@@ -75,7 +75,7 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
       hardState.storeVote(log.getLastPosition().term(), node.nodeId);
     }
     if (bootstrap != null && log.getLastIndex() == 0) {
-      log.storeEntry(1, Entry.createChange(0, new Configuration(bootstrap, 0, 0)));
+      log.storeEntry(1, Entry.createChange(0, new Configuration(bootstrap, 0, 0, List.of())));
     }
   }
 

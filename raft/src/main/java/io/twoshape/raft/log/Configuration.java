@@ -11,10 +11,15 @@ import java.util.stream.Stream;
  * @param changingVoterId the voter that this change removes or the next one adds, or 0. The next
  *     change clears it, so a restarted replica knows without a commit index who may be in a quorum.
  * @param targetVersion the version of the target that this change works toward
+ * @param joiningLearnerIds the learners that have never caught up, and so may have an empty log
  */
-public record Configuration(Membership membership, int changingVoterId, long targetVersion) {
+public record Configuration(
+    Membership membership,
+    int changingVoterId,
+    long targetVersion,
+    List<Integer> joiningLearnerIds) {
   public static final Configuration EMPTY =
-      new Configuration(new Membership(List.of(), List.of()), 0, 0);
+      new Configuration(new Membership(List.of(), List.of()), 0, 0, List.of());
 
   /**
    * Returns the nodes that the group still depends on. A voter that is being removed counts as a
