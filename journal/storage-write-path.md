@@ -1,5 +1,7 @@
 # The cost of writing rows to RocksDB
 
+RocksDB has since been [replaced](storage-engine.md). This code was last in b7695b9.
+
 Import was bound by the nodes' event loops, and most of a rewrite's cost was outside translation
 ([bulk-commands.md](bulk-commands.md)). All figures are from 8 cores of a machine whose other cores were in use.
 
