@@ -36,7 +36,8 @@ class Checker:
     def __init__(self, records):
         by_type = group_by(records, "type")
         self.attempts, self.commands = by_type["attempt"], by_type["command"]
-        self.faults = by_type["fault"]
+        self.faults, self.scans = by_type["fault"], by_type["scan"]
+        self.file_searches = by_type["v1_files"]
         self.epochs = {epoch["number"]: epoch for epoch in by_type["epochs"][0]["epochs"]}
         self.discard_epoch = next(previous["epoch"] + 1 for previous, command
                                   in zip(self.commands, self.commands[1:])
@@ -61,6 +62,11 @@ class Checker:
                 reply = dict(attempt["reply"])
                 for row in reply.pop("rows", [{"key": attempt["key"]}]):
                     yield {**attempt, "key": row["key"], "reply": {**reply, **row}}
+        written_keys = {attempts[0]["key"] for attempts in self.attempts_by_write.values()}
+        for scan in self.scans:  # A row that a scan omits must be absent at some time during it.
+            for key in written_keys - set(scan["keys"]):
+                yield {"type": "scan", "start": scan["start"], "end": scan["end"], "key": key,
+                       "reply": {}, "etag": None}
 
     def find_applied_writes(self):
         yield from self.find_answers((200,))
@@ -155,9 +161,21 @@ class Checker:
                 if self.switch_write_seconds[-1] > PAUSE_SECONDS_MAX:
                     yield "long_pause", write
 
+    def check_scans(self):
+        for scan in self.scans:
+            if repeated_keys := [key for key, count in Counter(scan["keys"]).items() if count > 1]:
+                yield "repeated_key", {**scan, "keys": repeated_keys}
+
+    def check_purge(self):
+        """The search before contract must find files, or the one after it proves nothing."""
+        for search in self.file_searches:
+            if bool(search["paths"]) == search["is_purged"]:
+                yield "wrong_v1_files", search
+
     def find_violations(self):
         return [*self.check_rows(), *self.check_retries(), *self.check_epochs(),
-                *self.check_statuses(), *self.check_pauses()]
+                *self.check_statuses(), *self.check_pauses(), *self.check_scans(),
+                *self.check_purge()]
 
     def summarize_coverage(self):
         seals = [number for number, epoch in self.epochs.items() if epoch["sealed"]]
@@ -166,6 +184,7 @@ class Checker:
             "applied writes by phase": Counter(
                 self.epochs[write["reply"]["epoch"]]["phase"] for write in self.writes),
             "row observations": len(self.observations),
+            "complete scans": len(self.scans),
             "writes sent more than once": sum(
                 len(attempts) > 1 for attempts in self.attempts_by_write.values()),
             "faults": Counter(fault["name"] for fault in self.faults),

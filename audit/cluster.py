@@ -7,7 +7,8 @@ import random
 import subprocess
 import time
 import uuid
-from contextlib import closing
+from contextlib import closing, suppress
+from pathlib import Path
 
 ROUND_TRIP_MICROS = 20_000
 NO_REPLY = 0
@@ -43,7 +44,7 @@ class Cluster:
 
     def start_cluster(self, shard_count):
         self.run_cli("cluster", "start", "--shards", shard_count, "--nodes-per-site", 4,
-                     "--link-rtt", f"{ROUND_TRIP_MICROS // 1000}ms", "--set", "memory_mib=768")
+                     "--link-rtt", f"{ROUND_TRIP_MICROS // 1000}ms", "--set", "memory_mib=512")
         self.nodes = self.read_nodes()
         self.app_token = (self.directory / "app.token").read_text().strip()
         self.operator_token = (self.directory / "operator.token").read_text().strip()
@@ -61,6 +62,16 @@ class Cluster:
     def find_node_ids(self, role=None, site=None):
         return [node["id"] for node in self.nodes.values()
                 if role in (None, node["role"]) and site in (None, node["site"])]
+
+    def search_row_files(self, pattern):
+        """Returns the paths of all store nodes' row files whose content matches pattern."""
+        paths = []
+        for node_id in self.find_node_ids("store"):
+            for path in Path(self.nodes[node_id]["data_directory"], "rows").iterdir():
+                with suppress(FileNotFoundError):
+                    if pattern.search(path.read_bytes()):
+                        paths.append(str(path))
+        return paths
 
     def send_signal(self, node_id, signal_number):
         os.kill(self.read_nodes()[node_id]["pid"], signal_number)

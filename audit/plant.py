@@ -55,6 +55,19 @@ class Planter:
                             reply={"epoch": rollback["epoch"]})
         return "missing_row"
 
+    def plant_row_omitted_by_scan(self):
+        self.checker.scans[-1]["keys"].remove(UNRETRIED_KEY)
+        return "missing_row"
+
+    def plant_row_scanned_twice(self):
+        self.checker.scans[-1]["keys"].append(UNRETRIED_KEY)
+        return "repeated_key"
+
+    def plant_unpurged_file(self):
+        before_purge, after_purge = self.checker.file_searches
+        after_purge["paths"] = before_purge["paths"][:1]
+        return "wrong_v1_files"
+
     def plant_disagreeing_shapes(self):
         self.find_attempt(method="GET", shape="v2", status=200)["reply"]["row"]["city"] = "Salem"
         return "wrong_value"

@@ -2,6 +2,7 @@
 """Records a whole migration under faults on a new local cluster, and checks the history."""
 
 import argparse
+import multiprocessing
 import sys
 import threading
 import time
@@ -13,10 +14,13 @@ from pathlib import Path
 from check import report_history
 from cluster import Cluster, wait_until
 from faults import FaultInjector
-from workload import COLD_KEYS, HOT_KEYS, UNRETRIED_KEYS, Client, Recorder, generate_address
+from workload import (COLD_KEYS, HOT_KEYS, LARGE_KEYS, UNRETRIED_KEYS, V1_ADDRESS, Client, Recorder,
+                      generate_address)
 
 ROOT = Path(__file__).resolve().parent.parent
 CLIENT_COUNT = 48
+LARGE_ROW_CLIENT_COUNT = 16
+PURGE_TIMEOUT_SECONDS = 30
 
 
 @contextmanager
@@ -36,6 +40,27 @@ def repeat_in_background(actions):
             stopped.set()
             for future in futures:
                 future.result()
+
+
+@contextmanager
+def repeat_in_subprocess(actions):
+    """As repeat_in_background, so that these actions and others share no interpreter lock."""
+    context = multiprocessing.get_context("fork")
+    stopped = context.Event()
+
+    def repeat_actions():
+        with repeat_in_background(actions):
+            stopped.wait()
+
+    process = context.Process(target=repeat_actions)
+    process.start()
+    try:
+        yield
+    finally:
+        stopped.set()
+        process.join()
+    if process.exitcode:
+        raise RuntimeError(f"client process {process.pid} exited with {process.exitcode}")
 
 
 class Audit:
@@ -64,8 +89,16 @@ class Audit:
             list(executor.map(visit_partition, range(len(self.bulk_clients)), self.bulk_clients))
 
     def read_all_rows(self, *shapes):
-        self.visit_keys(HOT_KEYS + COLD_KEYS + UNRETRIED_KEYS,
+        self.visit_keys(HOT_KEYS + COLD_KEYS + LARGE_KEYS + UNRETRIED_KEYS,
                         lambda client, key: [client.read_row(key, shape) for shape in shapes])
+
+    def record_v1_files(self, is_purged):
+        """After the purge, this waits for the replicas that had a fault during it."""
+        start = time.monotonic()
+        while ((paths := self.cluster.search_row_files(V1_ADDRESS)) and is_purged
+               and time.monotonic() < start + PURGE_TIMEOUT_SECONDS):
+            time.sleep(1)
+        self.recorder.append_record("v1_files", start, is_purged=is_purged, paths=paths)
 
     def advance_to_read_flip(self):
         plan = ROOT / "examples/split-address.yaml"
@@ -89,7 +122,7 @@ class Audit:
                        partial(self.faults.inject_node_fault, "store", "b")]
         all_faults = [*node_faults, self.faults.inject_link_fault]
         drained_id = self.cluster.find_node_ids("store", "a")[0]
-        self.run_command("throttle", rows_per_second_max=400)
+        self.run_command("throttle", rows_per_second_max=1200)
         with repeat_in_background(all_faults):
             self.advance_to_read_flip()
             self.run_command("advance", to="site-cutover", is_switch=True)
@@ -106,12 +139,14 @@ class Audit:
         with repeat_in_background(node_faults):
             self.switch_sites(self.switch_seconds)
         self.faults.restart_site("a")
+        self.record_v1_files(is_purged=False)
         with repeat_in_background(all_faults):
             self.run_command("advance", to="site-cutover", is_switch=True)
             self.read_all_rows("v1", "v2")
             self.run_command("verify")
             self.run_command("advance", to="contract", force=True)
             self.run_command("detach")
+        self.record_v1_files(is_purged=True)
         self.faults.kill_site("a")
         self.faults.restart_site("b")
         time.sleep(2)
@@ -119,9 +154,14 @@ class Audit:
     def record_history(self):
         self.visit_keys(COLD_KEYS, lambda client, key:
                         client.write_row("PUT", key, "v1", generate_address("v1")))
-        clients = [Client(f"client{index}", self.cluster, self.recorder)
-                   for index in range(CLIENT_COUNT)]
-        with repeat_in_background([client.run_random_operation for client in clients]):
+        self.visit_keys(LARGE_KEYS, Client.write_large_row)
+        create_client = partial(Client, cluster=self.cluster, recorder=self.recorder)
+        small_row_actions = [create_client(f"client{index}").run_random_operation
+                             for index in range(CLIENT_COUNT)]
+        large_row_actions = [create_client(f"large{index}").run_large_row_operation
+                             for index in range(LARGE_ROW_CLIENT_COUNT)]
+        with (repeat_in_subprocess(small_row_actions), repeat_in_subprocess(large_row_actions),
+              repeat_in_subprocess([create_client("scanner").scan_table])):
             self.run_migration()
         self.read_all_rows("v1", "v2")
         entries = wait_until(lambda: self.cluster.call_control_leader("GET", "/v1/history"),
@@ -145,7 +185,7 @@ def main():
     cluster = Cluster(options.executable.resolve(), options.output_directory.resolve() / "cluster")
     try:
         cluster.start_cluster(options.shards)
-        with history_path.open("w") as file:
+        with history_path.open("ab", buffering=0) as file:
             Audit(cluster, Recorder(file), options.switch_seconds).record_history()
     finally:
         cluster.run_cli("cluster", "stop")

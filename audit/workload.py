@@ -1,9 +1,10 @@
 """HTTP clients that record every request and reply. They evaluate nothing."""
 
+import hashlib
 import itertools
 import json
 import random
-import threading
+import re
 import time
 import uuid
 from urllib.parse import urlencode
@@ -12,22 +13,32 @@ from cluster import NO_REPLY, send_request
 
 HOT_KEYS = [f"hot-{index}" for index in range(12)]
 COLD_KEYS = [f"cold-{index}" for index in range(1200)]
+# These rows average 16 KB, so the storage engine flushes and compacts during the faults.
+LARGE_KEYS = [f"large-{index}" for index in range(2400)]
 # These rows get only unconditional PUTs, so an unknown outcome affects no later write's result.
 UNRETRIED_KEYS = [f"unretried-{index}" for index in range(4)]
 CITIES = [("Portland", "OR", "97205"), ("Seattle", "WA", "98101"), ("Boston", "MA", "02108")]
+# Only the v1 address has a space before the postal code.
+V1_ADDRESS = re.compile(rb" (?i:or 97205|wa 98101|ma 02108)")
+PADDING = re.compile(r'"[0-9a-f]{1000,}"')
 REQUEST_TIMEOUT_SECONDS = 5
 RETRY_TIMEOUT_SECONDS = 120
 
 
 class Recorder:
+    """Appends records to the history, with a digest in place of each large value.
+
+    The file must be unbuffered and in append mode, because threads and processes share it.
+    """
+
     def __init__(self, file):
         self.file = file
-        self.lock = threading.Lock()
 
     def append_record(self, record_type, start, **fields):
         record = {"type": record_type, "start": start, "end": time.monotonic(), **fields}
-        with self.lock:
-            self.file.write(json.dumps(record) + "\n")
+        line = PADDING.sub(lambda match: f'"{hashlib.sha256(match[0].encode()).hexdigest()}"',
+                           json.dumps(record))
+        self.file.write(f"{line}\n".encode())
         return record
 
 
@@ -102,6 +113,32 @@ class Client:
             self.write_row("PUT", key, shape, columns, {"If-Match": read["etag"]})
         else:
             self.write_row("PUT", key, shape, generate_address(shape), {"If-None-Match": "*"})
+
+    def write_large_row(self, key, shape="v1"):
+        padding = random.randbytes(500 + int(30_000 * random.random() ** 3)).hex()
+        self.write_row("PUT", key, shape, {**generate_address(shape), "recipient": padding})
+
+    def run_large_row_operation(self):
+        key, shape = random.choice(LARGE_KEYS), random.choice(["v1", "v2"])
+        match random.choices(["put", "read", "delete"], [7, 2, 1])[0]:
+            case "put":
+                self.write_large_row(key, shape)
+            case "read":
+                self.read_row(key, shape)
+            case "delete":
+                self.write_row("DELETE", key, shape)
+
+    def scan_table(self):
+        """Reads every page, and records the keys in the order of their arrival."""
+        time.sleep(random.uniform(3, 10))
+        start, keys = time.monotonic(), []
+        request = {"method": "GET", "key": None, "shape": None, "cursor": None}
+        while (page := self.send_until_answered(request))["status"] == 200:
+            keys += [row["key"] for row in page["reply"]["rows"]]
+            request["cursor"] = page["reply"].get("next_cursor")
+            if not request["cursor"]:
+                self.recorder.append_record("scan", start, keys=keys)
+                return
 
     def run_random_operation(self):
         key = (random.choice(COLD_KEYS) if random.random() < 0.1

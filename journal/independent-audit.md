@@ -18,7 +18,8 @@ misreadings. A model that wrote none of them built [audit/](../audit/README.md) 
 | Saving an unchanged address leaves the other shape alone | Yes. Every generated address changes in a round trip. |
 | A 503 was not applied | Yes, for writes without an `Idempotency-Key`. |
 | Each phase's readable, writable and default shapes | Yes. |
-| Unparsed addresses, failed translations, other plan operations, evicted keys, purged files | No. |
+| A scan returns each row once; no row file keeps a purged address | Yes, since the [second audit](#second-audit-after-the-new-storage-engine). |
+| Unparsed addresses, failed translations, other plan operations, evicted keys | No. |
 
 ## Design
 
@@ -93,3 +94,57 @@ These were reviewed by reading.
 
 A second reader checked the change to `is_status_allowed`: it accepts a refusal only if that attempt or an earlier one of the same write carried an epoch in
 which the shape was not writable, which is what a recorded final refusal means.
+
+## Second audit: after the new storage engine
+
+After b38477a, the storage engine, translation, the transport's threads, the client router and parts of Raft were replaced.
+Another model that wrote none of them read the changes and repeated the audit.
+
+### The audit was too small
+
+Its 1,216 rows were about 0.2 MB, so each store was one section of one run. It now also has 2,400 rows of 16 KB on average, at the
+minimum `memory_mib`. Polling the directories during one run showed 1,528 run files and 303 compactions. Two checks were added for
+what a new engine can break: whole scans (`missing_row`, `repeated_key`), and purged addresses in row files (`wrong_v1_files`).
+
+### Runs
+
+Each run draws new random numbers. All used ten cores; "shared" means that builds and simulations kept them overloaded.
+
+| Commit | Cores | Shards | Requests | Faults | Switches (aborted) | Slowest write in a switch | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| ad69893 | Shared | 6 | 131,861 | 142 | 51 (4) | 2.06 s | One `long_pause` |
+| 607f6fe | Shared | 6 | 243,730 | 106 | 63 (4) | 1.85 s | 0 |
+
+**The `long_pause`.** The write took eight attempts over three consecutive switches. It spent 1.03 s waiting for nodes, at most 0.71 s
+at a time, and 1.03 s in the audit's client, of which 0.25 s were its backoff. All 65 clients shared one Python interpreter lock, which the
+large rows now kept busy, and the auditor ran a second cluster on the same cores. The clients now run in three processes,
+which nearly doubled the requests of a run. The limit and the check are unchanged.
+
+### Findings
+
+**Snapshots kept unbounded memory.** A verification's snapshots keep each shard's memtable after its flush, and the budget did not count those.
+With 12 shards, `memory_mib=512`, a paused verification and 18 MB of writes to one key after another, two of three nodes ran out of direct
+memory and writes timed out. The engine's author had found it too. With 25e4019, the same steps apply every write.
+
+Doubts that were tried and not confirmed:
+
+| Doubt | Experiment | Result |
+| --- | --- | --- |
+| A recycled file keeps purged addresses | Search every file of a cluster with 600,000 rows | 72 row files had one before contract, and none when detach returned. No file of any kind had one 15 s later. |
+| The address parser's reused buffers make a result depend on the previous text, so that replicas diverge | 3,000,000 mutated addresses through the old and the new parser, on one thread | 793,057 parsed; no difference and no exception |
+
+Reading found no race in the engine's reference counts, reservations and file recycling, in the hand-over of sockets to I/O threads, or in
+the per-thread translation buffers. Reading cannot exclude one.
+
+### Review of changed tests
+
+| Change | Verdict |
+| --- | --- |
+| A former member no longer counts as damaged | Stricter. It reverts the weakening noted above. |
+| The simulator runs the production engine | Stricter overall: faults reach the real files, and `PURGED_COLUMNS` reads spare files too. A crash now keeps a prefix of a store's writes and not any subset, which is what this engine does. |
+| The simulator opens stores with `openVerified` | As strict as before. Production opens them lazily, so corruption that a later read finds is covered only by `LsmCorruptionTest`, `ShardStorageTest` and `SelfRepairIT`. |
+| `HashStateMachine` allows a checkpoint while it awaits a snapshot | Follows the changed contract of `requireSnapshot`. `ShardReplica` changes nothing before that call, so the checkpoint is of a valid state. |
+| `deadControlNodeAtEachSiteBlocksNoSwitch` restarts no node | Stricter: the voters must move while that node is dead. |
+| `SelfRepairIT`, `ShardStorageTest` | The same faults on the new files |
+| The checker's `IncrementalSearch` | Sound. `Replay` validates each step, no write is used twice, and a failure leads to the full search. |
+| The checker's digests from the wire form | As strict: still 32 bits per value, and now including its type |
