@@ -1,11 +1,13 @@
 package io.twoshape.server.launcher;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.server.config.ClusterConfig;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.MemoryBudget;
 import io.twoshape.server.config.NodeEntry;
 import io.twoshape.server.rehearsal.RehearsalTrigger;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -77,7 +79,10 @@ final class NodeCommandLine {
     }
     // ZGC's heap is shared memory, which Linux by default gives no huge pages. See
     // journal/data-path.md.
-    long initialHeapBytes = node.role() == NodeInfo.Role.STORE ? memory.heapBytes() / 4 : 64 << 20;
+    long initialHeapBytes =
+        node.role() == NodeInfo.Role.STORE
+            ? computeInitialHeapBytes(colocatedCount, memory)
+            : 64 << 20;
     return List.of(
         "-XX:+UseG1GC",
         "-XX:+UseTransparentHugePages",
@@ -86,15 +91,24 @@ final class NodeCommandLine {
         // The event loops mostly wait for memory.
         "-XX:+UseCompactObjectHeaders",
         "-XX:AllocatePrefetchDistance=512",
-        "-Xmn" + initialHeapBytes / 2,
-        // Each phase takes new branches. Code that assumed otherwise would be compiled again under
-        // load.
-        "-XX:PerMethodTrapLimit=0",
-        "-XX:PerBytecodeTrapLimit=0",
+        // A pause takes as long with a large young generation, and is rarer.
+        "-Xmn" + initialHeapBytes * 3 / 4,
+        "-XX:" + (colocatedCount <= coreCount ? "+" : "-") + "AlwaysPreTouch",
+        // Each phase takes new branches, so code that speculates is compiled again under load.
+        // A limit of 0 would also disable intrinsics.
+        "-XX:PerMethodTrapLimit=2",
+        "-XX:PerBytecodeTrapLimit=1",
         "-XX:MaxInlineLevel=8",
         "-XX:FreqInlineSize=150",
         "-XX:InlineSmallCode=1000",
         "-Xms" + initialHeapBytes,
         "-XX:ActiveProcessorCount=" + Math.clamp(3L * coreCount / colocatedCount, 1, coreCount));
+  }
+
+  /** The initial heaps of a machine's nodes take at most a quarter of its memory. */
+  private static long computeInitialHeapBytes(long colocatedCount, MemoryBudget memory) {
+    long machineBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return Math.min(memory.heapBytes() * 2 / 3, machineBytes / 4 / colocatedCount);
   }
 }
