@@ -1,5 +1,7 @@
 package io.twoshape.rpc.transport;
 
+import io.netty.util.collection.LongObjectHashMap;
+import io.netty.util.collection.LongObjectMap;
 import io.netty.channel.Channel;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
@@ -47,6 +49,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private static final long OUTPUT_BYTES_MAX =
       Math.min(64 << 20, PlatformDependent.maxDirectMemory() / 8);
 
+  private static final int TRAFFIC_CLASS_COUNT = TrafficClass.values().length;
+
   private final NettyEventLoop loop;
   private final LocalIdentity self;
   private final ConnectionGroup group;
@@ -54,7 +58,9 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private final ProtocolRegistry protocols = new ProtocolRegistry();
   private final List<ClientWorker> clientWorkers;
   private final IntObjectMap<NodeInfo> nodes = new IntObjectHashMap<>();
-  private final IntObjectMap<Map<TrafficClass, Route>> routes = new IntObjectHashMap<>();
+
+  /** By node id and traffic class, in one map because every request looks one up. */
+  private final LongObjectMap<Route> routes = new LongObjectHashMap<>();
 
   private final List<IntConsumer> disconnectListeners = new ArrayList<>();
   private final List<Consumer<RefusalException>> rejectionListeners = new ArrayList<>();
@@ -228,21 +234,15 @@ public final class NettyNetwork implements Network, AutoCloseable {
     }
   }
 
+  @SuppressWarnings("EnumOrdinal") // The key never leaves this process.
   private Route getRoute(int nodeId, TrafficClass trafficClass) {
-    Map<TrafficClass, Route> nodeRoutes = routes.get(nodeId);
-    if (nodeRoutes == null) {
-      nodeRoutes = new EnumMap<>(TrafficClass.class);
-      for (TrafficClass routeClass : TrafficClass.values()) {
-        nodeRoutes.put(
-            routeClass,
-            new Route(
-                loop,
-                onEnded -> openConnection(nodeId, routeClass, onEnded),
-                () -> reportDisconnect(nodeId, routeClass)));
-      }
-      routes.put(nodeId, nodeRoutes);
+    long key = (long) nodeId * TRAFFIC_CLASS_COUNT + trafficClass.ordinal();
+    Route route = routes.get(key);
+    if (route == null) {
+      route = new Route(loop, onEnded -> openConnection(nodeId, trafficClass, onEnded), () -> reportDisconnect(nodeId, trafficClass));
+      routes.put(key, route);
     }
-    return Objects.requireNonNull(nodeRoutes.get(trafficClass));
+    return route;
   }
 
   private void openConnection(int nodeId, TrafficClass trafficClass, Runnable onEnded) {
