@@ -1,7 +1,7 @@
 # Import, export and other commands
 
-The goal for import is 500,000 rows/s. It is not met: a local cluster with three nodes per site takes
-104,000 to 159,000. All figures are for 2 million rows on an otherwise idle 32-core AMD EPYC virtual
+The goal for import is 500,000 rows/s. It is not met: at first, a local cluster with three nodes per site took
+104,000 to 159,000. Unless stated, figures are for 2 million rows on an otherwise idle 32-core AMD EPYC virtual
 machine, and include start-up. `benchmarks/time-commands` repeats the end-to-end measurements.
 
 ## Workers with their own clients
@@ -37,6 +37,27 @@ This looked like a large gain for G1, but the ZGC run was the first on a new vir
 touching memory is slowest. Later ZGC runs took 12.6 to 14.1 s, and importing a file took 15.3 to 16.6 s in all three variants.
 
 Batching the puts and skipping the read came later: see [storage-write-path.md](storage-write-path.md).
+
+## Second attempt
+
+Single runs on 11 cores of a shared machine, three nodes per site. The guess that import needs a multi-row write was wrong:
+a batch already was one request, one receipt and one log entry.
+
+| Change, for `--generate 2000000` | Import | User time of the command |
+| --- | --- | --- |
+| Start | 12.9 s | 21.3 s |
+| Workers encode each row at once and measure it exactly; one shared client | 10.4 s | 18.3 s |
+| And the new storage engine | 12.7 s | 19.0 s |
+
+The import times are within this machine's noise. Time on the clients' event loops fell from 4.9 to 2.2 µs per row, but one loop would still
+stop at 450,000 rows/s, so the shared client of e9a2535 was removed again.
+
+An import of 5 million rows took 19.5 s: 256,000 rows/s, and about 290,000 once compiled. Each node's loop was 80% busy, at 2.7 µs per row, a third each for
+evaluating its own shards' rows, applying all rows, and moving log entries. The disk, which other work shared, wrote 780 to 930 MB/s.
+So 500,000 rows/s needs more nodes and more than one disk, or a bulk load that bypasses the log. That was not built.
+
+HTTP writes were limited by the test's 256 connections, each waiting for its own commit: 40,000 to 47,000/s, against 58,000 to
+67,000/s with 1,024 connections. The gateway's four threads used under two cores in an earlier profile, so its code was left alone.
 
 ## Translation per row
 

@@ -21,11 +21,19 @@ Only the third was built; the first two rows are estimates.
 The third. Requests wait while the leader is unknown, and a probe is a read at epoch 0, which replicas answer
 without holding it. In simulated time, 100 waiting writes complete within 35 ms of the election with two attempts
 each and fewer than 25 probes in all, for a frozen, a crashed and a deposed leader (`FailoverTest`). The probe
-interval grows to a sixteenth of the outage, up to 250 ms. The same tick enforces deadlines and backoffs, so a
+interval grows to an eighth of the outage, up to 250 ms. The same tick enforces deadlines and backoffs, so a
 request needs no timer.
 
 During a seal, the client sends to a suspected standby leader without probing first. The suspicion may be hours
 old, since the standby gets no requests, and the probe would add an inter-site round trip to the pause.
+
+## A silent leader is not a failed one
+
+The run on 1,000 machines paused for 7.1 s without a fault, and its generators were 3 to 5 s behind schedule just then.
+A leader that holds requests during a seal answers nothing, so after 200 ms every client suspected every leader and
+opened TLS connections to the followers. That cause was read from the code and not reproduced at that size. Now the client
+pings the leader after 100 ms, and suspects it only if the ping is ignored too. A seal of 1.5 s contacts no follower
+(`EpochRoutingTest`). Silence is counted in ticks, so a pause of the client itself suspects nobody.
 
 ## On real processes
 

@@ -26,7 +26,58 @@ is one loop per 24,000 requests/s, the version follows the actual send time, and
 A JFR profile at 15,500 requests/s put half of the loop's CPU time in the kernel, and no Java method above 10% of the rest.
 
 In the same run the generator's resident memory reached 18 GB, because ZGC collects late when the heap limit is large.
-The launcher now asks for a young collection every 2 s; that gain has not been measured.
+The collector has changed since: see below.
+
+## CPU per request
+
+The goal was to halve the generator's user time. It fell by about a quarter. The test machine was shared, and the same
+build cost 33 to 46 µs per request from run to run, so the table gives profile samples per 100 samples in system calls.
+Each column is one profile at 103,000 requests/s from 400 clients; a second profile of nearly the final code summed to 119.
+
+| Part | Before | After | Change |
+| --- | --- | --- | --- |
+| Router | 45 | 25 | Intrusive lists and an array of call ids, in place of two hash tables ([client-overload.md](client-overload.md)) |
+| Transport and codecs | 37 | 26 | Generated codecs, rows that stay encoded, frame buffers per thread |
+| Netty | 26 | 30 | None |
+| History | 17 | 10 | A sequential buffer per thread, in place of a lock and a buffer in one of 256 partitions (13 by itself); digests from the wire form |
+| Drawing and timing requests | 11 | 11 | None |
+| Other threads | 5 | 3 | |
+| Sum | 141 | 105 | |
+
+What remains is flat, and probably cache misses on the state of 400 clients and their sockets: no method has more than 7.
+Over whole processes, 13 s after the start, three alternating runs could not separate the variants. User time per system
+time was 1.42, 0.96 and 1.25 with the old router under G1; 1.26, 1.26 and 1.21 with the new one; and 1.09 three times
+with the parallel collector as well.
+
+| Tried, single runs | Result |
+| --- | --- |
+| Sleeping between polls instead of waiting on the sockets | 2.6 to 2.4 cores. Every busy loop now does it ([transport-threading.md](transport-threading.md)). |
+| Netty's pooled allocator without its recycler | No gain: 33 against 30. |
+| Unix-domain sockets, in a microbenchmark with 1,200 connections | 8 µs of system time per round trip against 19 for TCP. Not used, because no deployment would have that gain. |
+| Compiling without `PerMethodTrapLimit=0` | About 12% less user time, because that option also disables intrinsics. It stays, so that the first switch deoptimizes nothing. |
+
+## The collector
+
+A pause counts as latency, so pauses must cover well under 1% of the time.
+
+| Collector | Pauses at 50,000 to 103,000 requests/s | Cost |
+| --- | --- | --- |
+| G1, 10 ms goal | About 8 ms | It sized the young generation at about 250 MB, which the full load fills three times a second |
+| Shenandoah, 4 GB | Under 2 ms | 6 more samples per 100 in its threads; the check took 3.9 s against 2.2 |
+| Parallel, 6 GB young, no survivor copies | 16 ms; the first 65 to 140 ms | The loops and the collector pay for first touches of the heap |
+| The same, 5 GB young, touched at the start | 11 to 13 ms; the first 47 ms | Chosen. At 2.3 kB per request, the full load should cause one pause every 7 s |
+
+ZGC was not tried again, because its heap is shared memory, which got no huge pages on this kernel.
+
+## Fixed costs of a run
+
+3.3 million rows on 11 cores, two alternating runs. The newer build also has the new storage engine.
+
+| Stage | Before | After |
+| --- | --- | --- |
+| Load | 23.0, 23.7 s | 20.8, 21.8 s: the nodes limit it, as they do [import](bulk-commands.md) |
+| Audit | 4.5, 4.7 s | 1.6, 1.8 s: the generator no longer decodes the rows |
+| Check | 3.6, 4.4 s | 3.2, 2.7 s |
 
 ## The write pause
 
