@@ -31,8 +31,7 @@ public final class RecordMappers {
     }
   }
 
-  /** Returns the translators that the table's plan uses. */
-  public static List<Translator> listTranslators(Table table) {
+  private static List<Translator> listTranslators(Table table) {
     return parseOperations(table).stream()
         .flatMap(operation -> operation.getTranslator().stream())
         .toList();

@@ -24,11 +24,13 @@ final class Lexicon {
   static final int PHRASE_LENGTH_MAX = 4;
 
   private static final char IGNORED = '’';
-  private static final int INDEX_BITS = 13;
+  private static final int SLOT_BITS = 15; private static final int ENTRY_COUNT_MAX = 4096;
   private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
   private static final char[] FOLDED_LATIN = foldLatinCharacters();
-  private static final long[] HASHES = new long[1 << INDEX_BITS];
-  private static final long[] MASKS = new long[1 << INDEX_BITS];
+  /** An open-addressing table of entry indexes, so sparse that a second probe is rare. Entry 0 is empty. */
+private static final short[] SLOTS = new short[1 << SLOT_BITS];
+
+private static final long[] HASHES = new long[ENTRY_COUNT_MAX]; private static final long[] MASKS = new long[ENTRY_COUNT_MAX]; private static short entryCount = 1;
 
   static {
     loadResource("words.txt");
@@ -49,20 +51,17 @@ final class Lexicon {
   }
 
   static long getClassMask(long hash) {
-    return MASKS[findIndex(hash)];
+    return MASKS[SLOTS[findSlot(hash)]];
   }
 
   private static long mixHash(long hash, long value) {
     return (Long.rotateLeft(hash, 23) ^ value) * MULTIPLIER;
   }
 
-  private static int findIndex(long hash) {
-    int index = (int) (hash >>> (Long.SIZE - INDEX_BITS));
-    while (HASHES[index] != hash && HASHES[index] != 0) {
-      index = (index + 1) % HASHES.length;
-    }
-    return index;
-  }
+  private static int findSlot(long hash) { int slot = (int) (hash >>> (Long.SIZE - SLOT_BITS)); while (isCollision(SLOTS[slot], hash)) { slot = (slot + 1) % SLOTS.length; } return slot; }
+
+/** Has no branch on whether the entry is empty, which a CPU cannot predict. */
+private static boolean isCollision(int entry, long hash) { return (HASHES[entry] ^ hash) * Integer.signum(entry) != 0; }
 
   private static void loadResource(String name) {
     readSections(name)
@@ -105,9 +104,7 @@ final class Lexicon {
   private static void addPhrase(String phrase, TokenClass tokenClass) {
     List<String> words = Splitter.on('_').splitToList(phrase);
     long hash = hashPhrase(phrase);
-    int index = findIndex(hash);
-    HASHES[index] = hash;
-    MASKS[index] |= tokenClass.getMask();
+    int slot = findSlot(hash); if (SLOTS[slot] == 0) { SLOTS[slot] = entryCount++; HASHES[SLOTS[slot]] = hash; } MASKS[SLOTS[slot]] |= tokenClass.getMask();
     if (words.size() > 1) {
       addPhrase(words.getFirst(), PHRASE_START);
       addPhrase(words.getLast(), PHRASE_END);

@@ -62,7 +62,7 @@ final class Tokenizer {
         hash = Lexicon.appendCharacter(hash, character);
       }
       char first = text[start];
-      if (offset == start || (offset == start + 1 && "-–—/.".indexOf(first) >= 0)) {
+      if (offset == start || (offset == start + 1 && isDelimiterWhenAlone(first))) {
         delimited |= getKind(first) == SPACE ? 0 : DELIMITED.getMask();
         parenthesized = first == '(' || (parenthesized && first != ')');
         offset = start + 1;
@@ -79,11 +79,13 @@ final class Tokenizer {
     return true;
   }
 
-  static boolean isWhitespace(char character) {
+  private static boolean isWhitespace(char character) {
     return Character.isWhitespace(character) || Character.isSpaceChar(character);
   }
 
-  private static long classifyToken(int kinds) {
+  private static boolean isDelimiterWhenAlone(char character) { return switch (character) { case '-', '–', '—', '/', '.' -> true; default -> false; }; }
+
+private static long classifyToken(int kinds) {
     if ((kinds & ~WORD_PUNCTUATION) == LETTER) {
       return WORD.getMask();
     }

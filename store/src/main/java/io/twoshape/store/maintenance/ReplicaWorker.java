@@ -23,7 +23,7 @@ public final class ReplicaWorker {
   /** Bounds how long the views of a deferred verification keep replaced files on disk. */
   private static final Duration DEFERRAL_MAX = Duration.ofSeconds(15);
 
-  /** Bounds the files of one rewrite, however low the rate cap is. */
+  /** Bounds the bulk loads of one rewrite, however low the rate cap is. */
   private static final int STEP_COUNT_MAX = 2000;
 
   /**

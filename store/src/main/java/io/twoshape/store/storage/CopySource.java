@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Exports a shard's files. Like the disk after a crash, they may hold writes later than the
+ * Exports a shard's generations. Like the disk after a crash, they may hold writes later than the
  * layouts, which the receiver's log replay overwrites.
  */
 final class CopySource implements ChunkSource {
