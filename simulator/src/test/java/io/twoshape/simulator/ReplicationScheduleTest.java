@@ -172,19 +172,25 @@ class ReplicationScheduleTest extends ScriptedCluster {
   }
 
   @Test
-void copyEndsOnceTheStandbyHasTheChangesMadeDuringIt() {
-  startLoad();
-  MessageFilter chunks = network.hold(message -> message.protocol().id() == FILE_TRANSFER_PROTOCOL_ID);
-  advanceTo(Phase.EXPAND);
-  runMillis(3000);
+  void copyEndsOnceTheStandbyHasTheChangesMadeDuringIt() {
+    startLoad();
+    MessageFilter chunks =
+        network.hold(message -> message.protocol().id() == FILE_TRANSFER_PROTOCOL_ID);
+    advanceTo(Phase.EXPAND);
+    runMillis(3000);
 
-  chunks.release();
-  for (int i = 0; i < 5000 && getStatus().work().copy().state() != Status.Progress.State.DONE; i++) { runMillis(1); }
+    chunks.release();
+    for (int i = 0;
+        i < 5000 && getStatus().work().copy().state() != Status.Progress.State.DONE;
+        i++) {
+      runMillis(1);
+    }
 
-  assertThat(getStatus().lagMillis()).isLessThan(500);
-}
+    assertThat(getStatus().lagMillis()).isLessThan(500);
+  }
 
-@Test void rollsBackAHalfFinishedSiteCopy() {
+  @Test
+  void rollsBackAHalfFinishedSiteCopy() {
     advanceTo(Phase.EXPAND);
     waitUntil(() -> network.getTraffic(FILE_TRANSFER_PROTOCOL_ID).getMessageCount() > 4);
     MessageFilter chunks =

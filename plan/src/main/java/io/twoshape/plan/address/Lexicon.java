@@ -24,13 +24,20 @@ final class Lexicon {
   static final int PHRASE_LENGTH_MAX = 4;
 
   private static final char IGNORED = '’';
-  private static final int SLOT_BITS = 15; private static final int ENTRY_COUNT_MAX = 4096;
+  private static final int SLOT_BITS = 15;
+  private static final int ENTRY_COUNT_MAX = 4096;
   private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
   private static final char[] FOLDED_LATIN = foldLatinCharacters();
-  /** An open-addressing table of entry indexes, so sparse that a second probe is rare. Entry 0 is empty. */
-private static final short[] SLOTS = new short[1 << SLOT_BITS];
 
-private static final long[] HASHES = new long[ENTRY_COUNT_MAX]; private static final long[] MASKS = new long[ENTRY_COUNT_MAX]; private static short entryCount = 1;
+  /**
+   * An open-addressing table of entry indexes, so sparse that a second probe is rare. Entry 0 is
+   * empty.
+   */
+  private static final short[] SLOTS = new short[1 << SLOT_BITS];
+
+  private static final long[] HASHES = new long[ENTRY_COUNT_MAX];
+  private static final long[] MASKS = new long[ENTRY_COUNT_MAX];
+  private static short entryCount = 1;
 
   static {
     loadResource("words.txt");
@@ -58,10 +65,18 @@ private static final long[] HASHES = new long[ENTRY_COUNT_MAX]; private static f
     return (Long.rotateLeft(hash, 23) ^ value) * MULTIPLIER;
   }
 
-  private static int findSlot(long hash) { int slot = (int) (hash >>> (Long.SIZE - SLOT_BITS)); while (isCollision(SLOTS[slot], hash)) { slot = (slot + 1) % SLOTS.length; } return slot; }
+  private static int findSlot(long hash) {
+    int slot = (int) (hash >>> (Long.SIZE - SLOT_BITS));
+    while (isCollision(SLOTS[slot], hash)) {
+      slot = (slot + 1) % SLOTS.length;
+    }
+    return slot;
+  }
 
-/** Has no branch on whether the entry is empty, which a CPU cannot predict. */
-private static boolean isCollision(int entry, long hash) { return (HASHES[entry] ^ hash) * Integer.signum(entry) != 0; }
+  /** Has no branch on whether the entry is empty, which a CPU cannot predict. */
+  private static boolean isCollision(int entry, long hash) {
+    return (HASHES[entry] ^ hash) * Integer.signum(entry) != 0;
+  }
 
   private static void loadResource(String name) {
     readSections(name)
@@ -104,7 +119,12 @@ private static boolean isCollision(int entry, long hash) { return (HASHES[entry]
   private static void addPhrase(String phrase, TokenClass tokenClass) {
     List<String> words = Splitter.on('_').splitToList(phrase);
     long hash = hashPhrase(phrase);
-    int slot = findSlot(hash); if (SLOTS[slot] == 0) { SLOTS[slot] = entryCount++; HASHES[SLOTS[slot]] = hash; } MASKS[SLOTS[slot]] |= tokenClass.getMask();
+    int slot = findSlot(hash);
+    if (SLOTS[slot] == 0) {
+      SLOTS[slot] = entryCount++;
+      HASHES[SLOTS[slot]] = hash;
+    }
+    MASKS[SLOTS[slot]] |= tokenClass.getMask();
     if (words.size() > 1) {
       addPhrase(words.getFirst(), PHRASE_START);
       addPhrase(words.getLast(), PHRASE_END);

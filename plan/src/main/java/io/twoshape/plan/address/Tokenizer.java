@@ -83,9 +83,14 @@ final class Tokenizer {
     return Character.isWhitespace(character) || Character.isSpaceChar(character);
   }
 
-  private static boolean isDelimiterWhenAlone(char character) { return switch (character) { case '-', '–', '—', '/', '.' -> true; default -> false; }; }
+  private static boolean isDelimiterWhenAlone(char character) {
+    return switch (character) {
+      case '-', '–', '—', '/', '.' -> true;
+      default -> false;
+    };
+  }
 
-private static long classifyToken(int kinds) {
+  private static long classifyToken(int kinds) {
     if ((kinds & ~WORD_PUNCTUATION) == LETTER) {
       return WORD.getMask();
     }

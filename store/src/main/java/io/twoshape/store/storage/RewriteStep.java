@@ -9,7 +9,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves one key range to the next generation as a bulk load. Reads do not reach the loaded rows until the cursor moves, and the writes made meanwhile are applied over them first, so they cannot mask one.
+ * Moves one key range to the next generation as a bulk load. Reads do not reach the loaded rows
+ * until the cursor moves, and the writes made meanwhile are applied over them first, so they cannot
+ * mask one.
  */
 final class RewriteStep {
   /** Bounds the duration of a step over large rows. */
