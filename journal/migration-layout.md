@@ -67,7 +67,7 @@ Baseline write p50 was 2 to 3 ms in all runs but one. Feedback was varied by edi
 
 - By default the copy overlaps backfill. Copying first added a wait of 3.2 and 3.5 s, and gave the lowest lag.
 - The first feedback settings allowed 1.5 times the baseline latency plus 0.5 ms, with a floor of a quarter of a thread. The baseline predates dual-shape,
-  whose writes are slower by themselves. The default is now twice the baseline plus 2 ms, with a floor of half a thread.
+  whose writes are slower by themselves. The default became twice the baseline plus 2 ms, with a floor of half a thread, which [migration-speed](migration-speed.md) raises.
 - Without feedback the migration was no faster, and median latency was higher. Nodes here have one background thread, which limits the difference.
 - The fixed rate had the lowest median latency and the longest migration. The cause of its lag peak was not established.
 

@@ -45,7 +45,7 @@ The changes, each added to the one before, as medians of three noisy runs:
 The aim of well under 1 µs is missed wherever the address is split. The profile is flat: encoding has
 10% of the samples, and tokenizing about a quarter. The next step would be to scan UTF-8 bytes and
 copy fields as ranges, without Strings. That needs a second, byte-level translator interface, and
-was not tried.
+came later ([migration-speed](migration-speed.md)).
 
 Import reads its file twice, to validate it before writing. Without a cluster, on 4 threads of the
 same loaded machine, a million rows took 4.3 s as CSV and 4.6 to 6.2 s as JSON Lines, start-up

@@ -137,6 +137,10 @@ public final class ReplicaWorker {
     return running;
   }
 
+  boolean hasPendingRewrite() {
+    return shard.state().getStorage().hasPendingRewrite();
+  }
+
   @Nullable Digest getDigest() {
     return digestScan == null ? null : digestScan.getDigest();
   }

@@ -58,8 +58,9 @@ public final class StepScheduler {
       workedInSample = runningCount > 0;
     }
     startSteps();
-    if (runningCount == 0 && creditNanos >= 0) {
-      // No step is due, and a rewrite is not finished while its old file waits to be reused.
+    boolean idle = runningCount == 0 && creditNanos >= 0;
+    if (idle || workers.get().noneMatch(ReplicaWorker::hasPendingRewrite)) {
+      // No bulk load is due, and a rewrite is not finished while its old file waits to be reused.
       node.stores().deleteSpareFiles();
     }
     scheduleTick();
