@@ -113,7 +113,7 @@ final class CutoverGates {
       if (delayMillis > delayMillisMax) {
         return "is led by node "
             + status.leaderId()
-            + ", which delays requests by up to "
+            + ", which has been behind on its requests for "
             + delayMillis
             + " ms, above the limit of "
             + delayMillisMax
