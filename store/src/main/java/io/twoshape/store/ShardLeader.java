@@ -86,6 +86,10 @@ final class ShardLeader {
         && latest.primarySite() == shard.node().getSite()
         && latest.number() > log.getEpoch().number()) {
       log.append(new Change.InstallEpoch(latest));
+      if (latest.sealed() && stream instanceof StreamSender sender) {
+        // The standby commits these changes while the seal commits here.
+        sender.pump();
+      }
     }
     if (log.getEpoch().number() != previousNumber && log.isWritable()) {
       requests.releaseHeldWrites();

@@ -111,7 +111,8 @@ public final class RequestGate {
   }
 
   private void handleRead(Call call) {
-    if (!admit(call, shard.state().getEpoch())) {
+    // Reads would slow the commit of a seal, for which writes are already waiting.
+    if (!admit(call, log.getEpoch().sealed() ? log.getEpoch() : shard.state().getEpoch())) {
       return;
     }
     if (unconfirmedReadCount >= UNCONFIRMED_READ_COUNT_MAX) {

@@ -24,17 +24,20 @@ class HeldRequestsTest {
   @Test
   void writesResumeBeforeReadsAndOtherTasksRunBetweenBatches() {
     List<String> events = new ArrayList<>();
-    for (int index = 0; index < 2 * HeldRequests.BATCH_CALL_COUNT; index++) {
+    for (int index = 0; index < 2 * HeldRequests.BATCH_READ_COUNT; index++) {
       requests.releaseCall(
-          requests.tryReserve(createCall(new Operation.Get("key"))), _ -> events.add("read"));
+          requests.tryReserve(createCall(new Operation.Get("key"))),
+          _ -> {
+            events.add("read");
+            loop.execute(() -> events.add("other"));
+          });
     }
     requests.releaseCall(requests.tryReserve(createWrite(10)), _ -> events.add("write"));
-    loop.execute(() -> events.add("other"));
 
     world.runFor(Duration.ofMillis(1));
 
-    assertThat(events).hasSize(2 * HeldRequests.BATCH_CALL_COUNT + 2).startsWith("write");
-    assertThat(events.indexOf("other")).isEqualTo(HeldRequests.BATCH_CALL_COUNT);
+    assertThat(events).hasSize(4 * HeldRequests.BATCH_READ_COUNT + 1).startsWith("write");
+    assertThat(events.indexOf("other")).isEqualTo(1 + HeldRequests.BATCH_READ_COUNT);
   }
 
   @Test
