@@ -42,10 +42,13 @@ public final class RecordMappers {
     if (migration == null || migration.stage() == Migration.Stage.DISCARDED) {
       return List.of();
     }
-    return OPERATIONS
-        .asMap()
-        .computeIfAbsent(
-            table.withStage(Migration.Stage.EXPANDED),
-            _ -> Plan.restore(table, migration).operations());
+    Table key = table.withStage(Migration.Stage.EXPANDED);
+    List<PlanOperation> operations = OPERATIONS.getIfPresent(key);
+    if (operations == null) {
+      // Parsed outside the cache's lock, so that an event loop never waits for another thread.
+      operations = Plan.restore(table, migration).operations();
+      OPERATIONS.put(key, operations);
+    }
+    return operations;
   }
 }

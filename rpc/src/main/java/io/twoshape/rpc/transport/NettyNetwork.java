@@ -1,10 +1,10 @@
 package io.twoshape.rpc.transport;
 
-import io.netty.util.collection.LongObjectHashMap;
-import io.netty.util.collection.LongObjectMap;
 import io.netty.channel.Channel;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
+import io.netty.util.collection.LongObjectHashMap;
+import io.netty.util.collection.LongObjectMap;
 import io.netty.util.internal.PlatformDependent;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
@@ -20,9 +20,7 @@ import io.twoshape.rpc.security.NodeCredentials;
 import io.twoshape.rpc.transport.FrameCodec.Frame;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -239,7 +237,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
     long key = (long) nodeId * TRAFFIC_CLASS_COUNT + trafficClass.ordinal();
     Route route = routes.get(key);
     if (route == null) {
-      route = new Route(loop, onEnded -> openConnection(nodeId, trafficClass, onEnded), () -> reportDisconnect(nodeId, trafficClass));
+      route =
+          new Route(
+              loop,
+              onEnded -> openConnection(nodeId, trafficClass, onEnded),
+              () -> reportDisconnect(nodeId, trafficClass));
       routes.put(key, route);
     }
     return route;

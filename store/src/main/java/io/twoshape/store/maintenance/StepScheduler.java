@@ -69,11 +69,11 @@ public final class StepScheduler {
   private void startSteps() {
     updateCredit();
     // Rewrites feed the site copy, so they go first. Verification then overlaps the last copies.
-    startSteps(workers.get().filter(worker -> !worker.isDeferrable()));
-    startSteps(workers.get().filter(ReplicaWorker::isDeferrable));
+    startStepsInOrder(workers.get().filter(worker -> !worker.isDeferrable()));
+    startStepsInOrder(workers.get().filter(ReplicaWorker::isDeferrable));
   }
 
-  private void startSteps(Stream<ReplicaWorker> candidates) {
+  private void startStepsInOrder(Stream<ReplicaWorker> candidates) {
     for (Iterator<ReplicaWorker> iterator = candidates.iterator();
         creditNanos >= 0 && runningCount < governor.getThreadShare() && iterator.hasNext(); ) {
       if (iterator.next().startStep(this::onStepDone)) {
