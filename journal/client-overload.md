@@ -24,9 +24,14 @@ The fixed 1.2 s timeout was also too long. In simulation, a target leader cut of
 `OverloadTest` holds the effects, in simulated time. A backlog of 2,000 refused writes causes fewer than 2,000 retries in 3 s, and drains
 within 250 ms. A node whose delay grows to 6 s receives no duplicate.
 
-**Not shown on real processes.** One second at six times the normal rate, which is about three times what the cluster can serve, was over
-after two seconds with either router, in three runs each, and no request failed. The worst second's read p99 was 791, 635 and 733 ms
-with the old router, and 520, 614 and 664 ms with the new. That overload is too short to reach the old timeout.
+**No gain was shown on real processes.** Three nodes per site at 51,500 requests/s, three alternating runs, no failed request:
+
+| Burst | Read p99 of the worst second, old router | New router |
+| --- | --- | --- |
+| Six times the rate for 1 s | 791, 635, 733 ms | 520, 614, 664 ms |
+| Four times the rate for 6 s | 348, 569, 332 ms | 514, 403, 279 ms |
+
+Both recovered within about a second. Neither burst built a backlog that reached the old timeout.
 
 ## Held requests go to the target first
 

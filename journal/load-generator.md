@@ -47,7 +47,8 @@ Each column is one profile at 103,000 requests/s from 400 clients; a second prof
 What remains is flat, and probably cache misses on the state of 400 clients and their sockets: no method has more than 7.
 Over whole processes, 13 s after the start, three alternating runs could not separate the variants. User time per system
 time was 1.42, 0.96 and 1.25 with the old router under G1; 1.26, 1.26 and 1.21 with the new one; and 1.09 three times
-with the parallel collector as well.
+with the parallel collector as well. A second series, 5 s after the start and with only the router exchanged, did: 1.46, 1.58 and 1.51
+before, and 1.33, 1.35 and 1.30 after.
 
 | Tried, single runs | Result |
 | --- | --- |
