@@ -54,5 +54,28 @@ At half load, latency rose to seconds at expand and stayed there. Four feedback 
 G1 is the default, although Shenandoah had no long pauses: G1 is in every JDK build and takes huge pages. Its young pauses were about 3 ms before
 the collapse and 7 to 38 ms during it.
 
-The result is in [docs/performance.md](../docs/performance.md). Not tried: client sockets on their own threads, replies copied from the stored bytes without
-building a `Row`, and io_uring.
+That version held a quarter of the load through a migration.
+
+## What made the full load fit
+
+The large gains came from the [storage engine](storage-engine.md) and from [I/O threads and poll pacing](transport-threading.md). Two smaller ones, from profiles of a node's loop:
+
+- **Generated codecs.** A reflective record codec boxed every component. Bytecode generated from the same declarations cut decoding from 5.6% of
+  the samples to 2.9%, and encoding from 6.7% to 4.6%. The first version used hidden classes, which need the record and the generator in one module, and so failed under a second class loader.
+  An annotation processor would have needed another module and build step.
+- **Rows stay encoded.** A read copies stored bytes into a `Row`'s wire form, and a receiver decodes on first use. This was not timed alone.
+
+JVM options, with 5 million rows at the full load on a quiet machine, at 607f6fe. Each line is one run, in this order:
+
+| Options | Store cores before the migration | Write p99 per second, before | In backfill | Migration |
+| --- | --- | --- | --- | --- |
+| G1, 220 MiB young generation, trap limit 0 (first run on the machine) | 11.9 | 15-32 ms | 126-420 ms | 47.7 s |
+| 900 MiB young generation, pre-touched | 11.1 | 10-13 ms | 49-97 ms | 36.9 s |
+| The same with the JIT's default traps and inlining | 10.0 | 8-129 ms | 30-156 ms | 32.8 s |
+| Shenandoah, trap limit 0 | 11.6 | 11-21 ms | 57-154 ms | 47.9 s |
+| 900 MiB, trap limit 2 (kept), and a short scheduler slice (not kept) | 9.8 | 7-9 ms | 38-88 ms | 37.2 s |
+
+The earlier trap limit of 0 was a wrong guess: it also disables C2's intrinsics, so each capturing lambda and array copy became a runtime call.
+
+The first run on a new virtual machine was the slowest in every sitting, with about 100 s of waiting for the host's CPUs against 1 to 8 s later. The likely cause is that the
+host maps the machine's memory on first use. So the table's first line overstates the gain of the second.

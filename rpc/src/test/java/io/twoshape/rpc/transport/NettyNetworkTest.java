@@ -94,4 +94,23 @@ class NettyNetworkTest extends NetworkFixture {
     peer.send(address, BULK, "last");
     assertThat(server.takeMessage().text().length()).isEqualTo("last".length());
   }
+
+  @Test
+  void backlogBeyondTheInputQuotaIsDeliveredAndAnsweredInOrder() throws Exception {
+    int messageCount = 20_000;
+    NodeInfo address = allocateNode(1, Site.A);
+    Endpoint node = startNode(address, CREDENTIALS);
+    Endpoint client = startClient("app-token", null);
+    for (int index = 0; index < messageCount; index++) {
+      client.send(address, APP, "request " + index);
+    }
+    for (int index = 0; index < messageCount; index++) {
+      Received request = node.takeMessage();
+      assertThat(request.text()).isEqualTo("request " + index);
+      node.send(request.sender().id(), APP, "reply " + index);
+    }
+    for (int index = 0; index < messageCount; index++) {
+      assertThat(client.takeMessage().text()).isEqualTo("reply " + index);
+    }
+  }
 }
