@@ -114,6 +114,9 @@ The shortest fault was the worst. It loses requests but changes no leader, so th
 now resends after about 400 ms, and the same survey gives 535 ms. One such timeout fits the 1,680 ms, and two fit the 2,828 ms below, but
 neither run was kept, so that is an inference. Test: `CutoverScheduleTest.noWritePausesOverOneSecondWhenOneLeaderFails`.
 
+On real processes with 11 cores to themselves, 21 switches of `switch-faults` at 5ec57d6 then had a worst pause of 672 ms, and 35 at e124338 one of 418 ms.
+Both were an isolated target leader.
+
 ## A site was slow to return from a power loss
 
 On 2-core machines, a primary site that lost power for 2 s served again after 17 to 20 s. Restart recovery was the suspect, but needs only a few round trips.
