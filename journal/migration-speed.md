@@ -50,6 +50,9 @@ The benchmark first used 100,000 records, and purge appeared to take 600-800 ns:
 
 With these and the new storage engine, a third takes 33 s, and `postgres-match` without its drills 29 s. The worst lag was 98 and 49 ms.
 
+That floor was at first absolute. The whole of `dovetail-local` at full load then took 65 s, but with a write p50 of 110-200 ms throughout. It now gives way to half a thread while
+mean latency is 25 ms over the limit. A standby node has no requests and sees only its own timer delay, so it does not notice a disk that it shares with the primary.
+
 Zstandard level 1 costs 1.3-1.8 µs per row, and 0.45 to decompress. Its hash table at 2^10 entries gave 1.1 µs and 248 bytes, and level -1 gave 1.0 µs and 276 bytes.
 They save 2-3% of a migration's CPU for 11-24% more link time, so level 1 stays.
 

@@ -81,13 +81,14 @@ class NodeFailureIT {
 
     cluster.nodes().stop();
     cluster.nodes().startStoppedNodes();
+    cluster.waitUntil(status -> status.work().backfill().completedCount() > 0);
     cluster.runCommand(0, "migrate throttle 0");
     cluster.runCommand(0, "migrate resume");
 
     cluster.waitUntil(status -> status.work().backfill().state() == Status.Progress.State.DONE);
     assertThat(cluster.getStatus().work().backfill().completedCount())
-        .as("rows scanned since the restart")
-        .isLessThan(200);
+        .as("rows scanned up to the checkpoint, plus those since the restart")
+        .isEqualTo(200);
     rows.assertReadable("v2");
   }
 

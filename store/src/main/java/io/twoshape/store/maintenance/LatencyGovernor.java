@@ -7,6 +7,15 @@ package io.twoshape.store.maintenance;
  */
 final class LatencyGovernor {
 
+  /** Lets a migration finish on a node that is always overloaded. */
+  private static final double THREAD_SHARE_MIN = 0.5;
+
+  /**
+   * Latency this far over the limit means that requests queue. Below it, work keeps half of its
+   * threads.
+   */
+  private static final double OVERLOAD_MARGIN_NANOS = 25_000_000;
+
   private static final double INCREASE = 0.1;
   private static final double DECREASE_FACTOR = 0.7;
   private static final double LATENCY_FACTOR_MAX = 2;
@@ -18,17 +27,15 @@ final class LatencyGovernor {
 
   private final int threadCountMax;
 
-  /** Lets a migration finish on a node that is always busy. */
-  private final double threadShareMin;
-
+  private final double nominalShare;
   private double threadShare;
   private double baselineNanos;
   private long idleSampleCount = SETTLING_SAMPLE_COUNT;
 
   LatencyGovernor(int threadCountMax) {
     this.threadCountMax = threadCountMax;
-    this.threadShareMin = threadCountMax / 2.0;
-    this.threadShare = threadShareMin;
+    this.nominalShare = threadCountMax / 2.0;
+    this.threadShare = nominalShare;
   }
 
   double getThreadShare() {
@@ -42,11 +49,15 @@ final class LatencyGovernor {
     if (idleSampleCount > SETTLING_SAMPLE_COUNT) {
       // The cap keeps one stall from raising the baseline.
       baselineNanos += BASELINE_WEIGHT * (Math.min(latencyNanos, 2 * limitNanos) - baselineNanos);
-      threadShare = threadShareMin;
-    } else if (latencyNanos > limitNanos) {
-      threadShare = Math.max(threadShareMin, threadShare * DECREASE_FACTOR);
+      threadShare = nominalShare;
+    } else if (latencyNanos > limitNanos + OVERLOAD_MARGIN_NANOS) {
+      moveShareToward(THREAD_SHARE_MIN);
     } else {
-      threadShare = Math.min(threadCountMax, threadShare + INCREASE);
+      moveShareToward(latencyNanos > limitNanos ? nominalShare : threadCountMax);
     }
+  }
+
+  private void moveShareToward(double targetShare) {
+    threadShare = Math.clamp(targetShare, threadShare * DECREASE_FACTOR, threadShare + INCREASE);
   }
 }

@@ -30,6 +30,15 @@ final class LatencyGovernorTest {
     assertThat(governor.getThreadShare()).isEqualTo(1.5);
   }
 
+  @Test
+  void slowsToHalfAThreadUnderOverloadAndThenRecovers() {
+    addSamples(10, 50 * BASELINE_NANOS, true);
+    assertThat(governor.getThreadShare()).isEqualTo(0.5);
+
+    addSamples(20, 4 * BASELINE_NANOS, true);
+    assertThat(governor.getThreadShare()).isEqualTo(1.5);
+  }
+
   private void addSamples(int count, double latencyNanos, boolean working) {
     for (int i = 0; i < count; i++) {
       governor.addSample(latencyNanos, working);
