@@ -37,7 +37,7 @@ final class ProgressRows implements AutoCloseable {
   private static final long FAILED = -1;
   private static final int CONCURRENT_POLL_COUNT = 32;
   private static final String STAGE_COLUMN = "weight_grams";
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final int POLL_INTERVAL_MILLIS_MIN = 100;
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(2);
   private static final Duration SILENCE_TIMEOUT = Duration.ofMinutes(5);
 
@@ -101,6 +101,8 @@ final class ProgressRows implements AutoCloseable {
     String name = "generator %d/%d".formatted(index + 1, share.count());
     Deadline deadline = Deadline.after(SILENCE_TIMEOUT);
     long lastVersion = Mutation.ABSENT;
+    // All generators together read the row of generator 1 at most 1,000 times a second.
+    Duration pollInterval = Duration.ofMillis(Math.max(POLL_INTERVAL_MILLIS_MIN, share.count()));
     while (true) {
       Outcome outcome =
           client.awaitReply(
@@ -124,7 +126,7 @@ final class ProgressRows implements AutoCloseable {
         deadline = Deadline.after(SILENCE_TIMEOUT);
       }
       deadline.sleepOrFail(
-          POLL_INTERVAL, name + " sends no heartbeat; is it running with the same --seed?");
+          pollInterval, name + " sends no heartbeat; is it running with the same --seed?");
     }
   }
 
