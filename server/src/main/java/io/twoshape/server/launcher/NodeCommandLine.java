@@ -92,7 +92,10 @@ final class NodeCommandLine {
         "-XX:+UseCompactObjectHeaders",
         "-XX:AllocatePrefetchDistance=512",
         // A pause takes as long with a large young generation, and is rarer.
-        "-Xmn" + initialHeapBytes * 3 / 4,
+        "-Xmn" + initialHeapBytes / 2,
+        // Marking must start before the other half is full: a pause that grows the heap touches new
+        // pages, and can outlast the election timeout. See journal/scale.md.
+        "-XX:InitiatingHeapOccupancyPercent=30",
         "-XX:" + (colocatedCount <= coreCount ? "+" : "-") + "AlwaysPreTouch",
         // Each phase takes new branches, so code that speculates is compiled again under load.
         // A limit of 0 would also disable intrinsics.
@@ -109,6 +112,6 @@ final class NodeCommandLine {
   private static long computeInitialHeapBytes(long colocatedCount, MemoryBudget memory) {
     long machineBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    return Math.min(memory.heapBytes() * 2 / 3, machineBytes / 4 / colocatedCount);
+    return Math.min(memory.heapBytes(), machineBytes / 4 / colocatedCount);
   }
 }
