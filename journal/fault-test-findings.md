@@ -147,4 +147,4 @@ create from a running node, so it is left to `jvm_options`.
 
 - One of three `rollback-faults` runs had a switch pause of 1,135 ms.
 - On six 2-core machines, before the fixes above, a switch among partitions and power losses paused a write for 2,828 ms.
-- In the soak, the control nodes' peak memory rose from 253 to 306 MiB, while their median stayed flat.
+- In the soak, the control nodes' peak memory rose from 253 to 306 MiB, while their median stayed flat. [scale.md](scale.md) has the cause.

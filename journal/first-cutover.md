@@ -21,7 +21,9 @@ reached a piece of code. One run, with a pause of 427 ms:
 Each target node loaded about 250 classes on its event loop. The same translator load stalled the source site's
 loops at expand, together with a 25 ms collection that class metadata triggered.
 
-## Changes
+## First design: a rehearsal on the standby, from expand
+
+Commit 00a7222 has this design. The second design, below, replaced it.
 
 - **Translator preload.** The plan compilation before expand also translates sample texts, off the loop.
   `-XX:MetaspaceSize=128m` came with it, and was not timed alone.
@@ -30,7 +32,7 @@ loops at expand, together with a 25 ms collection that class metadata triggered.
   Loading a list of classes would link no lambda and compile nothing, and test requests on the real shards would need
   a flag in the protocol.
 
-## Measurements
+### Measurements
 
 Each table has three alternating runs on 12 pinned cores of a busy 32-core machine (load average 50 to 78). Times are in ms.
 
@@ -56,7 +58,7 @@ So the rehearsal has a cost. With its compilations it takes 2 to 4 of the 12 cor
 those cores. It stays on because it removes 300 ms from the one cutover, and a real standby has its own machines.
 On 2 cores, one pair of `smoke.yaml` runs had first pauses of 500 ms before and 321 ms after.
 
-## What did not help, and what remains
+### What did not help, and what remained
 
 - A rehearsal of 40 switches on the source nodes too: first pauses of 64 and 60 ms against 58 and 65 ms, and slower
   writes after expand (233 and 199 ms against 138 and 103 ms). It was a one-line variant and was dropped.
@@ -65,3 +67,67 @@ On 2 cores, one pair of `smoke.yaml` runs had first pauses of 500 ms before and 
 - The 40 ms target is still missed. A trace with `-Xlog:deoptimization=debug` shows no single cause for the other 25 ms:
   the source generates method handles and loads its stream receiver, each store node deoptimizes three or four methods,
   and the load generator runs its probes for the first time.
+
+## Second design: a whole migration on every node, after its start
+
+At a higher load the first design failed in three ways. It compiled during backfill, when cores are scarcest. It left the source cold for
+dual-shape and backfill, and the control leader cold for the plan. And it had no socket and no follower, so it missed code and gave the
+compiler a wrong profile for the rest.
+
+Now each node runs two control nodes, six store nodes and 16 clients in its own process, on loopback sockets, through every phase and seven
+switches. A store node sends 60,000 requests and a control node 100. After that, a class-load trace of a real migration shows under ten new classes on a source node,
+and about a dozen on a target node, against 250.
+
+A third of `dovetail-local` (three store nodes per site, 400 clients, 300,000 rows) at 40% of its load, on 11 pinned cores of a busy machine.
+One run each, in this order. Other work on the data path landed between the rows, except between the second and the third.
+
+| Build | Expand active after | Slowest write from expand to read-flip | First pause | Eight later pauses |
+| --- | --- | --- | --- | --- |
+| b38477a, first design | 0.99 s | 2,130 ms | 356 ms | 168-285 ms |
+| a963306, first design, batched release | 1.09 s | 3,113 ms | 570 ms | 166-305 ms |
+| The same with the second design | 0.27 s | 362 ms | 192 ms | 129-219 ms |
+| 0de6147 | 0.20 s | 185 ms | 109 ms | 86-110 ms |
+
+The rehearsal alone, at defc080: the load of `postgres-match.yaml` with 500,000 rows and nine switches, in three alternating runs.
+
+| | Off | On |
+| --- | --- | --- |
+| First pause | 98, 88, 82 ms | 24, 42, 23 ms |
+| Worst later pause | 38, 33, 29 ms | 61, 31, 20 ms |
+| Expand active after | 0.63, 0.86, 0.70 s | 0.16, 0.14, 0.13 s |
+| Slowest write in the second of expand | 116, 115, 100 ms | 27, 23, 27 ms |
+| Store cores before the migration | 2.5, 2.7, 2.0 | 2.0, 1.9, 2.0 |
+| Loading the rows, right after the start | 2.7, 3.4, 3.6 s | 9.6, 10.9, 11.5 s |
+
+### A rehearsal does not compile what it runs
+
+`-Xlog:jit+compilation` showed `WriteEvaluator.evaluate` and `ReadHandler.execute` reaching the optimizing compiler only at the real
+cutover. HotSpot raises its thresholds while its queue is long, and drops queued methods that have stopped running.
+
+| One JVM | Store and plan methods optimized | CPU time |
+| --- | --- | --- |
+| 60,000 requests | 248 | 29 s |
+| 150,000 requests | 310 | 39 s |
+| 60,000 requests; `Tier4LoadFeedback`, `Tier3DelayOn` and `TieredCompileTaskTimeout` raised (chosen) | 300 | 31 s |
+
+With the flags, and half of the requests writes, the target site's optimizing compilers used 0.16 cores in the 5 s after the first seal, against 0.88.
+
+### Costs
+
+- A store JVM spends 25 to 30 s of CPU time and a control JVM about 10 s, on a loaded machine. With 12 nodes on 11 cores, loading 300,000 rows
+  right after the start took 9 to 15 s instead of 4.5 s. So the rehearsal is off when nodes outnumber cores by more than a tenth.
+- After a power loss of 2-core machines, the control node's rehearsal delayed its site's recovery from 10.6 s to 13-14 s. A restarted node now waits 20 s.
+- It cannot know the user's plan. It covers the installed translators, and a `transform` is only loaded before expand, not compiled.
+
+### Options that lost
+
+- **The JDK's AOT cache**, trained on a rehearsal (41 MB). It lowered a later rehearsal's CPU time from 25 to 21 s, and a control node's from 11 to 7 s. It holds no
+  machine code, so it cannot replace the rehearsal, and it needs a training run per build. Not adopted.
+- **Shadow reads at the standby** (not built). They would warm neither writes, backfill nor the control leader, and would double the read traffic.
+- **A nice value for the rehearsal's threads** (not built). A starved Java thread delays every safepoint of the real node.
+
+### The stall at expand was also a connection storm
+
+With compiled code, the load generator still sent 90 to 170 ms late in the second of expand, in each of four runs. Every client learns every standby leader then, and opened all those
+connections at once. Each first connection now waits a random time of up to 3 s. In the next run, the send delay in that second was 42 ms and the slowest write 119 ms, against
+250 to 420 ms. Later runs at 70% of the load, with I/O threads and the cores saturated by backfill, still had send delays of 130 to 170 ms there.

@@ -66,3 +66,27 @@ The 31-million-row run needed two interventions:
   logs were not collected. The cause is unknown. So is that of contract's 3.6 s, though one machine had lost its network links shortly before.
 - Its later switches paused writes for 360 to 1,062 ms, against 65 ms in simulation. They were not traced.
 - The power losses fell in the lag drill, not inside a seal. The 200-machine run had none, and so did not reveal the followers' size.
+
+## The 1,000-machine run, analyzed later
+
+These come from the run's report, which has per-second latencies and status samples. The run was not repeated.
+
+- **The 7.1 s were mostly in the app servers.** Their send delay rose from 0.1 s to 3.3-4.8 s one second after the first switch, and stayed there for 9 s, while the seals took 0.3 to 0.7 s. The one example, on shard 89, was sent 1.5 s late.
+  The likely cause is TLS handshakes, inferred from the code and not reproduced. A leader that holds a request is silent. After 200 ms a client suspected it and probed its followers, which is up to 396 new connections
+  per app server, and 400 handshakes on each 1-core follower. A client now pings the leader first.
+- **Expand's 3.2 s came before its epoch.** The status showed epoch 1 until the last 0.3 s. That interval is when the control leader, and then the slowest store node, load the plan's classes. The
+  [rehearsal](first-cutover.md) now does that at start-up, which took expand from 1.0 s to 0.2 s on one machine.
+- **Contract's 3.6 s were a gate.** Its epoch appeared in the last 0.5 s. The timing fits `shape-quiet`: the last old-shape requests waited 10 s at the overloaded shard 14, and the quiet period takes 10 s more.
+
+## The control node's memory in the soak
+
+The largest control node grew from 253 to 306 MiB in an hour. That build used ZGC. Two shorter soaks in dual-shape at 200 requests/s, with clients coming and going, ran with native memory tracking:
+
+| Collector | Minutes | Resident memory | Committed heap | Code cache | Live heap, from minute 7 |
+| --- | --- | --- | --- | --- | --- |
+| ZGC, with the control leader frozen every 2 minutes | 2 to 27 | 215 to 457 MiB | 120 to 348 MiB | 17 to 18 MiB | 11.3 to 12.5 MiB |
+| G1, today's default, without faults | 2 to 37 | 158 to 164 MiB | 68 to 64 MiB | 20 to 21 MiB | 9.6 to 9.4 MiB |
+
+So it was no leak: ZGC expands the heap toward its limit. The extra live megabyte was the leader's usage table and chart samples, and one `Orchestrator` was alive after 14 freezes.
+
+Reading the code found a real risk at scale. The usage table was bounded by users, but kept a record per user and node: about 200 MB for 400 app servers on 1,000 nodes, and 2.5 GB at its bound. It now keeps three counters per pair, and at most a million pairs.
