@@ -36,3 +36,11 @@ Not built: a leader that stops its heartbeats, instead of stepping down, when it
 stall, but clients that still reach a leader that is cut off from its peers would learn of the new one later.
 
 Tests: `ElectionTest.leaderWithLongLoopIterationsKeepsItsTerm`, `growingStallsCauseNoElection` and `failoverIsSlowerOnlyShortlyAfterStalls`.
+
+## A leader with an apply backlog
+
+The audit killed a leader in a seal, 6 s after another node had restarted, and a write paused for 2.96 s. The restarted replica had the whole log and
+the first rank, so it won, and then spent up to 2.1 s applying that log while a voter that had applied everything stood by.
+
+A replica with over 1 MiB to apply now campaigns last, and hands leadership on if it wins through a longer log. `/readyz` waits until the log is applied.
+Test: `ElectionTest.replicaThatIsStillApplyingItsLogDoesNotDelayAFailover`.

@@ -48,6 +48,27 @@ class ElectionTest {
         .orElseThrow();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replicaThatIsStillApplyingItsLogDoesNotDelayAFailover(boolean hasLongestLog) {
+    TestCluster cluster = TestCluster.startGroup(3);
+    cluster.getReplica(1).propose(2 << 20);
+    cluster.world.runFor(SETTLE_TIME);
+    TestNode restarted = cluster.getNode(2);
+    restarted.restartOn(restarted.disk);
+    restarted.process.getLoop().holdPool(EventLoop.Pool.STORAGE);
+    cluster.world.runFor(SETTLE_TIME);
+    if (hasLongestLog) {
+      cluster.network.cutOneWay(1, 3);
+      cluster.commitCommands(1);
+    }
+
+    cluster.getNode(1).process.crash();
+
+    assertThat(cluster.runUntil(() -> cluster.getReplica(3).leading))
+        .isLessThan(Duration.ofMillis(hasLongestLog ? 600 : 100));
+  }
+
   @Test
   void returningFollowerDoesNotDeposeTheLeader() {
     TestCluster cluster = TestCluster.startGroup(3);

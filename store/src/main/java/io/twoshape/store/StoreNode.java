@@ -178,6 +178,9 @@ public final class StoreNode implements ControlLink.Node, NodeContext.Control {
         return Optional.of(
             "shard " + shard.index() + (group.recovering() ? " is recovering" : " has no leader"));
       }
+      if (group.appliedIndex() < group.commitIndex()) {
+        return Optional.of("shard " + shard.index() + " is applying its log");
+      }
       if (epoch.number() == 0 && shard.state().getEpoch().number() == 0) {
         return Optional.of("no epoch has arrived from the control log");
       }

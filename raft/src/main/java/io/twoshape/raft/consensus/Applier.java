@@ -55,6 +55,11 @@ final class Applier {
     return requiredSnapshotIndex == 0 && !installing && !closed;
   }
 
+  /** Returns whether this replica, as leader, could serve without first applying a backlog. */
+  boolean isReadyToServe() {
+    return hasUsableState() && log.countBytes(appliedIndex, commitIndex) <= LAGGING_CACHE_BYTES;
+  }
+
   void commitThrough(long index) {
     if (index > commitIndex) {
       commitIndex = index;

@@ -40,10 +40,17 @@ final class Elections {
         && log.getLastConfiguration().getPossibleVoters().contains(node.nodeId);
   }
 
-  /** Returns how many voters should campaign before this one when {@code leaderId} fails. */
+  /**
+   * Returns how many voters should campaign before this one when {@code leaderId} fails. A replica
+   * that is still applying its log ranks after all others.
+   */
   int getRank(int leaderId, Set<Integer> skippedIds) {
+    List<Integer> voters = log.getLastConfiguration().getVoters();
+    if (!replica.applier.isReadyToServe()) {
+      return voters.size();
+    }
     return (int)
-        log.getLastConfiguration().getVoters().stream()
+        voters.stream()
             .filter(
                 voterId ->
                     voterId != leaderId && !skippedIds.contains(voterId) && outranksSelf(voterId))

@@ -145,7 +145,7 @@ final class Leader implements Role {
 
   boolean isHealthy(int nodeId) {
     if (nodeId == node.nodeId) {
-      return applier.hasUsableState() && syncStallTicks < node.timing.getSyncStallTicks();
+      return applier.isReadyToServe() && syncStallTicks < node.timing.getSyncStallTicks();
     }
     Progress follower = followers.get(nodeId);
     return follower != null && follower.health.isHealthy();
