@@ -79,5 +79,10 @@ while an unfinished import there was still waiting for its timeout. It now waits
 product's limit is real: the end of a purge covers the assigned replicas, and a node that has just
 lost a replica deletes its files a little later.
 
+The same wait did not know that a deleted store's largest file outlives it as a spare. In one seed a node was wiped *after* every
+replica had purged, rebuilt the old column from the Raft log, purged it again, and was checked before the next tick had deleted the spare.
+The wait now covers spares. So that this hides no early report, `purgeIsNotFinishedWhileASpareFileHoldsTheOldColumn` delays their
+deletion and checks the files at the moment the purge ends.
+
 For a while the fault model hid bug 19, by counting a former member on an old disk as damaged until it had
 dropped its replica. It counts as repaired again as soon as its group has removed it.

@@ -14,6 +14,7 @@ import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simruntime.SimEventLoop;
 import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.SimNode;
+import io.twoshape.simulator.invariant.StoredRowChecks;
 import io.twoshape.simulator.workload.Shipments;
 import io.twoshape.simulator.workload.Submission;
 import io.twoshape.store.control.ControlMessage;
@@ -21,6 +22,7 @@ import io.twoshape.store.maintenance.MaintenanceMessage;
 import io.twoshape.store.replication.StreamChannel;
 import io.twoshape.store.storage.ShardStorage;
 import io.twoshape.store.storage.TableView;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -140,6 +142,18 @@ class RegressionScheduleTest extends ScriptedCluster {
 
     assertThat(harness.coverage.getCounts()).containsKey("store: repeated site copy");
     assertThat(finishedEarly).isFalse();
+  }
+
+  @Test
+  void purgeIsNotFinishedWhileASpareFileHoldsTheOldColumn() {
+    advanceTo(Phase.SITE_CUTOVER);
+    runMillis(3000);
+    Runnable releaseDeletions = holdPool(Site.B, EventLoop.Pool.COMPACTION);
+    world.schedule(Duration.ofSeconds(5), releaseDeletions);
+
+    harness.finishMigrations(1);
+
+    StoredRowChecks.requirePurged(cluster, getEpoch(), Shipments.RETIRED_TEXTS.getFirst());
   }
 
   @Test

@@ -43,6 +43,9 @@ public final class StoredRowChecks {
               "%s has %d stores of shard %d; expected %d"
                   .formatted(node, storeCount, shard, expectedCount));
         }
+        if (node.getStores().hasDeletedData("")) {
+          return Optional.of(node + " keeps a spare file of a deleted store");
+        }
         distinctContents.addAll(stores);
         if (distinctContents.size() > 1) {
           return Optional.of(
