@@ -75,11 +75,24 @@ public final class RehearsalTrigger {
         founding ? POLL_INTERVAL : RESTART_POLL_INTERVAL,
         () -> {
           if (isReady.getAsBoolean()) {
-            Thread.ofPlatform().name("warm-up").daemon().start(this::runRehearsal);
+            Thread.ofPlatform()
+                .name("warm-up")
+                .daemon()
+                .start(founding ? this::runRehearsal : this::runRehearsalWhenIdle);
           } else {
             startWhenReady(loop, founding, isReady);
           }
         });
+  }
+
+  /** A restarted node serves requests, and a rehearsal on saturated cores would delay them. */
+  private void runRehearsalWhenIdle() {
+    try {
+      IdleCoreGate.createForMachine().awaitIdleCores();
+      runRehearsal();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private void runRehearsal() {
