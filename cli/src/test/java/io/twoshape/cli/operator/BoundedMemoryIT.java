@@ -26,6 +26,7 @@ import io.twoshape.rpc.security.ClientCredentials;
 import io.twoshape.rpc.transport.LinkConditions;
 import io.twoshape.rpc.transport.NettyNetwork;
 import io.twoshape.server.config.NodeEntry;
+import io.twoshape.server.config.NodeSettings;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -57,7 +58,7 @@ class BoundedMemoryIT {
 
   @BeforeEach
   void startCluster() {
-    cluster = TestCluster.start(directory, TestCluster.SETTINGS.withSetting("memory_mib", 512));
+    cluster = TestCluster.start(directory, NodeSettings.DEFAULT.withSetting("memory_mib", 512));
     clients =
         Stream.generate(() -> TwoshapeClient.builder().clusterDirectory(directory).connect())
             .limit(CLIENT_COUNT)

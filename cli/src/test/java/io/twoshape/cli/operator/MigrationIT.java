@@ -92,12 +92,15 @@ class MigrationIT {
         .contains("columns at both sites: address", "1 at the last verification", "--yes");
     assertThat(cluster.getStatus().phase()).isEqualTo(Phase.SITE_CUTOVER);
 
+    // The end of the purge is an epoch, which could make the next write stale.
+    cluster.runCommand(0, "migrate pause");
     cluster.runCommand(0, "migrate advance --yes");
     app.sendRequest("PUT", stragglerPath, "{'address':'late'}").assertError(409, "STALE_EPOCH");
     app.writeRow("PUT", "row-0", "v1", "{'address':'late'}").assertError(410, "SHAPE_RETIRED");
     app.sendGet(HttpCaller.ROWS_PATH + "/row-0?shape=v1").assertError(410, "SHAPE_RETIRED");
     assertThat(app.writeRow("PUT", "retried", "v1", "{'id':'retried'}", retryHeader).assertOk())
         .isEqualTo(firstAnswer);
+    cluster.runCommand(0, "migrate resume");
     cluster.waitUntil(status -> status.migration().finished());
     for (NodeEntry node : cluster.getDirectory().getConfig().selectNodes(NodeInfo.Role.STORE)) {
       Awaitility.await()

@@ -21,7 +21,14 @@ import org.awaitility.Awaitility;
 public record TestCluster(LocalCluster nodes) implements AutoCloseable {
   public static final int SHARD_COUNT = 4;
   public static final Duration TIMEOUT = Duration.ofMinutes(2);
-  public static final NodeSettings SETTINGS = NodeSettings.DEFAULT.withSetting("memory_mib", 1024);
+
+  /**
+   * A rehearsal would take most of a test's CPU time, so only tests with other settings run one.
+   */
+  public static final NodeSettings SETTINGS =
+      NodeSettings.DEFAULT
+          .withSetting("memory_mib", 1024)
+          .withSetting("jvm_options", "-Dtwoshape.rehearsal=false");
 
   public static TestCluster start(Path directory) {
     return start(directory, SETTINGS);
