@@ -42,9 +42,10 @@ class Cluster:
         self.directory = directory
         self.control_leader_id = 1
 
-    def start_cluster(self, shard_count):
+    def start_cluster(self, shard_count, jvm_options):
         self.run_cli("cluster", "start", "--shards", shard_count, "--nodes-per-site", 4,
-                     "--link-rtt", f"{ROUND_TRIP_MICROS // 1000}ms", "--set", "memory_mib=512")
+                     "--link-rtt", f"{ROUND_TRIP_MICROS // 1000}ms", "--set", "memory_mib=512",
+                     "--set", f"jvm_options={jvm_options}")
         self.nodes = self.read_nodes()
         self.app_token = (self.directory / "app.token").read_text().strip()
         self.operator_token = (self.directory / "operator.token").read_text().strip()

@@ -176,6 +176,8 @@ def main():
     parser.add_argument("--shards", type=int, default=6)
     parser.add_argument("--switch-seconds", type=float, default=30,
                         help="duration of each of the two series of site switches")
+    parser.add_argument("--jvm-options", default="-XX:ActiveProcessorCount=4",
+                        help="for the nodes; the default enables I/O threads on any machine")
     parser.add_argument("--executable", type=Path, default=ROOT / "twoshape")
     options = parser.parse_args()
     if options.output_directory.exists():
@@ -184,7 +186,7 @@ def main():
     history_path = options.output_directory / "history.jsonl"
     cluster = Cluster(options.executable.resolve(), options.output_directory.resolve() / "cluster")
     try:
-        cluster.start_cluster(options.shards)
+        cluster.start_cluster(options.shards, options.jvm_options)
         with history_path.open("ab", buffering=0) as file:
             Audit(cluster, Recorder(file), options.switch_seconds).record_history()
     finally:

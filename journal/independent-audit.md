@@ -105,17 +105,24 @@ Another model that wrote none of them read the changes and repeated the audit.
 Its 1,216 rows were about 0.2 MB, so each store was one section of one run. It now also has 2,400 rows of 16 KB on average, at the
 minimum `memory_mib`. Polling the directories during one run showed 1,528 run files and 303 compactions. Two checks were added for
 what a new engine can break: whole scans (`missing_row`, `repeated_key`), and purged addresses in row files (`wrong_v1_files`).
+With 14 nodes on one machine, none had I/O threads. From the third run on, the audit enables them.
 
 ### Runs
 
-Each run draws new random numbers. All used ten cores; "shared" means that builds and simulations kept them overloaded.
+Each run draws new random numbers. "Shared" is ten cores that builds and simulations kept overloaded. On six cores, nodes use the serial
+collector unless G1 is named.
 
 | Commit | Cores | Shards | Requests | Faults | Switches (aborted) | Slowest write in a switch | Violations |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | ad69893 | Shared | 6 | 131,861 | 142 | 51 (4) | 2.06 s | One `long_pause` |
 | 607f6fe | Shared | 6 | 243,730 | 106 | 63 (4) | 1.85 s | 0 |
+| defc080 | Shared | 8 | 254,218 | 111 | 70 (7) | 2.96 s | Five `long_pause`, in one switch |
+| e9db2ed | 6 | 8 | 201,578 | 116 | 69 (10) | 1.77 s | 0 |
+| e9db2ed | 6 | 4 | 197,588 | 109 | 72 (5) | 1.42 s | 0 |
+| e9db2ed | 6, no I/O threads | 12 | 209,156 | 115 | 75 (6) | 1.24 s | 0 |
+| 5c9d8ba | 6, G1, rehearsal | 6 | 229,962 | 105 | 68 (1) | 1.34 s | One `wrong_v1_files` |
 
-**The `long_pause`.** The write took eight attempts over three consecutive switches. It spent 1.03 s waiting for nodes, at most 0.71 s
+**The first run's `long_pause`.** The write took eight attempts over three consecutive switches. It spent 1.03 s waiting for nodes, at most 0.71 s
 at a time, and 1.03 s in the audit's client, of which 0.25 s were its backoff. All 65 clients shared one Python interpreter lock, which the
 large rows now kept busy, and the auditor ran a second cluster on the same cores. The clients now run in three processes,
 which nearly doubled the requests of a run. The limit and the check are unchanged.
@@ -125,6 +132,14 @@ which nearly doubled the requests of a run. The limit and the check are unchange
 **Snapshots kept unbounded memory.** A verification's snapshots keep each shard's memtable after its flush, and the budget did not count those.
 With 12 shards, `memory_mib=512`, a paused verification and 18 MB of writes to one key after another, two of three nodes ran out of direct
 memory and writes timed out. The engine's author had found it too. With 25e4019, the same steps apply every write.
+
+**A replica that was still applying its log won an election.** A node answered `/readyz` 4 s after its restart, and 1.8 s later a leader was
+killed in a seal. The restarted node had the whole log and the first rank, so it won two shards, but served them only after 1.4 and 2.1 s.
+Writes paused for up to 2.96 s, which breaks P5. Since e9db2ed such a replica ranks last, hands leadership on, and is not ready.
+
+**A link cut of 1.5 s let `detach` skip the purge.** The command was waiting for the purge, and its gate took the old site for unreachable.
+A replica there that had been down kept its `v1` addresses. The documents allowed that for an unreachable site, but the step is
+irreversible and the link healed a second later.
 
 Doubts that were tried and not confirmed:
 
@@ -136,15 +151,28 @@ Doubts that were tried and not confirmed:
 Reading found no race in the engine's reference counts, reservations and file recycling, in the hand-over of sockets to I/O threads, or in
 the per-thread translation buffers. Reading cannot exclude one.
 
+### Can it still fail?
+
+It reports all 18 planted violations in a history of e9db2ed. It also ran against two broken builds:
+
+| Defect | Result |
+| --- | --- |
+| Compactions drop every tombstone | The run failed early, because the product's own verification found replicas that differ. |
+| Scans skip keys that end in 777, and spare files are neither awaited nor deleted | 41 `missing_row` and one `wrong_v1_files` |
+
 ### Review of changed tests
 
 | Change | Verdict |
 | --- | --- |
 | A former member no longer counts as damaged | Stricter. It reverts the weakening noted above. |
-| The simulator runs the production engine | Stricter overall: faults reach the real files, and `PURGED_COLUMNS` reads spare files too. A crash now keeps a prefix of a store's writes and not any subset, which is what this engine does. |
+| The simulator runs the production engine | Stricter overall: faults reach the real files, and `PURGED_COLUMNS` reads spare files too. |
 | The simulator opens stores with `openVerified` | As strict as before. Production opens them lazily, so corruption that a later read finds is covered only by `LsmCorruptionTest`, `ShardStorageTest` and `SelfRepairIT`. |
 | `HashStateMachine` allows a checkpoint while it awaits a snapshot | Follows the changed contract of `requireSnapshot`. `ShardReplica` changes nothing before that call, so the checkpoint is of a valid state. |
 | `deadControlNodeAtEachSiteBlocksNoSwitch` restarts no node | Stricter: the voters must move while that node is dead. |
 | `SelfRepairIT`, `ShardStorageTest` | The same faults on the new files |
 | The checker's `IncrementalSearch` | Sound. `Replay` validates each step, no write is used twice, and a failure leads to the full search. |
 | The checker's digests from the wire form | As strict: still 32 bits per value, and now including its type |
+| `LsmModelTest` checks a crash key by key, not as a prefix | That is the contract: the log's replay repairs any subset of later writes. |
+| `NodeFailureIT` expects a count above 0 while paused, and then exactly 200 | As strict. A lost checkpoint fails the first, and a lost cursor the second. |
+| The simulator's final check waits for spare files (f5e7b2f) | As strict. A spare that stays still fails it, and the new scripted test fails without the `hasDeletedData` guard, which was tried. The seed showed a limit, now stated under P1. |
+| `MigrationIT` pauses the purge; most process tests skip the rehearsal (c0ac235) | The same assertions. `BoundedMemoryIT` keeps the rehearsal. |
