@@ -135,9 +135,7 @@ final class Gates {
     return new Gate("purge", !purging, purging ? work.describePurge() : "no purge is running");
   }
 
-  /**
-   * A reachable standby is purged before it is detached. An unreachable one would stop the purge.
-   */
+  /** A standby is purged before it is detached. One that is gone would stop the purge for ever. */
   private Gate createStandbyPurgeGate() {
     Gate purge = createPurgeGate();
     Site standbySite = context.getEpoch().primarySite().getOther();
@@ -146,13 +144,20 @@ final class Gates {
             .anyMatch(
                 status ->
                     !status.replication().peerReachable()
-                        && context.shards().getStatus(standbySite, status.shard()) == null);
+                        && context.shards().getStatus(standbySite, status.shard()) == null
+                        && hasDeadReplica(standbySite, status.shard()));
     return !purge.open() && unreachable
         ? new Gate(
             purge.name(),
             true,
             "site " + standbySite + " is unreachable, and keeps its unpurged copy")
         : purge;
+  }
+
+  private boolean hasDeadReplica(Site site, int shard) {
+    return context.state().getMap().getReplicas(site, shard).stream()
+        .map(context.nodes()::getSilence)
+        .anyMatch(silence -> silence.compareTo(context.settings().deadNodeTimeout()) >= 0);
   }
 
   private Gate createQuietGate(Step step, Shape shape, boolean force) {

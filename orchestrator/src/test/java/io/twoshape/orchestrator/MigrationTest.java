@@ -2,6 +2,7 @@ package io.twoshape.orchestrator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.epoch.Phase;
@@ -214,11 +215,29 @@ class MigrationTest {
   }
 
   @Test
+  void detachWaitsForThePurgeThroughAShortLinkCut() {
+    cluster.migrateTo(Phase.SITE_CUTOVER);
+    cluster.awaitVoters(4, 5, 6);
+    store.linkCut = true;
+    cluster.runCommand(ADVANCE);
+    cluster.runForSeconds(2);
+    silenceSiteA();
+    CommandRequest detach = cluster.assertBlocked(new Command.Detach(), "purge");
+
+    store.linkCut = false;
+    store.deathNanosByNode.clear();
+
+    cluster.assertDone(detach);
+    assertThat(cluster.getStatus().migration().finished()).isTrue();
+  }
+
+  @Test
   void detachLetsThePurgeEndWithSiteASwitchedOff() {
     cluster.migrateTo(Phase.SITE_CUTOVER);
     cluster.awaitVoters(4, 5, 6);
     cluster.members.subList(0, 3).forEach(member -> member.process.crash());
     store.linkCut = true;
+    silenceSiteA();
     cluster.runCommand(ADVANCE);
     cluster.runForSeconds(2);
     assertThat(cluster.getStatus().migration().finished()).isFalse();
@@ -246,5 +265,12 @@ class MigrationTest {
 
   private Table getTable() {
     return cluster.getEpoch().findTable("orders");
+  }
+
+  private void silenceSiteA() {
+    store
+        .map
+        .getNodeIds(NodeInfo.Role.STORE, Site.A)
+        .forEach(nodeId -> store.deathNanosByNode.put(nodeId, cluster.world.nanoTime()));
   }
 }
