@@ -1,7 +1,7 @@
 # Findings of the fault tests on real processes
 
 No run lost an acknowledged write or gave a wrong answer. The bugs below cost availability, or left a check
-undecided. The simulator could not find them: it has no memory limit, JIT compiler or RocksDB file.
+undecided. The simulator could not find them: it has no memory limit, JIT compiler or real file system.
 [Its own findings](simulator-findings.md) are separate.
 
 Unless noted, figures are from one 8-core VM that runs both sites (12 processes) and the generator, at 1,000
@@ -143,8 +143,58 @@ limits that to 20 to 40 s of writes. Seconds from the start of the processes unt
 These were kills with a warm page cache, not power losses. A class data archive saved another 1.8 s in one run, but takes 10 s to
 create from a running node, so it is left to `jvm_options`.
 
+## A rehearsal starved a site that had just restarted
+
+On six 2-core machines at 51ffd36, three minority faults outside any switch delayed writes by 2.1, 2.5 and 3.1 s. The other 15 cost at most 1.8 s, and
+most about 0.5 s. All three came 30 to 40 s after the primary site had lost power, and the logs showed a [rehearsal](first-cutover.md) running in each of its
+store nodes. A restarted node already postponed its rehearsal by 20 s. That shortened the outage, but moved the cost to a time when cold code serves the whole load.
+
+A restarted node now also waits until its machine has 1.5 idle cores. Never rehearsing after a restart would leave a restarted standby cold for its first cutover.
+The comparison cut the primary site's power, restarted it with each build in turn, and partitioned one of its machines 31 s later:
+
+| Variant | Slowest write, three alternating trials |
+| --- | --- |
+| Rehearsal after 20 s (e9db2ed) | 1.5, 1.2, 2.3 s |
+| Only with idle cores (5c9d8ba) | 0.6, 0.5, 0.6 s |
+
+The cost: a restarted node on a machine that stays busy never rehearses. A rehearsal that has begun does not yield if the load then rises.
+Test: `IdleCoreGateTest`, which covers the gate but not its use by a real node.
+
+## The first power-loss run recycled no file
+
+That run throttled the backfill and the purge, so that many faults would fall inside them. An inotify log of the run files showed 7,702 creations and no rename:
+a throttled node is idle between steps, and an idle node deletes its spare files. The second run used 4 million rows and no throttle. It logged about 80 renames, and both sites
+lost power within a second of two of them, during the purge.
+
+The 18 outages of a primary site lasted 14 to 18 s, and one 23 s, with the power off for 2 s. The kills above had suggested about 10 s, with a warm page cache.
+
+## Switch pauses after the redesign
+
+The same switch faults ran on 7 cores per cluster before and after the new storage engine, router and elections. Four clusters shared the machine before and two after, so
+the gain is not the code's alone.
+
+| Commit | Faults inside a switch | Median | Worst |
+| --- | --- | --- | --- |
+| bc0730c | 221 | about 390 ms | 1,680 ms |
+| e9db2ed | 221 | 222 ms | 697 ms |
+
+A killed node resets its connections, and costs a median of about 190 ms. A frozen or isolated one needs an election timeout, and costs about 385 ms.
+
+`switch-faults` fails one node, but the promise covers any minority, so `switch-minority-faults` fails three at once. At e9db2ed, the four slowest switches of each run
+had all lost the control leader, and sealed twice.
+
+## 102 processes starved the generator
+
+The first run of `hundred-processes`, on 14 cores, violated P5 with a pause of 86 s. The reported writes took about 0.1 s once sent; the rest was send delay. At 6,200 requests/s `bench` uses
+one thread, which competed with about 100 runnable ones. The generator got 0.4 cores and needed 0.7.
+
+The store nodes used 10.7 cores, so a busy loop was the first guess. A node's profile was flat: socket calls, wake-ups, Raft messages and timers, in interpreted or C1 code. The 96 nodes use 5.5 cores at 31 requests/s,
+9.4 at 1,860 and 10.6 at 6,200. The same workload and seed passed with `--threads 6`. The product was not changed, and its idle cost of about 0.05 cores per node remains.
+
 ## Not explained
 
-- One of three `rollback-faults` runs had a switch pause of 1,135 ms.
-- On six 2-core machines, before the fixes above, a switch among partitions and power losses paused a write for 2,828 ms.
-- In the soak, the control nodes' peak memory rose from 253 to 306 MiB, while their median stayed flat. [scale.md](scale.md) has the cause.
+- At db71c56, one of three `rollback-faults` runs had a switch pause of 1,135 ms.
+- On six 2-core machines at da7cf5e, a switch among partitions and power losses paused a write for 2,828 ms.
+- A 4 s partition between the sites began at a switch's decision, and paused writes for 7.1 s. No site may write until the decision arrives, which explains 4 s.
+  TCP's retransmission backoff fits the rest, but was not traced.
+- With 102 processes, expand takes 3.9 to 5.7 s, and delays writes by 2.4 s even at a quarter of the load. All JVMs then load the plan's classes, which is the likely cause.

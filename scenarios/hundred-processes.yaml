@@ -1,0 +1,38 @@
+# The steps of dovetail-local on 102 node processes, for one machine with 14 cores and 64 GiB.
+# The nodes saturate those cores, so run it with --threads 6: one generator thread falls behind.
+name: hundred-processes
+cluster:
+  shards: 96
+  nodes_per_site: 48
+  settings: {memory_mib: 512}
+link: {round_trip: 30ms, replication_mbit_per_second: 2000}
+rows: {count: 1_000_000}
+clients: {count: 100}
+load: {writes_per_second: 1_200, reads_per_second: 5_000}
+steps:
+  - wait: 20s
+  - baseline: 10s
+
+  # The migration, while app servers roll from the old version to the new.
+  - advance: expand
+  - advance: dual-shape
+  - {roll_out: 0.5, over: 10s}
+  - advance: backfill
+  - await: backfill
+  - advance: read-flip
+  - advance: site-cutover
+
+  # Drills: 21 switches in all, the last one asked for with the standby 20 s behind.
+  - {roll_out: 0.8, over: 30s}
+  - wait: 1s
+  - {switch: 19, interval: 1s}
+  - lagged_switch: 20s
+
+  # Contract, with 5% of the app servers frozen on an old-shape write.
+  - freeze_stragglers: 0.05
+  - {roll_out: 1, over: 5s}
+  - wait: 20s
+  - advance: contract
+  - await: purge
+  - wake_stragglers: 30s
+  - wait: 2s
