@@ -50,7 +50,13 @@ The 31-million-row run needed two interventions:
 - A shared check needed every history file on every machine. `check split` gives each only its keys.
 - The audit scanned a shard with one request at a time: 22,000 rows/s across the link, and 70,000 in four ranges on larger machines.
 
-## Misses
+## Misses of the first series
+
+| Machines | Load | Migration | Pause without a fault: median, worst | Expand | P5 |
+| --- | --- | --- | --- | --- | --- |
+| 40 | 40% | 494 s | 2,695, 6,369 ms | 1.7 s | Violated |
+| 200 | 20% | 157 s | 226, 1,614 ms | 1.8 s | Passed |
+| 1,000 | 100% | 97 s | 1,041, 7,111 ms | 3.2 s | Violated by 18,662 writes |
 
 - **`dovetail` on 48 cores per site failed.** At the full load and 50 million rows, the machines were saturated by expand, and the
   run was stopped. At 40% load it completed, but 4% of the requests timed out, nearly all during backfill and purge. The cause is not established. Candidates
@@ -90,3 +96,58 @@ The largest control node grew from 253 to 306 MiB in an hour. That build used ZG
 So it was no leak: ZGC expands the heap toward its limit. The extra live megabyte was the leader's usage table and chart samples, and one `Orchestrator` was alive after 14 freezes.
 
 Reading the code found a real risk at scale. The usage table was bounded by users, but kept a record per user and node: about 200 MB for 400 app servers on 1,000 nodes, and 2.5 GB at its bound. It now keeps three counters per pair, and at most a million pairs.
+
+## Second series: node size
+
+These runs have the new storage engine, I/O threads and router. Each is one run of 50 million rows at the full load.
+
+| Commit | Store machines per site | Backfill and copy | Result |
+| --- | --- | --- | --- |
+| 25e4019 | A: 12 x 4 cores; B: 6 x 8 | 157 s | Stopped. After the first switch, B's busiest loop stayed at 92%, and its backlog had not cleared in 70 s. The 3-core generators were saturated too |
+| 607f6fe | 12 x 4 | 251 s | Stopped. The `saturation` gate held the cutover back |
+| 51ffd36 | 12 x 7, node pinned to 4 | 68 s | Passed: migration 88 s; pauses 156-256 ms, and one write of 1,182 ms over two switches |
+| da7a8d9 with the heap fix below | The same | 105 s | Passed: 129 s; worst pause 420 ms |
+| e9db2ed, three runs | The same | 103, 87, 107 s | Passed: 124, 112, 128 s; 361, 242, 283 ms |
+
+The third row also raised the floor of background work from 0.5 to 1.5 threads, so the gain of the extra cores alone is not known.
+
+The machines explain the first two rows. An echo server in C, without TLS, takes 2.3 of 4 cores at the full load. A busy machine is also throttled by its host: a real-time
+thread that only slept lost 10-20 ms at multiples of 100 ms. The kernel evicts page cache that has been idle for 60 s, so site B read 30-50 MB/s from disk after the first switch.
+The 1,182 ms write coincided with one generator machine dropping 2,238 packets.
+
+**Wrong guess:** that longer poll intervals would save packets. Intervals of 1, 2 and 4 ms alternated with the default in one run on 4-core machines. The write p50 was
+41-49 ms against 40, the p99 about 110 ms throughout, and packets fell by at most 10%.
+
+**Not fixed:** the node with the hottest key ends its copies up to 47 s after all others, at 6 MB/s each. Its tunnel is at 85-89% of a core, so `CongestionWindow` probably
+stays at its minimum because of queueing that the copy did not cause. Without that tail, the migration would meet its target.
+
+## Elections in the lag drill
+
+At 51ffd36, five of twelve primary nodes lost their shards when the standby was about 20 s behind, and writes took up to 1.35 s. The two nodes examined had used 420 ms of collector
+CPU at that time. A second run, with 8 million rows, gave each set of options to four nodes:
+
+| Options | Longest pause of each node, ms |
+| --- | --- |
+| As they were: 1,176 MB initial heap, three quarters young | 197, 56, 33, 32 |
+| No pre-touch | 111, 101, 100, 98 |
+| Fixed heap | 44, 39, 39, 33 |
+| Tenuring threshold 0 | 42, 41, 37, 23 |
+| Fixed heap and threshold 0 | 51, 40, 28, 25 |
+| 400 MB young, threshold 1 | 31, 28, 28, 21; about twice as frequent |
+
+The 197 ms pause was the one that grew the heap, by 32 MB. The old space had 290 MB and marking started at 529 MB, so retained changes forced such growth. The initial heap is now
+half as large again, with the same young size, and marking starts at 30%. At 50 million rows, the longest pause was then 61 ms, with no election under load. It costs 585 MB of resident memory.
+
+## The second run on 1,000 machines
+
+All replicas of a set had the same size, and two of the three led a shard. A rehearsal on 66 machines passed with the same faults. The run violated P5 again, by 585 writes.
+
+- **Partial partitions.** Three machines lost links to 40-90 peers each. A leader that its followers can reach stays the leader, and clients send only to leaders. Cut-off writes
+  therefore waited for the next switch, or timed out. Forwarding through a follower would hide this. No gate checks that app servers can reach the standby.
+- **A restarted leader.** It took its shard back at the standby, and lost it as that site opened after the lag drill, 33 s after the restart. The shard changed its leader three times in
+  2.5 s, and writes took up to 2.1 s. The cause is not established. Candidates are its rehearsal, the catch-up, and 400 handshakes at each new leader, all on 2 cores.
+- **Handshakes at expand.** Spreading 198 connections over 3 s is too fast for a 1-core app server: its send delay reached 3.7 s. The spread should grow with the number of leaders.
+- **The report's pause for each switch is imprecise with many generators.** Each counts time from its own start, and 400 of them poll for that start every 400 ms. The checker uses
+  wall clocks and is not affected.
+
+None of the four is fixed.
