@@ -129,7 +129,7 @@ class Checker:
                 # A refusal names the current epoch, but may repeat an earlier attempt's answer.
                 return any(not self.is_writable(shape, earlier["epoch"])
                            for earlier in self.attempts_by_write[attempt["write_id"]]
-                           if earlier["start"] <= attempt["start"])
+                           if earlier["start"] <= attempt["start"] and earlier["status"] != 409)
             return self.is_writable(shape, reply["epoch"]) if status == 200 else status in (404, 412)
         if shape is None:
             default_shape = "v2" if phase in V2_DEFAULT_PHASES else "v1"

@@ -121,6 +121,8 @@ collector unless G1 is named.
 | e9db2ed | 6 | 4 | 197,588 | 109 | 72 (5) | 1.42 s | 0 |
 | e9db2ed | 6, no I/O threads | 12 | 209,156 | 115 | 75 (6) | 1.24 s | 0 |
 | 5c9d8ba | 6, G1, rehearsal | 6 | 229,962 | 105 | 68 (1) | 1.34 s | One `wrong_v1_files` |
+| b2ef7bd | 6 | 8 | 204,975 | 105 | 70 (5) | 1.52 s | 0 |
+| b2ef7bd | 6, G1 | 6 | 211,307 | 112 | 70 (7) | 1.23 s | 0 |
 
 **The first run's `long_pause`.** The write took eight attempts over three consecutive switches. It spent 1.03 s waiting for nodes, at most 0.71 s
 at a time, and 1.03 s in the audit's client, of which 0.25 s were its backoff. All 65 clients shared one Python interpreter lock, which the
@@ -139,7 +141,8 @@ Writes paused for up to 2.96 s, which breaks P5. Since e9db2ed such a replica ra
 
 **A link cut of 1.5 s let `detach` skip the purge.** The command was waiting for the purge, and its gate took the old site for unreachable.
 A replica there that had been down kept its `v1` addresses. The documents allowed that for an unreachable site, but the step is
-irreversible and the link healed a second later.
+irreversible and the link healed a second later. Since b2ef7bd the gate also needs a node that has been silent for `dead_node_timeout_ms`.
+With a paused purge and a cut of 6 s, 36 row files kept addresses before that fix, and none after it.
 
 Doubts that were tried and not confirmed:
 
@@ -153,7 +156,11 @@ the per-thread translation buffers. Reading cannot exclude one.
 
 ### Can it still fail?
 
-It reports all 18 planted violations in a history of e9db2ed. It also ran against two broken builds:
+In one history it missed a planted refusal of a writable shape. That write's earlier attempt carried an epoch in which the shape was not
+writable, which excused the refusal. But the attempt had got a 409, which records no answer, so the check now ignores such attempts.
+It then reports all 18 planted violations in each history of e9db2ed and b2ef7bd, and those histories still pass.
+
+It also ran against two broken builds:
 
 | Defect | Result |
 | --- | --- |
@@ -176,3 +183,5 @@ It reports all 18 planted violations in a history of e9db2ed. It also ran agains
 | `NodeFailureIT` expects a count above 0 while paused, and then exactly 200 | As strict. A lost checkpoint fails the first, and a lost cursor the second. |
 | The simulator's final check waits for spare files (f5e7b2f) | As strict. A spare that stays still fails it, and the new scripted test fails without the `hasDeletedData` guard, which was tried. The seed showed a limit, now stated under P1. |
 | `MigrationIT` pauses the purge; most process tests skip the rehearsal (c0ac235) | The same assertions. `BoundedMemoryIT` keeps the rehearsal. |
+| Four more seeds pass only since f5e7b2f | No hidden bug. Each node had purged, crashed, and was being rebuilt from the log or a snapshot at the final check. |
+| `detachLetsThePurgeEndWithSiteASwitchedOff` silences the site's store nodes (b2ef7bd) | The same assertions. The fixture now models what the gate measures. |
