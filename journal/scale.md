@@ -145,9 +145,10 @@ All replicas of a set had the same size, and two of the three led a shard. A reh
 - **Partial partitions.** Three machines lost links to 40-90 peers each. A leader that its followers can reach stays the leader, and clients send only to leaders. Cut-off writes
   therefore waited for the next switch, or timed out. Forwarding through a follower would hide this. No gate checks that app servers can reach the standby.
 - **A restarted leader.** It took its shard back at the standby, and lost it as that site opened after the lag drill, 33 s after the restart. The shard changed its leader three times in
-  2.5 s, and writes took up to 2.1 s. The cause is not established. Candidates are its rehearsal, the catch-up, and 400 handshakes at each new leader, all on 2 cores.
+  2.5 s, and writes took up to 2.1 s. The likely cause is its rehearsal, which had started 5 s earlier and ran for 49 s on its 2 cores.
+  `IdleCoreGate`, which this run lacked, now postpones a rehearsal on a busy machine.
 - **Handshakes at expand.** Spreading 198 connections over 3 s is too fast for a 1-core app server: its send delay reached 3.7 s. The spread should grow with the number of leaders.
 - **The report's pause for each switch is imprecise with many generators.** Each counts time from its own start, and 400 of them poll for that start every 400 ms. The checker uses
   wall clocks and is not affected.
 
-None of the four is fixed.
+The other three are not fixed, and the run was not repeated.
