@@ -19,3 +19,10 @@ could not notice reuse on another shard.
 HTTP threads are clients of the cluster, each with its own connections, so JSON never runs on the node's
 loop. On a busy machine two threads served 44,500 reads/s at 90% CPU each, about half of it in the kernel
 and with no hot method. The default is therefore four.
+
+## A retry after contract was refused
+
+On a real cluster, a PUT with an `Idempotency-Key` applied, its shape was contracted, and the retry got 400, "already used for a
+different write". The gateway parses a body of a retired shape untyped, so the columns differed, and the shard's fingerprint of the write
+covered them. The fingerprint now omits the columns. The gateway's session id already depends on the body, and the Java client never
+reuses a sequence number. `MigrationIT` retries such a write after contract.
