@@ -5,7 +5,7 @@ import io.twoshape.core.codec.Codec;
 import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.EventLoop;
-import io.twoshape.store.storage.VersionedFile;
+import io.twoshape.core.runtime.VersionedFile;
 import java.util.Objects;
 
 /**

@@ -1,5 +1,6 @@
 package io.twoshape.checker.format;
 
+import io.twoshape.core.codec.Checksums;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -22,7 +23,7 @@ final class BlockAppender {
   }
 
   synchronized void appendBlock(int partition, byte[] block) {
-    blocks.add(new Footer.Block(partition, offset, block.length, Footer.computeChecksum(block)));
+    blocks.add(new Footer.Block(partition, offset, block.length, Checksums.computeCrc32c(block)));
     offset += block.length;
     writeBytes(block);
   }
@@ -36,7 +37,7 @@ final class BlockAppender {
       writeBytes(
           ByteBuffer.allocate(Footer.TRAILER_BYTES)
               .putInt(footer.length)
-              .putInt(Footer.computeChecksum(footer))
+              .putInt(Checksums.computeCrc32c(footer))
               .array());
       if (failure != null) {
         throw failure;

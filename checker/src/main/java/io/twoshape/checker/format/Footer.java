@@ -6,7 +6,6 @@ import io.twoshape.core.codec.Codec;
 import io.twoshape.core.codec.Codecs;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.zip.CRC32C;
 
 /**
  * The events of a history file that belong to no key, and the index of its blocks.
@@ -28,10 +27,4 @@ public record Footer(
 
   /** The location of one block of entries. */
   public record Block(int partition, long offset, int length, int checksum) {}
-
-  static int computeChecksum(byte[] bytes) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes);
-    return (int) checksum.getValue();
-  }
 }

@@ -1,5 +1,6 @@
 package io.twoshape.checker.format;
 
+import io.twoshape.core.codec.Checksums;
 import io.twoshape.plan.input.InvalidInputException;
 import java.io.Closeable;
 import java.io.EOFException;
@@ -66,7 +67,7 @@ final class HistoryFile implements Closeable {
 
   byte[] readBlock(Footer.Block block) throws IOException {
     byte[] bytes = reader.readRange(block.offset(), block.length());
-    if (Footer.computeChecksum(bytes) != block.checksum()) {
+    if (Checksums.computeCrc32c(bytes) != block.checksum()) {
       throw new InvalidInputException(
           name, 0, "checksum mismatch in the block at offset " + block.offset());
     }
@@ -90,7 +91,7 @@ final class HistoryFile implements Closeable {
       int length = trailer.getInt();
       if (length > 0 && length <= trailerOffset - Footer.PREAMBLE_BYTES) {
         byte[] bytes = reader.readRange(trailerOffset - length, length);
-        if (Footer.computeChecksum(bytes) == trailer.getInt()) {
+        if (Checksums.computeCrc32c(bytes) == trailer.getInt()) {
           return Footer.CODEC.decode(bytes);
         }
       }

@@ -1,8 +1,8 @@
 package io.twoshape.core.cluster;
 
+import io.twoshape.core.codec.Checksums;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.zip.CRC32C;
 
 /**
  * The nodes and the intended placement of every shard. Raft groups converge on it.
@@ -33,9 +33,9 @@ public record ClusterMap(
    * count.
    */
   public static int computeShard(String key, int shardCount) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(key.getBytes(StandardCharsets.UTF_8));
-    return (int) (((checksum.getValue() * 0x9e3779b97f4a7c15L) >>> 32) % shardCount);
+    long checksum =
+        Integer.toUnsignedLong(Checksums.computeCrc32c(key.getBytes(StandardCharsets.UTF_8)));
+    return (int) (((checksum * 0x9e3779b97f4a7c15L) >>> 32) % shardCount);
   }
 
   public int getShardCount() {

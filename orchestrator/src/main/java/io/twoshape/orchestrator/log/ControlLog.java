@@ -8,11 +8,11 @@ import io.twoshape.core.runtime.ChunkSink;
 import io.twoshape.core.runtime.ChunkSource;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.core.runtime.VersionedFile;
 import io.twoshape.raft.StateMachine;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,7 +25,7 @@ public final class ControlLog implements StateMachine {
 
   record Entry(long expectedEpoch, List<Change> changes) {}
 
-  record Checkpoint(byte[] raftMetadata, byte[] state, long checksum) {}
+  record Checkpoint(byte[] raftMetadata, byte[] state) {}
 
   private static final Codec<Entry> ENTRY_CODEC = deriveVersionedCodec(Entry.class);
   private static final Codec<Checkpoint> CHECKPOINT_CODEC = Codecs.derive(Checkpoint.class);
@@ -41,17 +41,17 @@ public final class ControlLog implements StateMachine {
   }
 
   private final EventLoop loop;
-  private final Disk disk;
+  private final VersionedFile<Checkpoint> checkpointFile;
   private final Listener listener;
   private ControlState state;
   private byte @Nullable [] initialMetadata;
 
   public ControlLog(ClusterMap initialMap, EventLoop loop, Disk disk, Listener listener) {
     this.loop = loop;
-    this.disk = disk;
+    checkpointFile = new VersionedFile<>(disk, CHECKPOINT_FILE, FORMAT_VERSION, CHECKPOINT_CODEC);
     this.listener = listener;
     state = new ControlState(initialMap);
-    if (disk.listFiles().contains(CHECKPOINT_FILE)) {
+    if (disk.exists(CHECKPOINT_FILE)) {
       loadCheckpoint();
     }
   }
@@ -161,40 +161,24 @@ public final class ControlLog implements StateMachine {
   }
 
   private void writeCheckpoint(byte[] raftMetadata, byte[] encodedState, Runnable onDurable) {
-    byte[] content =
-        CHECKPOINT_CODEC.encode(
-            new Checkpoint(
-                raftMetadata, encodedState, computeChecksum(raftMetadata, encodedState)));
+
     loop.offload(
         EventLoop.Pool.STORAGE,
         () -> {
-          disk.replaceFile(CHECKPOINT_FILE, content);
+          checkpointFile.write(new Checkpoint(raftMetadata, encodedState));
           return onDurable;
         },
         Runnable::run);
   }
 
   private void loadCheckpoint() {
-    Checkpoint checkpoint;
-    try (Disk.File file = disk.open(CHECKPOINT_FILE)) {
-      checkpoint = CHECKPOINT_CODEC.decode(file.read(0, Math.toIntExact(file.size())));
-      if (checkpoint.checksum() != computeChecksum(checkpoint.raftMetadata(), checkpoint.state())) {
-        throw new MalformedDataException("checksum mismatch");
-      }
-    } catch (MalformedDataException e) {
-      LOG.warn(
-          "{} is corrupt, and will be restored from the other control nodes", CHECKPOINT_FILE, e);
+    Checkpoint checkpoint = checkpointFile.read();
+    if (checkpoint == null) {
+      LOG.warn("{} is corrupt, and will be restored from the other control nodes", CHECKPOINT_FILE);
       return;
     }
     restoreState(checkpoint.state());
     initialMetadata = checkpoint.raftMetadata();
-  }
-
-  private static long computeChecksum(byte[] raftMetadata, byte[] encodedState) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(raftMetadata);
-    checksum.update(encodedState);
-    return checksum.getValue();
   }
 
   private static <T> Codec<T> deriveVersionedCodec(Class<T> type) {

@@ -2,10 +2,10 @@ package io.twoshape.raft.log;
 
 import io.twoshape.core.codec.ByteReader;
 import io.twoshape.core.codec.ByteWriter;
+import io.twoshape.core.codec.Checksums;
 import io.twoshape.core.codec.MalformedDataException;
 import java.nio.ByteBuffer;
 import java.util.Locale;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +51,7 @@ record Segment(int sequence, int salt, int previousLength) {
         .putInt(sequence)
         .putInt(salt)
         .putInt(previousLength);
-    header.putInt(computeChecksum(bytes, 0, HEADER_CHECKSUM_OFFSET));
+    header.putInt(Checksums.computeCrc32c(bytes, 0, HEADER_CHECKSUM_OFFSET));
     output.writeRaw(bytes, 0, HEADER_BYTES);
   }
 
@@ -60,7 +60,7 @@ record Segment(int sequence, int salt, int previousLength) {
     ByteBuffer header = ByteBuffer.wrap(content);
     if (content.length < HEADER_BYTES
         || header.getInt(HEADER_CHECKSUM_OFFSET)
-            != computeChecksum(content, 0, HEADER_CHECKSUM_OFFSET)
+            != Checksums.computeCrc32c(content, 0, HEADER_CHECKSUM_OFFSET)
         || header.getInt() != MAGIC) {
       return null;
     }
@@ -79,7 +79,8 @@ record Segment(int sequence, int salt, int previousLength) {
     output.writeFixedLong(0);
     LogRecord.CODEC.write(output, record);
     int bodyLength = output.size() - offset - RECORD_HEADER_BYTES;
-    int checksum = computeChecksum(output.getBuffer(), offset + RECORD_HEADER_BYTES, bodyLength);
+    int checksum =
+        Checksums.computeCrc32c(output.getBuffer(), offset + RECORD_HEADER_BYTES, bodyLength);
     ByteBuffer.wrap(output.getBuffer(), offset, RECORD_HEADER_BYTES)
         .putInt(RECORD_HEADER_BYTES + bodyLength)
         .putInt(checksum ^ salt);
@@ -95,7 +96,7 @@ record Segment(int sequence, int salt, int previousLength) {
     int checksum = ByteBuffer.wrap(content).getInt(offset + Integer.BYTES) ^ salt;
     if (bodyLength <= 0
         || bodyLength > content.length - bodyOffset
-        || checksum != computeChecksum(content, bodyOffset, bodyLength)) {
+        || checksum != Checksums.computeCrc32c(content, bodyOffset, bodyLength)) {
       return null;
     }
     return LogRecord.CODEC.read(new ByteReader(content, bodyOffset, bodyLength));
@@ -103,11 +104,5 @@ record Segment(int sequence, int salt, int previousLength) {
 
   static int getRecordLength(byte[] content, int offset) {
     return ByteBuffer.wrap(content).getInt(offset);
-  }
-
-  private static int computeChecksum(byte[] bytes, int offset, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes, offset, length);
-    return (int) checksum.getValue();
   }
 }

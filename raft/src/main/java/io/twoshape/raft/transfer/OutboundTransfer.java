@@ -1,5 +1,6 @@
 package io.twoshape.raft.transfer;
 
+import io.twoshape.core.codec.Checksums;
 import io.twoshape.core.runtime.ChunkSource;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.raft.FileTransfer;
@@ -49,7 +50,12 @@ final class OutboundTransfer implements FileTransfer.Handle {
   void sendPayload(byte[] payload) {
     sendChunk(
         new Chunk(
-            transferId, kind, nextSequence++, exhausted, payload, Chunk.computeChecksum(payload)));
+            transferId,
+            kind,
+            nextSequence++,
+            exhausted,
+            payload,
+            Checksums.computeCrc32c(payload)));
   }
 
   boolean isClosed() {

@@ -4,7 +4,6 @@ import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.codec.Tag;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.core.runtime.Protocol;
-import java.util.zip.CRC32C;
 
 /** The messages of one transfer, whose id the sender draws at random. */
 sealed interface TransferMessage {
@@ -19,15 +18,8 @@ sealed interface TransferMessage {
 
   /** Chunk 0 holds the header, and the {@code last} chunk is empty. */
   @Tag(1)
-  record Chunk(
-      long transferId, int kind, long sequence, boolean last, byte[] payload, long checksum)
-      implements TransferMessage {
-    static long computeChecksum(byte[] payload) {
-      CRC32C checksum = new CRC32C();
-      checksum.update(payload);
-      return checksum.getValue();
-    }
-  }
+  record Chunk(long transferId, int kind, long sequence, boolean last, byte[] payload, int checksum)
+      implements TransferMessage {}
 
   /** Asks for a {@link Receipt}. A missing chunk that was sent before the poll counts as lost. */
   @Tag(2)

@@ -1,5 +1,6 @@
 package io.twoshape.raft.transfer;
 
+import io.twoshape.core.codec.Checksums;
 import io.twoshape.core.runtime.ChunkSink;
 import io.twoshape.core.runtime.ChunkSource;
 import io.twoshape.core.runtime.EventLoop;
@@ -80,7 +81,7 @@ public final class WindowedFileTransfer implements FileTransfer {
   }
 
   private void onChunk(int senderId, Chunk chunk) {
-    if (chunk.checksum() != Chunk.computeChecksum(chunk.payload())) {
+    if (chunk.checksum() != Checksums.computeCrc32c(chunk.payload())) {
       return; // It is retransmitted like a lost chunk.
     }
     InboundTransfer transfer = inbound.get(chunk.transferId());

@@ -2,6 +2,7 @@ package io.twoshape.store.control;
 
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.codec.Checksums;
 import io.twoshape.core.codec.Codec;
 import io.twoshape.core.codec.Codecs;
 import java.util.List;
@@ -12,7 +13,6 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 
 /**
  * The difference between two cluster maps. Sending whole maps would cost nodes times shards.
@@ -27,7 +27,7 @@ public record MapDelta(
     List<NodeInfo> removedNodes,
     Map<Integer, List<Integer>> changedA,
     Map<Integer, List<Integer>> changedB,
-    long checksum) {
+    int checksum) {
   private static final Codec<ClusterMap> MAP_CODEC = Codecs.derive(ClusterMap.class);
 
   static MapDelta computeDelta(ClusterMap base, ClusterMap target) {
@@ -77,9 +77,7 @@ public record MapDelta(
         .toList();
   }
 
-  private static long computeChecksum(ClusterMap map) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(MAP_CODEC.encode(map));
-    return checksum.getValue();
+  private static int computeChecksum(ClusterMap map) {
+    return Checksums.computeCrc32c(MAP_CODEC.encode(map));
   }
 }

@@ -3,7 +3,7 @@ package io.twoshape.store.lsm;
 import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.EventLoop;
-import io.twoshape.store.storage.VersionedFile;
+import io.twoshape.core.runtime.VersionedFile;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Queue;

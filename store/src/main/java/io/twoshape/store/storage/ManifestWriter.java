@@ -1,6 +1,7 @@
 package io.twoshape.store.storage;
 
 import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.core.runtime.VersionedFile;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

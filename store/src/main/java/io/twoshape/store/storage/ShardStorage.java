@@ -6,6 +6,7 @@ import io.twoshape.core.runtime.ChunkSink;
 import io.twoshape.core.runtime.ChunkSource;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.core.runtime.VersionedFile;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;

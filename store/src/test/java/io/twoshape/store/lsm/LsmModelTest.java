@@ -8,9 +8,9 @@ import static io.twoshape.store.lsm.Entries.scanEntries;
 import static io.twoshape.store.lsm.Entries.writeValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twoshape.core.runtime.VersionedFile;
 import io.twoshape.simruntime.InjectedDiskException;
 import io.twoshape.store.storage.SortedStore;
-import io.twoshape.store.storage.VersionedFile;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,10 +1,9 @@
-package io.twoshape.store.storage;
+package io.twoshape.core.runtime;
 
 import io.twoshape.core.codec.ByteReader;
+import io.twoshape.core.codec.Checksums;
 import io.twoshape.core.codec.Codec;
-import io.twoshape.core.runtime.Disk;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,8 +50,6 @@ public record VersionedFile<T>(Disk disk, String name, int formatVersion, Codec<
   }
 
   private static int computeChecksum(byte[] content) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(content, Integer.BYTES, content.length - Integer.BYTES);
-    return (int) checksum.getValue();
+    return Checksums.computeCrc32c(content, Integer.BYTES, content.length - Integer.BYTES);
   }
 }
