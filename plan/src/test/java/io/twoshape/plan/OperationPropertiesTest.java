@@ -2,6 +2,8 @@ package io.twoshape.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twoshape.core.codec.ByteSlice;
+import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.core.row.Bytes;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.row.Row;
@@ -11,6 +13,7 @@ import io.twoshape.core.schema.RecordMapper;
 import io.twoshape.core.schema.RecordMapper.Finding;
 import io.twoshape.core.schema.Shape;
 import io.twoshape.core.schema.Table;
+import io.twoshape.plan.record.RecordSplitter;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -195,6 +198,30 @@ class OperationPropertiesTest {
     byte[] converted = assertRewritePreserves(contracted, fixture.nextMigration, purged, "v2");
     assertThat(fixture.nextMigration.read(converted, "v3"))
         .isEqualTo(contracted.read(purged, "v2").toBuilder().set("third", "x").build());
+  }
+
+  @Property(seed = "7")
+  void mainPartIsThePurgedRecordUnlessTheRecordIsUnconverted(
+      @ForAll("generateHistories") History history) {
+    Fixture fixture = history.fixture();
+    byte[] record = history.replayWrites();
+    ByteWriter main = new ByteWriter();
+    ByteWriter companion = new ByteWriter();
+    ByteWriter joined = new ByteWriter();
+
+    RecordSplitter.forTable(fixture.table).splitRecord(ByteSlice.of(record), main, companion);
+    RecordSplitter.joinParts(
+        ByteSlice.of(main.toByteArray()), ByteSlice.of(companion.toByteArray()), joined);
+
+    assertThat(joined.toByteArray()).isEqualTo(record);
+    if (fixture.dual.inspect(record) == Finding.NEEDS_REWRITE) {
+      assertThat(main.size()).isZero();
+    } else {
+      assertThat(main.toByteArray())
+          .isEqualTo(assertPurgeLeavesOneShape(fixture, Stage.CONTRACTED, record, "v2"));
+      assertThat(fixture.dual.read(main.toByteArray(), "v2"))
+          .isEqualTo(fixture.dual.read(record, "v2"));
+    }
   }
 
   private static byte[] assertPurgeLeavesOneShape(

@@ -12,6 +12,7 @@ import io.twoshape.rpc.message.Result;
 import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.SimNode;
+import io.twoshape.simulator.workload.AppClient;
 import io.twoshape.simulator.workload.Submission;
 import io.twoshape.store.control.ControlMessage;
 import io.twoshape.store.replication.StreamChannel;
@@ -69,6 +70,11 @@ class CutoverScheduleTest extends ScriptedCluster {
   @ParameterizedTest
   @MethodSource("listCrashes")
   void switchFinishesWithoutRepairAfterPowerLoss(Step step, boolean everyNode) {
+    // It knows the old routes, but has no session yet, which the load's backlog could evict.
+    AppClient writer = harness.startClient(Site.A);
+    CompletableFuture<Result> read = new CompletableFuture<>();
+    writer.read("v1", KEY, read::complete);
+    awaitResult(read, Result.Found.class);
     startLoad();
     Submission cutover = runCutoverTo(step);
     (everyNode ? cluster.getNodes() : List.of(waitForLeader(Group.CONTROL)))
@@ -76,7 +82,8 @@ class CutoverScheduleTest extends ScriptedCluster {
     runMillis(1000);
     cluster.getNodes().forEach(cluster::restartNode);
     harness.awaitSuccess(cutover);
-    assertThat(writeRow(createPut(KEY, "status", "new")).site()).isEqualTo(Site.B);
+    CompletableFuture<Result> write = startWrite(writer, createPut(KEY, "status", "new"));
+    assertThat(awaitResult(write, Result.Written.class).site()).isEqualTo(Site.B);
   }
 
   @ParameterizedTest

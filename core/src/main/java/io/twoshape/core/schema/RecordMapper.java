@@ -37,6 +37,12 @@ public interface RecordMapper {
   /** Returns the row in {@code shape}, translating an unconverted record. */
   Row read(byte[] record, String shape);
 
+  /**
+   * Returns the migration attempt if {@code shape} is its target, or else 0. Reading that shape
+   * from a record that the attempt converted needs no other cell.
+   */
+  long getTargetAttempt(String shape);
+
   /** Returns the record after a PUT. */
   byte[] put(byte @Nullable [] previous, String shape, Row columns, long version);
 

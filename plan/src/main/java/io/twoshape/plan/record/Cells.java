@@ -74,15 +74,20 @@ final class Cells {
 
     ByteReader input = new ByteReader(buffer.getBuffer(), 0, length);
     version = input.readVarLong();
-    int format = input.readByte();
-    if (format != FORMAT_VERSION) {
-      throw new MalformedDataException("unknown record format " + format);
-    }
-    attempt = input.readVarLong();
+    attempt = readFormatAndAttempt(input);
     while (input.hasRemaining()) {
       indexCell(input);
     }
     return this;
+  }
+
+  /** Reads the header fields that follow the version, and returns the attempt. */
+  static long readFormatAndAttempt(ByteReader input) {
+    int format = input.readByte();
+    if (format != FORMAT_VERSION) {
+      throw new MalformedDataException("unknown record format " + format);
+    }
+    return input.readVarLong();
   }
 
   private void indexCell(ByteReader input) {

@@ -88,6 +88,11 @@ public final class TableMapper implements RecordMapper {
   }
 
   @Override
+  public long getTargetAttempt(String shape) {
+    return isSource(shape) ? 0 : attempt;
+  }
+
+  @Override
   public byte[] put(byte @Nullable [] previous, String shape, Row columns, long version) {
     return write(previous, shape, columns, true, version);
   }

@@ -46,6 +46,8 @@ public final class SimNode {
     process = cluster.getWorld().startNode(info.id(), info.site());
     process.setOnDiskFailure(() -> cluster.onDiskFailure(this));
     stores = new SimStores(disk, process.getLoop());
+    // The replicas of a shard then purge in different ways, and must still have identical rows.
+    stores.setRefusingDrops(info.id() % 3 == 0);
     store = null;
     control = null;
     for (EventLoop.Pool pool : EventLoop.Pool.values()) {

@@ -2,6 +2,7 @@ package io.twoshape.simulator.storage;
 
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.row.Bytes;
+import io.twoshape.plan.record.RecordSplitter;
 import io.twoshape.store.storage.SortedStore;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -34,6 +35,11 @@ final class SimStore implements SortedStore {
   }
 
   @Override
+  public byte @Nullable [] getMainPart(byte[] key) {
+    return store.getMainPart(key);
+  }
+
+  @Override
   public void write(byte[] key, byte @Nullable [] value) {
     store.write(key, value);
     stores.scheduleRandomFlush(this, FLUSH_RATE_PER_WRITE);
@@ -42,6 +48,21 @@ final class SimStore implements SortedStore {
   @Override
   public void deleteAfter(byte[] afterKey) {
     store.deleteAfter(afterKey);
+  }
+
+  @Override
+  public void beginSplitting(RecordSplitter splitter) {
+    store.beginSplitting(splitter);
+  }
+
+  @Override
+  public @Nullable RecordSplitter getSplitter() {
+    return store.getSplitter();
+  }
+
+  @Override
+  public boolean dropCompanions() {
+    return !stores.isRefusingDrops() && store.dropCompanions();
   }
 
   @Override

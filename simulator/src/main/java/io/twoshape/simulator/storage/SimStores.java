@@ -21,6 +21,7 @@ public final class SimStores implements SortedStores {
   private final Map<String, SimStore> openStores = new TreeMap<>();
   private @Nullable LsmStores engine;
   private boolean overloaded;
+  private boolean refusingDrops;
   private int openSnapshotCount;
   private int entriesUntilScanFailure = -1;
 
@@ -76,6 +77,15 @@ public final class SimStores implements SortedStores {
 
   public void setOverloaded(boolean overloaded) {
     this.overloaded = overloaded;
+  }
+
+  /** Makes each purge rewrite its rows, as it must when a record could not be split. */
+  public void setRefusingDrops(boolean refusingDrops) {
+    this.refusingDrops = refusingDrops;
+  }
+
+  boolean isRefusingDrops() {
+    return refusingDrops;
   }
 
   /** Makes a scan throw once scans have visited {@code entryCount} more entries. */

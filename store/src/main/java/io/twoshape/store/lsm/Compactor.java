@@ -66,13 +66,13 @@ final class Compactor {
     }
   }
 
-  /** Returns false if the store is being closed. */
+  /** Returns false if compactions have been stopped. */
   private boolean mergeRuns(List<Run> inputs, RunWriter writer) {
     boolean hasOlderRun = !inputs.contains(current.peekVersion().runs.getLast());
     Cursor cursor =
         new MergeCursor(inputs.stream().map(run -> run.openCursor(Keys.START)).toList());
     while (cursor.advance()) {
-      if (reservations.isClosed()) {
+      if (reservations.isStopped()) {
         return false;
       }
       if (hasOlderRun || !cursor.tombstone) {

@@ -11,4 +11,11 @@ abstract class Cursor {
 
   /** Moves to the next entry, or returns false at the end. */
   abstract boolean advance();
+
+  /** Makes the current entry that of {@code source}, without copying it. */
+  final void wrapEntry(Cursor source) {
+    key.wrap(source.key.getArray(), source.key.getOffset(), source.key.getLength());
+    value.wrap(source.value.getArray(), source.value.getOffset(), source.value.getLength());
+    tombstone = source.tombstone;
+  }
 }

@@ -2,10 +2,10 @@ package io.twoshape.store.lsm;
 
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.codec.ByteWriter;
+import io.twoshape.core.codec.Checksums;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,14 +69,9 @@ final class EntryFormat {
     return (int) INT.get(buffer, offset + VALUE_LENGTH_OFFSET);
   }
 
-  static int computeCrc(byte[] buffer, int offset, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(buffer, offset, length);
-    return (int) checksum.getValue();
-  }
-
   private static int computeChecksum(byte[] buffer, int offset, int entryBytes, int salt) {
-    return computeCrc(buffer, offset + VALUE_LENGTH_OFFSET, entryBytes - VALUE_LENGTH_OFFSET)
+    return Checksums.computeCrc32c(
+            buffer, offset + VALUE_LENGTH_OFFSET, entryBytes - VALUE_LENGTH_OFFSET)
         ^ salt;
   }
 }

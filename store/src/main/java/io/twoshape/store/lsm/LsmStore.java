@@ -1,6 +1,7 @@
 package io.twoshape.store.lsm;
 
 import io.twoshape.core.codec.ByteSlice;
+import io.twoshape.plan.record.RecordSplitter;
 import io.twoshape.store.storage.SortedStore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,12 +34,12 @@ final class LsmStore implements SortedStore {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    StoreVersion version = current.retainVersion();
-    try {
-      return version.findValue(key, files.computeHash(key));
-    } finally {
-      version.references.release();
-    }
+    return findValue(key, true);
+  }
+
+  @Override
+  public byte @Nullable [] getMainPart(byte[] key) {
+    return findValue(key, false);
   }
 
   @Override
@@ -63,11 +64,46 @@ final class LsmStore implements SortedStore {
       // Oldest first: a crash in between must not uncover an entry that a newer run replaces.
       runs.reversed().stream()
           .filter(run -> run.hasKeyAfter(afterKey))
-          .forEach(run -> truncateRun(run, afterKey));
+          .forEach(run -> current.replaceRuns(List.of(run), files.truncateRun(run, afterKey)));
       files.saveRunList(current);
     } finally {
       reservations.releaseRuns(runs);
     }
+  }
+
+  @Override
+  public void beginSplitting(RecordSplitter splitter) {
+    synchronized (flushLock) {
+      if (current.peekVersion().runs.isEmpty()) {
+        files.setSplitter(splitter);
+      }
+    }
+  }
+
+  @Override
+  public @Nullable RecordSplitter getSplitter() {
+    return files.getSplitter();
+  }
+
+  @Override
+  public boolean dropCompanions() {
+    if (files.getSplitter() == null) {
+      return false;
+    }
+    reservations.stopCompactions();
+    try {
+      synchronized (flushLock) {
+        flush();
+        return detachCompanions();
+      }
+    } finally {
+      reservations.resumeCompactions();
+      compactor.requestCompaction();
+    }
+  }
+
+  boolean hasDroppedCompanion() {
+    return files.hasDroppedCompanion();
   }
 
   @Override
@@ -84,7 +120,8 @@ final class LsmStore implements SortedStore {
   public SortedStore.Export beginExport() {
     // An export may stay open for hours, so it must keep no memtable.
     flush();
-    return new StoreExport(current.retainRuns(), shared.settings().exportChunkBytes());
+    return new StoreExport(
+        current.retainRuns(), files.getSplitter(), shared.settings().exportChunkBytes());
   }
 
   @Override
@@ -129,7 +166,7 @@ final class LsmStore implements SortedStore {
 
   @Override
   public void close() {
-    reservations.close();
+    reservations.stopCompactions();
     synchronized (flushLock) {
       current.close();
     }
@@ -149,25 +186,33 @@ final class LsmStore implements SortedStore {
     }
   }
 
-  private void truncateRun(Run run, byte[] lastKey) {
-    List<Section> kept = run.listSectionsBefore(lastKey);
-    Cursor cursor =
-        run.openCursor(kept.isEmpty() ? Keys.START : kept.getLast().getExtent().lastKey());
-    try (RunWriter writer = files.continueRun(run, kept)) {
-      while (cursor.advance() && cursor.key.compareUnsigned(lastKey) <= 0) {
-        writer.copyEntry(cursor);
-      }
-      current.replaceRuns(List.of(run), writer.finishRun());
+  private byte @Nullable [] findValue(byte[] key, boolean joining) {
+    StoreVersion version = current.retainVersion();
+    try {
+      return version.findValue(key, files.computeHash(key), joining);
+    } finally {
+      version.references.release();
     }
+  }
+
+  private boolean detachCompanions() {
+    List<Run> runs = current.peekVersion().runs;
+    if (runs.stream().anyMatch(Run::hasWholeValueInCompanion)) {
+      return false;
+    }
+    // A later spill would write a snapshot's whole values to a main file.
+    snapshots.spillSnapshots();
+    current.replaceRuns(runs, runs.stream().map(run -> run.withCompanion(null)).toList());
+    files.setSplitter(null);
+    files.saveRunList(current);
+    return true;
   }
 
   /** Extends the oldest run, so any number of loads make one file and need no compaction. */
   private final class AppendingLoad implements SortedStore.BulkLoad {
     private final List<Run> oldest = reservations.reserveOldest(1);
     private final RunWriter writer =
-        oldest.isEmpty()
-            ? files.beginLargeRun()
-            : files.continueRun(oldest.getFirst(), oldest.getFirst().listSections());
+        oldest.isEmpty() ? files.beginLargeRun() : files.continueRun(oldest.getFirst());
 
     @Override
     public void add(ByteSlice key, ByteSlice value) {

@@ -5,7 +5,7 @@ import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.store.storage.SortedStore;
 import io.twoshape.store.storage.SortedStores;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +17,7 @@ public final class LsmStores implements SortedStores {
   private final long hashSeed;
 
   /** Includes the stores of imports, so that opening one finds its indexes cached. */
-  private final Map<String, LsmStore> loadedStores = new ConcurrentSkipListMap<>();
+  private final NavigableMap<String, LsmStore> loadedStores = new ConcurrentSkipListMap<>();
 
   /**
    * Damage is rarely confined to one file, so after any, each store is read in full when it opens.
@@ -81,7 +81,9 @@ public final class LsmStores implements SortedStores {
 
   @Override
   public boolean hasDeletedData(String namePrefix) {
-    return directory.runFiles.hasOrigin(namePrefix);
+    return directory.runFiles.hasOrigin(namePrefix)
+        || loadedStores.subMap(namePrefix, namePrefix + Character.MAX_VALUE).values().stream()
+            .anyMatch(LsmStore::hasDroppedCompanion);
   }
 
   @Override

@@ -36,10 +36,7 @@ final class MergeCursor extends Cursor {
     if (start == order.length) {
       return false;
     }
-    Cursor first = sources[order[start]];
-    key.wrap(first.key.getArray(), first.key.getOffset(), first.key.getLength());
-    value.wrap(first.value.getArray(), first.value.getOffset(), first.value.getLength());
-    tombstone = first.tombstone;
+    wrapEntry(sources[order[start]]);
     return true;
   }
 

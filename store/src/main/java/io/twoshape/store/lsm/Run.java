@@ -1,20 +1,37 @@
 package io.twoshape.store.lsm;
 
+import io.twoshape.core.codec.ByteSlice;
+import io.twoshape.core.codec.ByteWriter;
+import io.twoshape.plan.record.RecordSplitter;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable, nonempty sequence of entries in key order: sections of one file. */
 final class Run {
+  /**
+   * The companion parts of a run's values, under the same keys. See {@link RecordSplitter}.
+   *
+   * @param hasWholeValue whether a value may have an empty main part
+   */
+  record Companion(Run run, boolean hasWholeValue) {}
+
   private final RunFile file;
   private final Section[] sections;
   private final SectionLocator locator;
+  private final @Nullable Companion companion;
   private final long dataBytes;
   private final long entryCount;
   private final long tombstoneCount;
 
   Run(RunFile file, List<Section> sections) {
+    this(file, sections, null);
+  }
+
+  private Run(RunFile file, List<Section> sections, @Nullable Companion companion) {
+    this.companion = companion;
     this.file = file;
     this.sections = sections.toArray(Section[]::new);
     locator = new SectionLocator(this.sections);
@@ -24,15 +41,45 @@ final class Run {
     tombstoneCount = extents.stream().mapToLong(Section.Extent::tombstoneCount).sum();
   }
 
-  /** Returns the key's value, {@link StoreVersion#TOMBSTONE}, or null if it has no entry. */
-  byte @Nullable [] findValue(byte[] key, long hash) {
-    int index = locator.findIndex(key);
-    return index == sections.length ? null : sections[index].findValue(key, hash);
+  /** Combines two results of {@link RunWriter#finishRun}. */
+  static List<Run> attachCompanion(List<Run> main, List<Run> companion, boolean hasWholeValue) {
+    return companion.isEmpty()
+        ? main
+        : List.of(
+            main.getFirst().withCompanion(new Companion(companion.getFirst(), hasWholeValue)));
+  }
+
+  Run withCompanion(@Nullable Companion newCompanion) {
+    return new Run(file, listSections(), newCompanion);
+  }
+
+  /**
+   * Returns the key's value, {@link StoreVersion#TOMBSTONE}, or null if it has no entry.
+   *
+   * @param joining false to return only the value's main part, unless that is empty
+   */
+  byte @Nullable [] findValue(byte[] key, long hash, boolean joining) {
+    byte[] main = findStoredValue(key, hash);
+    if (companion == null
+        || main == null
+        || StoreVersion.isTombstone(main)
+        || (!joining && main.length > 0)) {
+      return main;
+    }
+    byte[] companionPart = companion.run.findStoredValue(key, hash);
+    if (companionPart == null) {
+      return main;
+    }
+    ByteWriter joined = new ByteWriter(main.length + companionPart.length);
+    RecordSplitter.joinParts(ByteSlice.of(main), ByteSlice.of(companionPart), joined);
+    return joined.toByteArray();
   }
 
   Cursor openCursor(byte[] afterKey) {
-    return new RunCursor(
-        file, listSections().subList(locator.findIndex(afterKey), sections.length), afterKey);
+    Cursor main =
+        new RunCursor(
+            file, listSections().subList(locator.findIndex(afterKey), sections.length), afterKey);
+    return companion == null ? main : new JoinCursor(main, companion.run.openCursor(afterKey));
   }
 
   /** Reads every entry and index, and throws if one is corrupt. */
@@ -41,11 +88,23 @@ final class Run {
     while (cursor.advance()) {
       // Advancing verifies the entry.
     }
-    listSections().forEach(Section::loadIndex);
+    streamParts().flatMap(part -> part.listSections().stream()).forEach(Section::loadIndex);
   }
 
   RunFile getFile() {
     return file;
+  }
+
+  @Nullable Companion getCompanion() {
+    return companion;
+  }
+
+  boolean hasWholeValueInCompanion() {
+    return companion != null && companion.hasWholeValue;
+  }
+
+  Stream<RunFile> streamFiles() {
+    return streamParts().map(Run::getFile);
   }
 
   List<Section> listSections() {
@@ -66,7 +125,7 @@ final class Run {
   }
 
   long getDataBytes() {
-    return dataBytes;
+    return dataBytes + (companion == null ? 0 : companion.run.dataBytes);
   }
 
   long getEntryCount() {
@@ -75,5 +134,14 @@ final class Run {
 
   long getTombstoneCount() {
     return tombstoneCount;
+  }
+
+  private Stream<Run> streamParts() {
+    return companion == null ? Stream.of(this) : Stream.of(this, companion.run);
+  }
+
+  private byte @Nullable [] findStoredValue(byte[] key, long hash) {
+    int index = locator.findIndex(key);
+    return index == sections.length ? null : sections[index].findValue(key, hash);
   }
 }

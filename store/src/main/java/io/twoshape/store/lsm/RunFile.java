@@ -1,5 +1,6 @@
 package io.twoshape.store.lsm;
 
+import io.twoshape.core.codec.Checksums;
 import io.twoshape.core.runtime.Disk;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +11,18 @@ import java.util.function.Consumer;
  * deleted when its last reference is released.
  */
 final class RunFile {
+  /** Whether a file holds a run or its companion. */
+  enum Kind {
+    MAIN(".run"),
+    COMPANION(".companion.run");
+
+    final String suffix;
+
+    Kind(String suffix) {
+      this.suffix = suffix;
+    }
+  }
+
   /** An open file, which is closed once it has been evicted and no call uses it. */
   record Descriptor(Disk.File file, ReferenceCount references) {}
 
@@ -29,13 +42,13 @@ final class RunFile {
   private volatile long syncedPosition;
 
   /** Refers to a file whose first {@code endPosition} bytes are durable. */
-  RunFile(StoreDirectory directory, String storeName, long number, long endPosition) {
+  RunFile(StoreDirectory directory, String storeName, Kind kind, long number, long endPosition) {
     this.directory = directory;
     this.storeName = storeName;
     this.number = number;
     this.endPosition = endPosition;
     syncedPosition = endPosition;
-    name = StoreDirectory.formatRunFileName(storeName, number);
+    name = storeName + "." + number + kind.suffix;
     references = new ReferenceCount(() -> directory.deletions.submit(this::delete));
   }
 
@@ -85,7 +98,7 @@ final class RunFile {
   void readSection(Section.Extent extent, byte[] target) {
     readFully(extent.position(), target, extent.dataBytes());
     requireChecksumMatch(
-        EntryFormat.computeCrc(target, 0, extent.dataBytes()) == extent.checksum(),
+        Checksums.computeCrc32c(target, 0, extent.dataBytes()) == extent.checksum(),
         extent.position());
   }
 

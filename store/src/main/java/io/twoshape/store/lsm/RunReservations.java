@@ -15,7 +15,7 @@ final class RunReservations {
   private final List<Run> reservedRuns = new ArrayList<>();
   private final Lock lock = new ReentrantLock();
   private final Condition released = lock.newCondition();
-  private volatile boolean closed;
+  private volatile boolean stopped;
 
   RunReservations(CurrentVersion current) {
     this.current = current;
@@ -28,7 +28,7 @@ final class RunReservations {
   List<Run> reserveNewest(BiFunction<List<Run>, Boolean, List<Run>> selector) {
     return callLocked(
         () -> {
-          List<Run> runs = closed ? List.of() : current.peekVersion().runs;
+          List<Run> runs = stopped ? List.of() : current.peekVersion().runs;
           List<Run> free = runs.stream().takeWhile(run -> !reservedRuns.contains(run)).toList();
           return addReservation(selector.apply(free, free.size() == runs.size()));
         });
@@ -58,20 +58,24 @@ final class RunReservations {
   }
 
   /** Returns whether running compactions should give up. */
-  boolean isClosed() {
-    return closed;
+  boolean isStopped() {
+    return stopped;
   }
 
   /** Stops compactions, and waits until no run is reserved. */
-  void close() {
+  void stopCompactions() {
     callLocked(
         () -> {
-          closed = true;
+          stopped = true;
           while (!reservedRuns.isEmpty()) {
             released.awaitUninterruptibly();
           }
           return true;
         });
+  }
+
+  void resumeCompactions() {
+    stopped = false;
   }
 
   private List<Run> addReservation(List<Run> runs) {

@@ -23,7 +23,7 @@ final class StoreDirectory {
   private static final String RUN_LIST_SUFFIX = ".runs";
   private static final String MARKER_SUFFIX = ".corrupt";
   private static final Pattern FILE_NAME =
-      Pattern.compile("([^.]+)\\.(?:runs|runs\\.tmp|corrupt|(\\d{1,18})\\.run)");
+      Pattern.compile("([^.]+)\\.(?:runs|runs\\.tmp|corrupt|(\\d{1,18})(?:\\.companion)?\\.run)");
 
   private static final int IDLE_BUFFER_COUNT_MAX = 4;
 
@@ -61,10 +61,6 @@ final class StoreDirectory {
     disk.syncDirectory();
   }
 
-  static String formatRunFileName(String storeName, long number) {
-    return storeName + "." + number + ".run";
-  }
-
   List<String> listStoreNames() {
     return List.copyOf(storeNames);
   }
@@ -80,10 +76,21 @@ final class StoreDirectory {
         disk, storeName + RUN_LIST_SUFFIX, RunList.FORMAT_VERSION, RunList.CODEC);
   }
 
-  RunFile createRunFile(String storeName) {
-    RunFile file = new RunFile(this, storeName, lastFileNumber.incrementAndGet(), 0);
+  RunFile createRunFile(String storeName, RunFile.Kind kind) {
+    RunFile file = new RunFile(this, storeName, kind, lastFileNumber.incrementAndGet(), 0);
     runFiles.addFile(file.getName());
     return file;
+  }
+
+  Run openRun(String storeName, RunFile.Kind kind, RunList.StoredFile stored) {
+    RunFile file =
+        new RunFile(
+            this,
+            storeName,
+            kind,
+            stored.number(),
+            stored.sections().getLast().computeEndPosition());
+    return new Run(file, stored.sections().stream().map(file::addSection).toList());
   }
 
   /** Makes the next start of the node discard the store. */

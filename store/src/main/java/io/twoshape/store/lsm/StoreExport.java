@@ -2,15 +2,22 @@ package io.twoshape.store.lsm;
 
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.codec.ByteWriter;
+import io.twoshape.core.codec.Codec;
+import io.twoshape.core.codec.Codecs;
+import io.twoshape.plan.record.RecordSplitter;
 import io.twoshape.store.storage.SortedStore;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a store's live entries in batches, so no replaced entry and no corrupt one leaves the node.
- * A batch is a sequence of keys and values, each after its length. A chunk is a part of a batch,
- * and then a byte that is 1 if it is the last part.
+ * A batch is a sequence of keys and values, each after its length. The first batch is a {@link
+ * Header} instead. A chunk is a part of a batch, and then a byte that is 1 if it is the last part.
  */
 final class StoreExport implements SortedStore.Export {
+  record Header(@Nullable RecordSplitter splitter) {
+    static final Codec<Header> CODEC = Codecs.derive(Header.class);
+  }
+
   private final StoreVersion version;
   private final Cursor cursor;
   private final int chunkBytesMax;
@@ -19,10 +26,11 @@ final class StoreExport implements SortedStore.Export {
   private int sentBytes;
 
   /** Takes over the caller's reference to {@code version}. */
-  StoreExport(StoreVersion version, int chunkBytesMax) {
+  StoreExport(StoreVersion version, @Nullable RecordSplitter splitter, int chunkBytesMax) {
     this.version = version;
     this.chunkBytesMax = chunkBytesMax;
     cursor = new VersionView(version).openCursor(Keys.START);
+    Header.CODEC.write(batch, new Header(splitter));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.twoshape.store.lsm;
 
 import io.twoshape.core.codec.ByteSlice;
+import io.twoshape.plan.record.RecordSplitter;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,10 @@ final class StoreFiles {
   private final int sectionBytes;
   private final long hashSeed;
   private StoreVersion durable;
-  private boolean runListExists;
+  private volatile @Nullable RecordSplitter splitter;
+
+  /** Whether the run list exists, and has the current splitter. */
+  private boolean splitterSaved;
 
   private StoreFiles(
       StoreDirectory directory, String storeName, int sectionBytes, long hashSeed, List<Run> runs) {
@@ -25,7 +29,7 @@ final class StoreFiles {
     this.sectionBytes = sectionBytes;
     this.hashSeed = hashSeed;
     durable = new StoreVersion(List.of(), runs);
-    runs.forEach(run -> run.getFile().references.release());
+    listFiles(runs).forEach(file -> file.references.release());
   }
 
   /** Does no I/O: the first {@link #saveRunList} makes the store durable. */
@@ -41,29 +45,40 @@ final class StoreFiles {
     if (runList == null || directory.isMarkedCorrupt(storeName)) {
       return null;
     }
+    List<Run> runs =
+        runList.runs().stream().map(run -> openRun(directory, storeName, run)).toList();
     List<String> unlistedFiles = new ArrayList<>(directory.runFiles.listFiles(storeName));
-    List<Run> runs = new ArrayList<>();
-    for (RunList.StoredRun run : runList.runs()) {
-      RunFile file =
-          new RunFile(
-              directory,
-              storeName,
-              run.fileNumber(),
-              run.sections().getLast().computeEndPosition());
+    for (RunFile file : listFiles(runs)) {
       if (directory.runFiles.measureBytes(file.getName()) < file.getEndPosition()) {
         return null;
       }
       unlistedFiles.remove(file.getName());
-      runs.add(new Run(file, run.sections().stream().map(file::addSection).toList()));
     }
     unlistedFiles.forEach(directory::deleteInBackground);
     StoreFiles files = new StoreFiles(directory, storeName, sectionBytes, runList.hashSeed(), runs);
-    files.runListExists = true;
+    files.splitter = runList.splitter();
+    files.splitterSaved = true;
     return files;
   }
 
   long computeHash(byte[] key) {
     return Keys.computeHash(ByteSlice.of(key), hashSeed);
+  }
+
+  @Nullable RecordSplitter getSplitter() {
+    return splitter;
+  }
+
+  synchronized void setSplitter(@Nullable RecordSplitter newSplitter) {
+    splitter = newSplitter;
+    splitterSaved = false;
+  }
+
+  /** Returns, without blocking, whether a dropped companion has yet to be deleted. */
+  boolean hasDroppedCompanion() {
+    return splitter == null
+        && directory.runFiles.listFiles(storeName).stream()
+            .anyMatch(name -> name.endsWith(RunFile.Kind.COMPANION.suffix));
   }
 
   synchronized List<Run> getDurableRuns() {
@@ -83,37 +98,45 @@ final class StoreFiles {
   }
 
   RunWriter beginRun() {
-    return createWriter(directory.createRunFile(storeName), List.of());
+    return addCompanionWriter(beginFile(RunFile.Kind.MAIN), null);
   }
 
   /** As {@link #beginRun}, but overwrites a spare file if there is one. */
   RunWriter beginLargeRun() {
-    RunFile file = directory.createRunFile(storeName);
+    RunFile file = directory.createRunFile(storeName, RunFile.Kind.MAIN);
     directory.runFiles.reuseSpare(file.getName());
-    return createWriter(file, List.of());
+    return addCompanionWriter(createWriter(file, List.of()), null);
   }
 
-  /** Begins a run in the file of {@code run}, with some of its sections. It overwrites none. */
-  RunWriter continueRun(Run run, List<Section> sections) {
-    run.getFile().references.retain();
-    return createWriter(run.getFile(), sections);
+  /** Begins a run that starts with the entries of {@code run}, in the same files. */
+  RunWriter continueRun(Run run) {
+    return addCompanionWriter(continueFile(run, run.listSections()), run.getCompanion());
+  }
+
+  /**
+   * Returns {@code run} without its keys after {@code lastKey}, or an empty list if it has no
+   * other.
+   */
+  List<Run> truncateRun(Run run, byte[] lastKey) {
+    Run.Companion companion = run.getCompanion();
+    return Run.attachCompanion(
+        truncateFile(run.withCompanion(null), lastKey),
+        companion == null ? List.of() : truncateFile(companion.run(), lastKey),
+        run.hasWholeValueInCompanion());
   }
 
   /** Makes the current runs durable. */
   synchronized void saveRunList(CurrentVersion current) {
     // A failure leaks this reference, because the run list on disk may then be either.
     StoreVersion next = current.retainRuns();
-    if (!runListExists || !next.runs.equals(durable.runs)) {
-      next.runs.forEach(run -> run.getFile().trimAndSync());
-      if (!listFiles(durable).containsAll(listFiles(next))) {
+    if (!splitterSaved || !next.runs.equals(durable.runs)) {
+      listFiles(next.runs).forEach(RunFile::trimAndSync);
+      if (!listFiles(durable.runs).containsAll(listFiles(next.runs))) {
         directory.disk.syncDirectory();
       }
-      List<RunList.StoredRun> runs =
-          next.runs.stream()
-              .map(run -> new RunList.StoredRun(run.getFile().getNumber(), run.listExtents()))
-              .toList();
-      directory.getRunListFile(storeName).write(new RunList(hashSeed, runs));
-      runListExists = true;
+      List<RunList.StoredRun> runs = next.runs.stream().map(RunList.StoredRun::of).toList();
+      directory.getRunListFile(storeName).write(new RunList(hashSeed, splitter, runs));
+      splitterSaved = true;
     }
     durable.references.release();
     durable = next;
@@ -123,11 +146,57 @@ final class StoreFiles {
     getDurableRuns().forEach(run -> run.getFile().unload());
   }
 
-  private RunWriter createWriter(RunFile file, List<Section> sections) {
-    return new RunWriter(file, sections, sectionBytes, hashSeed, directory.idleWriteBuffers);
+  private List<Run> truncateFile(Run run, byte[] lastKey) {
+    List<Section> kept = run.listSectionsBefore(lastKey);
+    Cursor cursor =
+        run.openCursor(kept.isEmpty() ? Keys.START : kept.getLast().getExtent().lastKey());
+    try (RunWriter writer = continueFile(run, kept)) {
+      while (cursor.advance() && cursor.key.compareUnsigned(lastKey) <= 0) {
+        writer.copyEntry(cursor);
+      }
+      return writer.finishRun();
+    }
   }
 
-  private static List<RunFile> listFiles(StoreVersion version) {
-    return version.runs.stream().map(Run::getFile).toList();
+  private RunWriter addCompanionWriter(RunWriter main, Run.@Nullable Companion existing) {
+    RecordSplitter current = splitter;
+    if (current == null) {
+      return main;
+    }
+    return existing == null
+        ? new SplittingWriter(current, main, beginFile(RunFile.Kind.COMPANION), false)
+        : new SplittingWriter(
+            current,
+            main,
+            continueFile(existing.run(), existing.run().listSections()),
+            existing.hasWholeValue());
+  }
+
+  private RunWriter beginFile(RunFile.Kind kind) {
+    return createWriter(directory.createRunFile(storeName, kind), List.of());
+  }
+
+  /** Begins a run in the file of {@code run}, with some of its sections. It overwrites none. */
+  private RunWriter continueFile(Run run, List<Section> sections) {
+    run.getFile().references.retain();
+    return createWriter(run.getFile(), sections);
+  }
+
+  private RunWriter createWriter(RunFile file, List<Section> sections) {
+    return new RunFileWriter(file, sections, sectionBytes, hashSeed, directory.idleWriteBuffers);
+  }
+
+  private static Run openRun(StoreDirectory directory, String storeName, RunList.StoredRun stored) {
+    Run main = directory.openRun(storeName, RunFile.Kind.MAIN, stored.main());
+    return stored.companion() == null
+        ? main
+        : main.withCompanion(
+            new Run.Companion(
+                directory.openRun(storeName, RunFile.Kind.COMPANION, stored.companion()),
+                stored.hasWholeValue()));
+  }
+
+  private static List<RunFile> listFiles(List<Run> runs) {
+    return runs.stream().flatMap(Run::streamFiles).toList();
   }
 }

@@ -22,7 +22,7 @@ final class StoreVersion {
     List<ReferenceCount> parts =
         Stream.concat(
                 memtables.stream().map(memtable -> memtable.references),
-                runs.stream().map(run -> run.getFile().references))
+                runs.stream().flatMap(Run::streamFiles).map(file -> file.references))
             .toList();
     parts.forEach(ReferenceCount::retain);
     references = new ReferenceCount(() -> parts.forEach(ReferenceCount::release));
@@ -33,13 +33,13 @@ final class StoreVersion {
     return value == TOMBSTONE;
   }
 
-  byte @Nullable [] findValue(byte[] key, long hash) {
+  byte @Nullable [] findValue(byte[] key, long hash, boolean joining) {
     byte[] value = null;
     for (int index = 0; value == null && index < memtables.size(); index++) {
       value = memtables.get(index).findValue(key, hash);
     }
     for (int index = 0; value == null && index < runs.size(); index++) {
-      value = runs.get(index).findValue(key, hash);
+      value = runs.get(index).findValue(key, hash, joining);
     }
     return isTombstone(value) ? null : value;
   }

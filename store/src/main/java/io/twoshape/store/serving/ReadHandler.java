@@ -43,7 +43,7 @@ final class ReadHandler {
 
   private static Result readRow(Target target, TableStorage table, String key) {
     target.mapper().validateKey(key);
-    byte[] record = table.get(key);
+    byte[] record = table.getForRead(key, target.mapper(), target.shape());
     return record == null
         ? NOT_FOUND
         : new Result.Found(

@@ -27,6 +27,16 @@ record Manifest(
     return TableLayout.listGenerations(listLayouts());
   }
 
+  /** Returns whether a restart from this manifest would repeat no rewrite of {@code layout}. */
+  boolean hasFinishedRewrites(TableLayout layout) {
+    return layout.lastRewritePosition() == 0
+        || tables.stream()
+            .anyMatch(
+                table ->
+                    table.lastRewritePosition() == layout.lastRewritePosition()
+                        && table.rewrites().isEmpty());
+  }
+
   /**
    * Records a checkpoint at {@code position}, after which no copy up to that position can be
    * needed.

@@ -2,6 +2,7 @@ package io.twoshape.store.storage;
 
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.row.RefusalException;
+import io.twoshape.plan.record.RecordSplitter;
 import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -20,6 +21,7 @@ final class RewriteStep {
   private final SortedStore.Snapshot source;
   private final Generation target;
   private final RecordRewriter rewriter;
+  private final @Nullable RecordSplitter splitter;
   private final int rowLimit;
 
   // Used on the event loop only. An empty value is a delete.
@@ -39,11 +41,13 @@ final class RewriteStep {
       SortedStore.Snapshot source,
       Generation target,
       RecordRewriter rewriter,
+      @Nullable RecordSplitter splitter,
       byte[] cursor,
       int rowLimit) {
     this.source = source;
     this.target = target;
     this.rewriter = rewriter;
+    this.splitter = splitter;
     this.cursor = new ScanCursor(cursor);
     this.rowLimit = rowLimit;
   }
@@ -58,6 +62,9 @@ final class RewriteStep {
    * table's end.
    */
   boolean loadRange() {
+    if (splitter != null) {
+      target.getStore().beginSplitting(splitter);
+    }
     try (source;
         SortedStore.BulkLoad load = target.getStore().beginBulkLoad()) {
       boolean reachedEnd =

@@ -77,11 +77,12 @@ public final class ShardStorage {
   }
 
   /**
-   * Returns whether every rewrite is finished, and no older file is left, not even of an abandoned
-   * copy.
+   * Returns whether every rewrite is finished and checkpointed, and no older file is left, not even
+   * of an abandoned copy.
    */
   public boolean isFullyRewritten() {
     return !hasPendingRewrite()
+        && listLayouts().stream().allMatch(manifest.getDurable()::hasFinishedRewrites)
         && registry.getGenerationCount() == tables.size()
         && !registry.hasDeletedData();
   }

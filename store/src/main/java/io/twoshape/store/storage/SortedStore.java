@@ -1,6 +1,7 @@
 package io.twoshape.store.storage;
 
 import io.twoshape.core.codec.ByteSlice;
+import io.twoshape.plan.record.RecordSplitter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,9 @@ public interface SortedStore extends AutoCloseable {
 
   byte @Nullable [] get(byte[] key);
 
+  /** As {@link #get}, but may leave out the value's companion part, which saves a read. */
+  byte @Nullable [] getMainPart(byte[] key);
+
   /** Loads into memory what a {@link #get} of {@code key} would read from disk. */
   default void prefetch(byte[] key) {}
 
@@ -56,6 +60,21 @@ public interface SortedStore extends AutoCloseable {
 
   /** Deletes every entry after {@code afterKey}. */
   void deleteAfter(byte[] afterKey);
+
+  /**
+   * Makes the store and its exports keep the companion parts of values in files of their own. It
+   * does nothing if the store already has a value in a file.
+   */
+  void beginSplitting(RecordSplitter splitter);
+
+  @Nullable RecordSplitter getSplitter();
+
+  /**
+   * Durably replaces each value written before this call with its main part, and ends splitting.
+   * Returns false, and changes no value, if the store has no splitter or a main part may be empty.
+   * No bulk load may be open.
+   */
+  boolean dropCompanions();
 
   Snapshot openSnapshot();
 

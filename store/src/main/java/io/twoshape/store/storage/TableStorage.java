@@ -1,7 +1,9 @@
 package io.twoshape.store.storage;
 
 import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.core.schema.RecordMapper;
 import io.twoshape.core.schema.Table;
+import io.twoshape.plan.record.RecordSplitter;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,14 +41,15 @@ public final class TableStorage {
   }
 
   public byte @Nullable [] get(String key) {
-    byte[] keyBytes = key.getBytes(StandardCharsets.UTF_8);
-    boolean moved = isMoved(keyBytes);
-    long startNanos = loop.nanoTime();
-    byte[] record = getStore(moved).get(keyBytes);
-    diskReads.recordRead(startNanos, loop.nanoTime());
-    return record == null || rewriters.isEmpty()
-        ? record
-        : RecordRewriter.applyAll(getRemainingRewriters(moved), record);
+    return findRecord(key, 0);
+  }
+
+  /**
+   * As {@link #get}, but may leave out cells that {@code mapper} does not need to read {@code
+   * shape}.
+   */
+  public byte @Nullable [] getForRead(String key, RecordMapper mapper, String shape) {
+    return findRecord(key, mapper.getTargetAttempt(shape));
   }
 
   public boolean isReadingFromDisk() {
@@ -115,8 +118,42 @@ public final class TableStorage {
     return !rewriters.isEmpty();
   }
 
-  /** Moves up to {@code rowLimit} rows of the oldest pending rewrite. One step runs at a time. */
+  /**
+   * Moves up to {@code rowLimit} rows of the oldest pending rewrite, or finishes it at once if that
+   * takes only the deletion of files. One step runs at a time.
+   */
   public void runRewriteStep(int rowLimit, Consumer<RewriteCounts> onDone) {
+    if (layout.nextGeneration() == null
+        && layout.rewrites().getFirst().removesCompanionParts(getStore(false).getSplitter())) {
+      dropCompanions(onDone, () -> moveRows(rowLimit, onDone));
+    } else {
+      moveRows(rowLimit, onDone);
+    }
+  }
+
+  // An earlier checkpoint or a running copy may name this generation too. To them the drop is like
+  // any later write, which log replay reaches.
+  private void dropCompanions(Consumer<RewriteCounts> onDone, Runnable onRefused) {
+    List<String> used = layout.listGenerations();
+    registry.retain(used);
+    loop.offload(
+        EventLoop.Pool.BACKGROUND,
+        getStore(false)::dropCompanions,
+        dropped -> {
+          registry.release(used);
+          if (!closed && !dropped) {
+            onRefused.run();
+            return;
+          }
+          if (!closed) {
+            long rowCount = estimateRowCount();
+            finishRewrite(layout.generation(), new RewriteCounts(rowCount, rowCount, 0, ""));
+          }
+          onDone.accept(RewriteCounts.ZERO);
+        });
+  }
+
+  private void moveRows(int rowLimit, Consumer<RewriteCounts> onDone) {
     String target = Objects.requireNonNullElseGet(layout.nextGeneration(), registry::createName);
     List<String> used = List.of(layout.generation(), target);
     registry.retain(used);
@@ -125,6 +162,7 @@ public final class TableStorage {
             getStore(false).openSnapshot(),
             registry.get(target),
             rewriters.getFirst(),
+            layout.rewrites().getFirst().createSplitter(),
             layout.cursor(),
             rowLimit);
     runningStep = step;
@@ -143,8 +181,7 @@ public final class TableStorage {
     RewriteCounts counts = step.overlayConcurrentWrites(reachedEnd);
     TableLayout previous = layout;
     if (reachedEnd) {
-      layout = previous.finishRewrite(target, counts);
-      rewriters = getRemainingRewriters(true);
+      finishRewrite(target, counts);
 
     } else {
       layout = previous.moveCursor(target, step.getCursor(), counts);
@@ -152,6 +189,11 @@ public final class TableStorage {
     registry.retain(layout.listGenerations());
     registry.release(previous.listGenerations());
     return counts;
+  }
+
+  private void finishRewrite(String target, RewriteCounts counts) {
+    layout = layout.finishRewrite(target, counts);
+    rewriters = getRemainingRewriters(true);
   }
 
   public long estimateRowCount() {
@@ -169,6 +211,23 @@ public final class TableStorage {
   void close() {
     closed = true;
     registry.release(layout.listGenerations());
+  }
+
+  /** Unless it is 0, {@code targetAttempt} says that only that attempt's target shape is needed. */
+  private byte @Nullable [] findRecord(String key, long targetAttempt) {
+    byte[] keyBytes = key.getBytes(StandardCharsets.UTF_8);
+    boolean moved = isMoved(keyBytes);
+    SortedStore store = getStore(moved);
+    RecordSplitter splitter = targetAttempt == 0 ? null : store.getSplitter();
+    long startNanos = loop.nanoTime();
+    byte[] record =
+        splitter != null && splitter.attempt() == targetAttempt
+            ? store.getMainPart(keyBytes)
+            : store.get(keyBytes);
+    diskReads.recordRead(startNanos, loop.nanoTime());
+    return record == null || rewriters.isEmpty()
+        ? record
+        : RecordRewriter.applyAll(getRemainingRewriters(moved), record);
   }
 
   // The source generation keeps a copy of each moved row until the rewrite ends.

@@ -46,6 +46,17 @@ final class LsmModelTest {
     schedule.assertNothingLeaks();
   }
 
+  @Property(tries = 300, seed = "1", shrinking = ShrinkingMode.OFF)
+  void splittingStoreMatchesItsModelAcrossADrop(@ForAll long seed) {
+    Schedule schedule = new Schedule(seed);
+    schedule.beginSplitting();
+    for (int step = 0; step < 150; step++) {
+      schedule.runStep();
+    }
+    schedule.finishSplitting();
+    schedule.assertNothingLeaks();
+  }
+
   /** The restarted node deletes files that only the previous, still durable run list names. */
   @Property(tries = 400, seed = "1", shrinking = ShrinkingMode.OFF)
   void storeSurvivesACrashInACompactionAndThenAPowerLoss(@ForAll long seed) {
@@ -76,6 +87,8 @@ final class LsmModelTest {
     private NavigableMap<String, String> expected = new TreeMap<>();
     private SortedStore store;
     private int loadedKeyCount;
+    private boolean drawingRecords;
+    private boolean drawingUnconverted;
 
     Schedule(long seed) {
       random = new SplittableRandom(seed);
@@ -95,6 +108,10 @@ final class LsmModelTest {
     void runStep() {
       try {
         runRandomOperation();
+        if (store.getSplitter() != null && node.process.isAlive() && random.nextInt(60) == 0) {
+          node.disk.failAfterOperations(random.nextInt(40));
+          dropCompanions();
+        }
       } catch (InjectedDiskException e) {
         node.process.crash();
       }
@@ -103,6 +120,26 @@ final class LsmModelTest {
       }
       String key = drawKey();
       assertThat(getValue(store, key)).isEqualTo(expected.get(key));
+    }
+
+    void beginSplitting() {
+      drawingRecords = true;
+      drawingUnconverted = random.nextInt(3) == 0;
+      store.beginSplitting(SplitValues.SPLITTER);
+      flushStore();
+    }
+
+    void finishSplitting() {
+      recoverStore();
+      if (store.getSplitter() != null && !dropCompanions()) {
+        store.deleteAfter(Keys.START);
+        expected.clear();
+        assertThat(dropCompanions()).isTrue();
+      }
+      node.world.runUntil(() -> !node.stores.hasDeletedData(NAME), Duration.ofSeconds(10));
+      assertThat(node.listFilesContaining(SplitValues.REMOVED_TEXT))
+          .noneMatch(name -> name.startsWith(NAME));
+      assertThat(scanEntries(store)).isEqualTo(expected);
     }
 
     void assertNothingLeaks() {
@@ -169,6 +206,20 @@ final class LsmModelTest {
           load.commit();
         }
       }
+    }
+
+    private boolean dropCompanions() {
+      NavigableMap<String, String> purged = new TreeMap<>(expected);
+      purged.replaceAll((_, value) -> SplitValues.getMainPart(value));
+      recoverableStates.add(purged);
+      boolean dropped = store.dropCompanions();
+      assertThat(dropped || drawingUnconverted)
+          .as("only an unconverted record prevents the drop")
+          .isTrue();
+      expected = dropped ? purged : expected;
+      recoverableStates.clear();
+      recordState();
+      return dropped;
     }
 
     private void deleteTail() {
@@ -243,6 +294,14 @@ final class LsmModelTest {
     }
 
     private String drawValue() {
+      if (drawingRecords) {
+        return SplitValues.formatRecord(
+            !drawingUnconverted || random.nextInt(100) > 0,
+            "k".repeat(random.nextInt(60)),
+            store.getSplitter() == null || random.nextInt(4) == 0
+                ? null
+                : Integer.toString(random.nextInt(1000)));
+      }
       return Character.toString(random.nextInt(256))
           .repeat(random.nextInt(random.nextInt(50) == 0 ? 10_000 : 60));
     }

@@ -53,6 +53,7 @@ final class ShardStorageTest {
           .attach(V1, 2)
           .withStage(Migration.Stage.DUAL);
   private static final Table CONTRACTED = DUAL.withStage(Migration.Stage.CONTRACTED);
+  private static final String OLD_VALUE = "value-of-the-old-column";
   private static final List<String> KEYS =
       List.of("\0", "a", "a\0", "a\0\0", "aa", "b", "é", "\uffff", "😀", "😀a");
 
@@ -129,6 +130,67 @@ final class ShardStorageTest {
     stores.deleteSpareFiles();
     world.runUntil(storage::isFullyRewritten, Duration.ofSeconds(1));
     assertThat(readAllFiles()).doesNotContain(value);
+  }
+
+  @Test
+  void purgeAfterABackfillTakesOneStepAndEndsWithACheckpoint() {
+    backfillRows();
+    putRow(DUAL, "unflushed", OLD_VALUE);
+    List<String> generations = stores.listNames();
+    getTable().beginRewrite(++position, CONTRACTED);
+
+    runStep(1);
+    world.runFor(Duration.ofSeconds(1));
+
+    assertThat(stores.listNames()).isEqualTo(generations);
+    assertThat(readAllFiles()).doesNotContain(OLD_VALUE);
+    assertThat(storage.isFullyRewritten()).as("while a restart would replay old rows").isFalse();
+    checkpointStorage();
+    assertThat(storage.isFullyRewritten()).isTrue();
+  }
+
+  @Test
+  void purgeThatIsReplayedAfterItsDropRewritesTheReplayedRows() {
+    backfillRows();
+    byte[] logged = putRow(DUAL, "logged", OLD_VALUE);
+    getTable().beginRewrite(++position, CONTRACTED);
+    runStep(1);
+    Map<String, Bytes> expected = readRows(storage);
+
+    restartNode();
+    getTable().write("logged", logged);
+    getTable().beginRewrite(position, CONTRACTED);
+    finishRewriteAndDeleteFiles();
+
+    assertThat(readRows(storage)).isEqualTo(expected);
+    assertThat(readAllFiles()).doesNotContain(OLD_VALUE);
+  }
+
+  @Test
+  void onlyAReadOfTheSplittingAttemptsTargetLeavesOutTheOldColumn() {
+    backfillRows();
+    Table secondAttempt =
+        Plan.parse("plan.yaml", DUAL.migration().planText())
+            .attach(DUAL.withStage(Migration.Stage.RETAINED), 9);
+    byte[] whole = getTable().get("a");
+
+    assertThat(getTable().getForRead("b", RecordMappers.create(DUAL), "v2"))
+        .asString(StandardCharsets.ISO_8859_1)
+        .doesNotContain(OLD_VALUE);
+    assertThat(getTable().getForRead("a", RecordMappers.create(DUAL), "v1")).isEqualTo(whole);
+    assertThat(getTable().getForRead("a", RecordMappers.create(secondAttempt), "v2"))
+        .isEqualTo(whole);
+  }
+
+  @Test
+  void discardAfterABackfillKeepsTheOldColumn() {
+    backfillRows();
+    getTable().beginRewrite(++position, DUAL.withStage(Migration.Stage.DISCARDED));
+    finishRewriteAndDeleteFiles();
+
+    assertThat(RecordMappers.create(V1).read(getTable().get("a"), "v1").get("a"))
+        .isEqualTo(OLD_VALUE);
+    assertThat(disk.listFiles()).noneMatch(name -> name.contains("companion"));
   }
 
   @Test
@@ -225,6 +287,21 @@ final class ShardStorageTest {
       total = total.add(runStep(1));
     }
     return total;
+  }
+
+  private void backfillRows() {
+    KEYS.forEach(key -> putRow(V1, key, OLD_VALUE));
+    getTable().beginRewrite(++position, DUAL);
+    finishRewriteAndDeleteFiles();
+  }
+
+  private void finishRewriteAndDeleteFiles() {
+    finishRewrite();
+    checkpointStorage();
+    world.runFor(Duration.ofSeconds(1));
+    stores.deleteSpareFiles();
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(storage.isFullyRewritten()).isTrue();
   }
 
   private void checkpointStorage() {

@@ -1,0 +1,106 @@
+package io.twoshape.plan.record;
+
+import io.twoshape.core.codec.ByteReader;
+import io.twoshape.core.codec.ByteSlice;
+import io.twoshape.core.codec.ByteWriter;
+import io.twoshape.core.schema.Column;
+import io.twoshape.core.schema.Migration;
+import io.twoshape.core.schema.Shape;
+import io.twoshape.core.schema.Table;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Splits a record into its <em>main part</em>, which is the record as purge leaves it after
+ * contract, and its <em>companion part</em>, the cells that purge removes. If purge would have to
+ * do more than remove those, as for an unconverted record, the main part is empty.
+ *
+ * <pre>companion part = (preceding bytes of the main part:varint  length:varint  bytes)*</pre>
+ *
+ * @param attempt the attempt of a converted record, or 0 if the plan changes no cell
+ * @param roles by column id
+ */
+public record RecordSplitter(long attempt, List<Role> roles) {
+  /** What contract does to a column. */
+  public enum Role {
+    KEPT,
+    REMOVED,
+    /** The column is in neither shape. */
+    UNKNOWN
+  }
+
+  /** Returns the splitter of the table's migration, which is the same at every stage. */
+  public static RecordSplitter forTable(Table table) {
+    Migration migration = Objects.requireNonNull(table.migration(), "migration");
+    Role[] roles = new Role[table.nextColumnId()];
+    Arrays.fill(roles, Role.UNKNOWN);
+    List<Integer> sourceIds = listColumnIds(table.shape());
+    List<Integer> targetIds = listColumnIds(migration.target());
+    sourceIds.forEach(id -> roles[id] = Role.REMOVED);
+    targetIds.forEach(id -> roles[id] = Role.KEPT);
+    return new RecordSplitter(
+        sourceIds.equals(targetIds) ? 0 : migration.attempt(), List.of(roles));
+  }
+
+  /**
+   * Replaces the contents of {@code main} and {@code companion} with the parts of {@code record}.
+   */
+  public void splitRecord(ByteSlice record, ByteWriter main, ByteWriter companion) {
+    main.clear();
+    companion.clear();
+    if (!trySplitCells(record, main, companion)) {
+      main.clear();
+      companion.clear();
+      companion.writeVarInt(0);
+      companion.writeSlice(record);
+    }
+  }
+
+  /** Replaces the content of {@code record} with the record that has these parts. */
+  public static void joinParts(ByteSlice main, ByteSlice companion, ByteWriter record) {
+    record.clear();
+    int copiedBytes = 0;
+    for (ByteReader input = companion.createReader(); input.hasRemaining(); ) {
+      int precedingBytes = input.readVarInt();
+      record.writeRaw(
+          main.getArray(), main.getOffset() + copiedBytes, precedingBytes - copiedBytes);
+      copiedBytes = precedingBytes;
+      int length = input.readLength();
+      record.writeRaw(companion.getArray(), input.skip(length), length);
+    }
+    record.writeRaw(
+        main.getArray(), main.getOffset() + copiedBytes, main.getLength() - copiedBytes);
+  }
+
+  private boolean trySplitCells(ByteSlice record, ByteWriter main, ByteWriter companion) {
+    ByteReader input = record.createReader();
+    input.readVarLong(); // The version.
+    long recordAttempt = Cells.readFormatAndAttempt(input);
+    if (attempt != 0 && recordAttempt != attempt) {
+      return false;
+    }
+    int keptStart = record.getOffset();
+    while (input.hasRemaining()) {
+      int start = input.getOffset();
+      int columnId = input.readVarInt() >>> 1;
+      input.skip(Math.max(0, input.readVarInt() - 1));
+      Role role = columnId < roles.size() ? roles.get(columnId) : Role.UNKNOWN;
+      if (role == Role.UNKNOWN) {
+        return false;
+      }
+      if (role == Role.REMOVED) {
+        main.writeRaw(record.getArray(), keptStart, start - keptStart);
+        keptStart = input.getOffset();
+        companion.writeVarInt(main.size());
+        companion.writeSlice(ByteSlice.of(record.getArray(), start, keptStart - start));
+      }
+    }
+    main.writeRaw(record.getArray(), keptStart, input.getOffset() - keptStart);
+    return true;
+  }
+
+  private static List<Integer> listColumnIds(Shape shape) {
+    return shape.columns().stream().map(Column::id).sorted().toList();
+  }
+}

@@ -1,0 +1,86 @@
+package io.twoshape.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.rpc.message.Result;
+import io.twoshape.simulator.cluster.SimNode;
+import io.twoshape.simulator.invariant.StoredRowChecks;
+import io.twoshape.simulator.workload.Shipments;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Purges in which every replica deletes companion files, so none is delayed by another's rewrite.
+ */
+class CompanionPurgeScheduleTest extends ScriptedCluster {
+  @BeforeEach
+  void advanceToCutover() {
+    cluster.getNodes().forEach(node -> node.getStores().setRefusingDrops(false));
+    advanceTo(Phase.SITE_CUTOVER);
+    runMillis(3000);
+  }
+
+  @Test
+  void purgeKeepsEveryGenerationAtBothSites() {
+    List<String> generations = listGenerations();
+
+    finishPurge();
+
+    assertThat(listGenerations()).isEqualTo(generations);
+  }
+
+  @Test
+  void purgeIsNotFinishedBeforeTheCompanionsAreDeleted() {
+    world.schedule(Duration.ofSeconds(5), holdPool(Site.B, EventLoop.Pool.COMPACTION));
+
+    finishPurge();
+  }
+
+  @Test
+  void purgeIsNotFinishedWhileAViewKeepsACompanion() {
+    world.schedule(
+        Duration.ofSeconds(5), getTable(getStoreNodes(Site.A).getLast()).openView()::close);
+
+    finishPurge();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 4, 6, 9, 12, 16, 20, 25, 30})
+  void purgeSurvivesAPowerLossAtADiskOperation(int operationCount) {
+    writeRow(createPut(findKey(0), "address", "2 Elm St, Portland, OR 97201"));
+    Result.Found expectedRow = readRow("v2", findKey(0));
+    Runnable releaseSteps = holdPool(Site.B, EventLoop.Pool.BACKGROUND);
+    advanceTo(Phase.CONTRACT);
+    runMillis(1000);
+    List<SimNode> nodes = getStoreNodes(Site.B);
+    nodes.forEach(node -> node.getDisk().failAfterOperations(operationCount));
+    releaseSteps.run();
+    waitUntil(() -> nodes.stream().anyMatch(node -> !node.getProcess().isAlive()));
+    nodes.forEach(node -> node.getDisk().cancelFailures());
+    nodes.forEach(SimNode::losePower);
+    nodes.forEach(cluster::restartNode);
+
+    finishPurge();
+
+    assertThat(readRow("v2", findKey(0))).isEqualTo(expectedRow);
+  }
+
+  private void finishPurge() {
+    harness.finishMigrations(1);
+    StoredRowChecks.requirePurged(cluster, getEpoch(), Shipments.RETIRED_TEXTS.getFirst());
+  }
+
+  private List<String> listGenerations() {
+    return cluster.getNodes(NodeInfo.Role.STORE).stream()
+        .flatMap(node -> node.getStores().listNames().stream())
+        .toList();
+  }
+}
