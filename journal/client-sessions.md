@@ -44,3 +44,20 @@ The gateway's mode first passed `SEALED` or `OVERLOADED` on as "nothing changed"
 answered. Reading the shard's code showed that a leader that steps down answers `NOT_LEADER` for writes that its
 successor may still commit. That answer now counts as no answer
 (`OutcomeTest.withholdsARetryableAnswerIfAnEarlierLeaderMayHaveLoggedTheWrite`).
+
+## One fast clock expired everybody's sessions
+
+A shard accepted sessions dated up to a day ahead, and evicted the least recently used. Evicting a session from a fast clock moved the watermark
+into the future. Each Java client then lost one write per shard, and every HTTP idempotency key got 504 until real time caught up.
+A code review found it, and `ClockSkewScheduleTest` reproduced it with one write from a clock 20 s fast. The simulator moves clocks by
+an hour, but it checks safety, and an unknown outcome is safe.
+
+| Option | Drawback |
+| --- | --- |
+| Refuse sessions more than a few seconds ahead | A client whose clock is a minute fast, or any client of a leader whose clock is a minute slow, cannot write at all. |
+| Never evict a session before its date | It is evicted just after its date, so the watermark reaches the present and refuses requests in flight. |
+| Evict by date alone | Busy Java sessions have the oldest dates. |
+| Evict the earliest dates among the least recently used 40%, and cap the sessions from the future (chosen) | An idle session with an old date can go after 60% of the table has turned over, instead of 90%. |
+
+Only the last was built. The cap is 4,096 sessions per shard that are more than 5 s ahead. It counts sessions, not bytes, so fast clients
+that each keep thousands of writes open can still fill the 30% that eviction can pass over. It also limits HTTP keys at a leader whose own clock is slow.

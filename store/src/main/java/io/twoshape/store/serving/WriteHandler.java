@@ -9,7 +9,6 @@ import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
 import io.twoshape.store.state.Change;
 import io.twoshape.store.state.SessionTable;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -21,12 +20,10 @@ import java.util.Objects;
 final class WriteHandler {
   private record RequestId(SessionId session, long sequence) {}
 
-  /** An id from further in the future would, once evicted, expire every client's next session. */
-  private static final Duration SESSION_CLOCK_SKEW_MAX = Duration.ofDays(1);
-
   private final ShardContext shard;
   private final LeaderLog log;
   private final Runnable onSessionsExpired;
+  private final FutureSessionQuota futureSessionQuota;
   private final Map<RequestId, Deque<Call>> uncommittedCalls = new LinkedHashMap<>();
   private boolean expiringSessions;
 
@@ -34,6 +31,7 @@ final class WriteHandler {
     this.shard = shard;
     this.log = log;
     this.onSessionsExpired = onSessionsExpired;
+    futureSessionQuota = new FutureSessionQuota(shard);
   }
 
   /**
@@ -70,12 +68,12 @@ final class WriteHandler {
   }
 
   void execute(Call call, Operation.Write write) {
-    if (isFromFuture(write.session())) {
+    if (!futureSessionQuota.tryAdmit(write.session())) {
       // Not a final refusal: a leader with another clock could accept a delayed attempt.
       call.reply(
           new Result.Refused(
               ErrorCode.OUTCOME_UNKNOWN,
-              "the request id is dated more than a day ahead of the store node's clock",
+              "the request id is dated too far ahead of the store node's clock; synchronize both clocks",
               0));
       return;
     }
@@ -105,13 +103,6 @@ final class WriteHandler {
 
   List<Call> listUncommittedCalls() {
     return uncommittedCalls.values().stream().flatMap(Deque::stream).toList();
-  }
-
-  private boolean isFromFuture(SessionId session) {
-    long nowMillis =
-        Math.max(
-            shard.node().loop().currentTimeMillis(), shard.state().getSessions().getWatermark());
-    return session.createdMillis() > nowMillis + SESSION_CLOCK_SKEW_MAX.toMillis();
   }
 
   private void expireSessionsIfFull() {

@@ -4,6 +4,7 @@ import io.twoshape.core.row.ErrorCode;
 import io.twoshape.rpc.message.Result;
 import io.twoshape.rpc.message.SessionId;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,9 @@ public final class SessionTable {
   }
 
   private static final int ENTRY_BYTES = 32;
+
+  /** An eviction frees a tenth of the table, so it can pass over three tenths. */
+  private static final int EVICTION_CANDIDATE_FACTOR = 4;
 
   private final LinkedHashMap<SessionId, Session> sessions = new LinkedHashMap<>();
   private long watermark;
@@ -91,17 +95,28 @@ public final class SessionTable {
     return estimatedBytes;
   }
 
-  /** Returns the least recently used sessions that together hold at least {@code bytes}. */
+  public List<SessionId> listSessionsCreatedAfter(long timeMillis) {
+    return sessions.keySet().stream().filter(id -> id.createdMillis() > timeMillis).toList();
+  }
+
+  /**
+   * Returns sessions that together hold at least {@code bytes}: among the least recently used,
+   * those with the earliest dates, which raise the watermark least.
+   */
   public List<SessionId> selectOldestSessions(long bytes) {
-    List<SessionId> oldest = new ArrayList<>();
-    long selectedBytes = 0;
-    for (var iterator = sessions.entrySet().iterator();
-        iterator.hasNext() && selectedBytes < bytes; ) {
-      var entry = iterator.next();
-      oldest.add(entry.getKey());
-      selectedBytes += entry.getValue().estimateBytes();
+    List<SessionId> candidates = selectPrefix(sessions.keySet(), EVICTION_CANDIDATE_FACTOR * bytes);
+    candidates.sort(Comparator.comparingLong(SessionId::createdMillis));
+    return selectPrefix(candidates, bytes);
+  }
+
+  private List<SessionId> selectPrefix(Iterable<SessionId> ids, long bytes) {
+    List<SessionId> prefix = new ArrayList<>();
+    long prefixBytes = 0;
+    for (var iterator = ids.iterator(); iterator.hasNext() && prefixBytes < bytes; ) {
+      prefix.add(iterator.next());
+      prefixBytes += Objects.requireNonNull(sessions.get(prefix.getLast())).estimateBytes();
     }
-    return oldest;
+    return prefix;
   }
 
   void addReceipt(Change.Receipt receipt) {

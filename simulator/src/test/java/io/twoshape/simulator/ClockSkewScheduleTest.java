@@ -1,0 +1,76 @@
+package io.twoshape.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.rpc.message.Result;
+import io.twoshape.simulator.workload.AppClient;
+import io.twoshape.store.state.Change;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One client's fast clock must not get the writes of other clients refused. */
+final class ClockSkewScheduleTest extends ScriptedCluster {
+  private static final String KEY = findKey(0);
+
+  /** Several times what the session table holds. */
+  private static final int SESSION_COUNT = 400;
+
+  private final AppClient fastClient = harness.startClient(Site.A);
+
+  @BeforeEach
+  void advanceClock() {
+    fastClient.getProcess().getLoop().jumpWallClock(Duration.ofSeconds(20));
+  }
+
+  @Test
+  void evictionSkipsASessionFromTheFuture() {
+    assertThat(writeInNewSessions(fastClient, 1)).hasOnlyElementsOfType(Result.Written.class);
+
+    assertThat(writeInNewSessions(client, SESSION_COUNT))
+        .hasOnlyElementsOfType(Result.Written.class);
+    assertThat(listChanges(0, Change.ExpireSessions.class)).isNotEmpty();
+  }
+
+  @Test
+  void sessionsFromTheFutureCannotFillTheTable() {
+    assertThat(writeInNewSessions(fastClient, SESSION_COUNT).getLast())
+        .isInstanceOfSatisfying(
+            Result.Refused.class,
+            refused -> assertThat(refused.message()).contains("ahead of the store node's clock"));
+
+    assertThat(writeInNewSessions(client, SESSION_COUNT))
+        .hasOnlyElementsOfType(Result.Written.class);
+  }
+
+  @Test
+  void quotaSurvivesAFailoverAndIsReleasedOverTime() {
+    writeInNewSessions(fastClient, SESSION_COUNT);
+    waitForLeader(Site.A, 0).losePower();
+    writeRow(createPut(KEY, "status", "after the election"));
+    assertThat(writeInNewSessions(fastClient, 1)).hasOnlyElementsOfType(Result.Refused.class);
+
+    runMillis(20_000);
+
+    assertThat(writeInNewSessions(fastClient, 1)).hasOnlyElementsOfType(Result.Written.class);
+  }
+
+  /** Sends each write in a session of its own, as an HTTP client with idempotency keys does. */
+  private List<Result> writeInNewSessions(AppClient writer, int count) {
+    return Stream.generate(
+            () ->
+                harness.<Result>awaitCallback(
+                    onResult ->
+                        writer.probeWrite(
+                            waitForLeader(Site.A, 0),
+                            getEpoch().number(),
+                            "v1",
+                            createPut(KEY, "status", "new"),
+                            onResult)))
+        .limit(count)
+        .toList();
+  }
+}
