@@ -20,9 +20,10 @@ import io.twoshape.raft.Membership;
 import io.twoshape.raft.RaftGroup;
 import io.twoshape.raft.RaftHost;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +50,7 @@ public final class ControlNode {
   private final ControlLog log;
   private final RaftGroup group;
 
-  private final List<Runnable> commandsBehindPreload = new ArrayList<>();
+  private final Queue<Runnable> commandsBehindPreload = new ArrayDeque<>();
   private @Nullable Orchestrator orchestrator;
   private boolean preloadingPlan;
   private long publishedEpoch;
@@ -134,7 +135,7 @@ public final class ControlNode {
   private void runAfterPreload(Command command, Runnable action) {
     if (preloadingPlan) {
       // A cancel must not overtake the start that arrived before it.
-      commandsBehindPreload.add(action);
+      commandsBehindPreload.add(() -> runAfterPreload(command, action));
     } else if (orchestrator != null && command instanceof Command.Start start) {
       preloadingPlan = true;
       Epoch epoch = getEpoch();
@@ -144,8 +145,9 @@ public final class ControlNode {
           _ -> {
             preloadingPlan = false;
             action.run();
-            commandsBehindPreload.forEach(Runnable::run);
-            commandsBehindPreload.clear();
+            while (!preloadingPlan && !commandsBehindPreload.isEmpty()) {
+              commandsBehindPreload.remove().run();
+            }
           });
     } else {
       action.run();

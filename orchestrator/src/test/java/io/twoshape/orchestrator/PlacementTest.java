@@ -75,6 +75,17 @@ class PlacementTest {
   }
 
   @Test
+  void repeatedRemovalSucceedsAndChangesNothing() {
+    cluster.runCommand(new Command.RemoveNode(11));
+    cluster.runForSeconds(3);
+    long mapVersion = store.map.version();
+
+    cluster.runCommand(new Command.RemoveNode(11));
+
+    assertThat(store.map.version()).isEqualTo(mapVersion);
+  }
+
+  @Test
   void drainKeepsTheReplicationFactorAndCanBeUndone() {
     cluster.runCommand(new Command.DrainNode(11));
     assertThat(countReplicas(11)).containsExactly(0L);

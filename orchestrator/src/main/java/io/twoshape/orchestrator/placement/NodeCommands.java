@@ -18,8 +18,7 @@ public final class NodeCommands {
       case Command.AddNode(NodeInfo node) -> addNode(topology, node);
       case Command.DrainNode(int nodeId) -> drainNode(topology, nodeId, topology.removedNodeIds());
       case Command.UndoDrain(int nodeId) -> undoDrain(topology, nodeId);
-      case Command.RemoveNode(int nodeId) ->
-          drainNode(topology, nodeId, appendDistinct(topology.removedNodeIds(), nodeId));
+      case Command.RemoveNode(int nodeId) -> removeNode(topology, nodeId);
     };
   }
 
@@ -41,6 +40,13 @@ public final class NodeCommands {
             map.version() + 1, appendDistinct(map.nodes(), node), map.replicasA(), map.replicasB()),
         topology.drainingNodeIds(),
         topology.removedNodeIds());
+  }
+
+  /** Repeating a removal succeeds, so that an interrupted command can still update cluster.json. */
+  private static Topology removeNode(Topology topology, int nodeId) {
+    return topology.removedNodeIds().contains(nodeId)
+        ? topology
+        : drainNode(topology, nodeId, appendDistinct(topology.removedNodeIds(), nodeId));
   }
 
   private static Topology undoDrain(Topology topology, int nodeId) {
