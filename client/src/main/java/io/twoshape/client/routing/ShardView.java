@@ -18,7 +18,10 @@ final class ShardView {
   private static final long WARM_UP_INTERVAL_NANOS = 1_000_000_000;
 
   /** At expand, every client learns every standby leader at once. This spreads their handshakes. */
-  private static final long WARM_UP_DELAY_MILLIS_MAX = 3000;
+  private static final long WARM_UP_WINDOW_MILLIS_MIN = 3000;
+
+  /** Several times the CPU time of a TLS handshake in a JVM that has made few. */
+  private static final long WARM_UP_MILLIS_PER_LEADER = 75;
 
   private final EventLoop loop;
   private final ClusterView cluster;
@@ -121,11 +124,18 @@ final class ShardView {
     } else if (node.warmUp == NodeState.WarmUp.NOT_STARTED) {
       node.warmUp = NodeState.WarmUp.SCHEDULED;
       loop.schedule(
-          Duration.ofMillis(loop.getRandom().nextLong(WARM_UP_DELAY_MILLIS_MAX)),
+          Duration.ofMillis(loop.getRandom().nextLong(computeWarmUpWindowMillis(node.site))),
           () -> {
             node.warmUp = NodeState.WarmUp.DONE;
             openConnection(node);
           });
     }
+  }
+
+  private long computeWarmUpWindowMillis(Site site) {
+    int leaderCountMax =
+        Math.min(
+            cluster.getShardCount(), cluster.getMap().getNodeIds(NodeInfo.Role.STORE, site).size());
+    return Math.max(WARM_UP_WINDOW_MILLIS_MIN, leaderCountMax * WARM_UP_MILLIS_PER_LEADER);
   }
 }
