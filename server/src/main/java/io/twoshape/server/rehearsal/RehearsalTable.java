@@ -2,6 +2,8 @@ package io.twoshape.server.rehearsal;
 
 import io.twoshape.core.row.Row;
 import io.twoshape.core.schema.Table;
+import io.twoshape.plan.Plan;
+import io.twoshape.plan.RecordMappers;
 import io.twoshape.plan.SchemaFile;
 import io.twoshape.plan.Translators;
 import io.twoshape.plan.spi.Translator;
@@ -84,6 +86,11 @@ final class RehearsalTable {
     return "{name: %1$s, table: %1$s, from: %2$s, to: %3$s, target_site: b, operations: %4$s}"
         .formatted(
             NAME, SOURCE_SHAPE, TARGET_SHAPE, splits.stream().map(Split::formatOperation).toList());
+  }
+
+  /** Loads the classes and data of the plan parser and of every translator. */
+  void preloadPlan() {
+    RecordMappers.preloadPlan(Plan.parse(NAME, formatPlan()).attach(parseSchema().getFirst(), 1));
   }
 
   Row generateRow(String shape, RandomGenerator random) {

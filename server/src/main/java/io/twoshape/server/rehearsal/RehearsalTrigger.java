@@ -4,16 +4,17 @@ import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.rpc.transport.LinkConditions;
 import io.twoshape.server.disk.FileTrees;
-import java.io.PrintStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs one {@link Rehearsal} in the background, once its node is ready. */
+/**
+ * Loads the translators and runs one {@link Rehearsal} in the background, once its node is ready.
+ */
 public final class RehearsalTrigger {
   /**
    * Enables the rehearsal, which shortens the first cutover and the stall on entering a phase
@@ -57,65 +58,52 @@ public final class RehearsalTrigger {
     if (nodeCount > 1.1 * Runtime.getRuntime().availableProcessors()) {
       return List.of();
     }
-    return List.of(
-        "-D" + ENABLED_PROPERTY + "=true",
-        // By default, a long compiler queue postpones methods until they run again, under real
-        // load.
-        "-XX:Tier4LoadFeedback=1000",
-        "-XX:Tier3DelayOn=1000",
-        "-XX:TieredCompileTaskTimeout=" + TIMEOUT.toMillis());
+    return Stream.concat(
+            RehearsalLogFilter.JVM_OPTIONS.stream(),
+            Stream.of(
+                "-D" + ENABLED_PROPERTY + "=true",
+                // By default, a long compiler queue postpones methods until real load.
+                "-XX:Tier4LoadFeedback=1000",
+                "-XX:Tier3DelayOn=1000",
+                "-XX:TieredCompileTaskTimeout=" + TIMEOUT.toMillis()))
+        .toList();
   }
 
   /** Polls {@code isReady} on the node's {@code loop}, so that start-up and recovery go first. */
   public void startWhenReady(EventLoop loop, boolean founding, BooleanSupplier isReady) {
-    if (!Boolean.getBoolean(ENABLED_PROPERTY)) {
-      return;
-    }
+
     loop.schedule(
         founding ? POLL_INTERVAL : RESTART_POLL_INTERVAL,
         () -> {
           if (isReady.getAsBoolean()) {
-            Thread.ofPlatform()
-                .name("warm-up")
-                .daemon()
-                .start(founding ? this::runRehearsal : this::runRehearsalWhenIdle);
+            Thread.ofPlatform().name("warm-up").daemon().start(() -> warmUpNode(founding));
           } else {
             startWhenReady(loop, founding, isReady);
           }
         });
   }
 
-  /** A restarted node serves requests, and a rehearsal on saturated cores would delay them. */
-  private void runRehearsalWhenIdle() {
+  private void warmUpNode(boolean founding) {
     try {
-      IdleCoreGate.createForMachine().awaitIdleCores();
-      runRehearsal();
+      // Cheap enough for every node. Otherwise expand waits while all nodes load the translators.
+      new RehearsalTable().preloadPlan();
+      if (Boolean.getBoolean(ENABLED_PROPERTY)) {
+        runRehearsal(founding);
+      }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
-    }
-  }
-
-  private void runRehearsal() {
-    LOG.info("rehearsing a migration on temporary stores with generated rows");
-    hideRehearsalProgress();
-    try {
-      var _ = Rehearsal.runMigration(directory, requestCount, link, TIMEOUT);
-      LOG.info("the rehearsal has ended");
     } catch (RuntimeException e) {
-      LOG.warn("the rehearsal failed, so the first cutover may pause writes for longer", e);
+      LOG.warn("the warm-up failed, so the first cutover may pause writes for longer", e);
     }
   }
 
-  /** In the node's log, the rehearsal's epochs and elections would look like the cluster's own. */
-  private static void hideRehearsalProgress() {
-    System.setErr(
-        new PrintStream(System.err, true, System.err.charset()) {
-          @Override
-          public void println(@Nullable String line) {
-            if (!Thread.currentThread().getName().startsWith(Rehearsal.THREAD_NAME)) {
-              super.println(line);
-            }
-          }
-        });
+  private void runRehearsal(boolean founding) throws InterruptedException {
+    if (!founding) {
+      // A restarted node serves requests, and a rehearsal on saturated cores would delay them.
+      IdleCoreGate.createForMachine().awaitIdleCores();
+    }
+    LOG.info("rehearsing a migration on temporary stores with generated rows");
+    var _ = Rehearsal.runMigration(directory, requestCount, link, TIMEOUT);
+    LOG.info("the rehearsal has ended");
   }
 }
