@@ -17,8 +17,14 @@ import io.twoshape.store.shard.NodeContext;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
-/** Routes client messages to the local shard leaders, and sends their replies. */
+/**
+ * Routes client messages to the local shard leaders, and sends their replies. It also relays for a
+ * client that cannot reach another node (journal/client-relay.md).
+ */
 final class ClientEndpoint {
+  /** Below the silence after which a client looks for a relay. */
+  private static final long RELAY_BACKLOG_NANOS_MAX = 150_000_000;
+
   private final NodeContext node;
   private final LocalReplicas replicas;
   private final TrafficMeter traffic;
@@ -42,7 +48,45 @@ final class ClientEndpoint {
               ClientMessage.PROTOCOL,
               new ClientMessage.ClusterDescription(
                   describe.callId(), node.control().getClusterMap(), node.control().getEpoch()));
+    } else if (message instanceof ClientMessage.Relay relay && isStoreNode(relay.nodeId())) {
+      node.network()
+          .send(
+              relay.nodeId(),
+              RelayMessage.PROTOCOL,
+              new RelayMessage.Request(client.id(), client.name(), relay.request()));
     }
+  }
+
+  void onRelayMessage(Peer sender, RelayMessage message) {
+    switch (message) {
+      case RelayMessage.Request request -> receiveRelayedRequest(sender.id(), request);
+      case RelayMessage.Reply reply ->
+          node.network().send(reply.clientId(), ClientMessage.PROTOCOL, reply.reply());
+    }
+  }
+
+  private boolean isStoreNode(int nodeId) {
+    return node.control().getClusterMap().nodes().stream()
+        .anyMatch(target -> target.id() == nodeId && target.role() == NodeInfo.Role.STORE);
+  }
+
+  private void receiveRelayedRequest(int relayId, RelayMessage.Request relayed) {
+    // An overloaded node is silent too. If relayed requests overtook its backlog, every client
+    // would repeat its requests through a relay.
+    if (node.network().getClientBacklogNanos() > RELAY_BACKLOG_NANOS_MAX) {
+      return;
+    }
+    receiveCall(
+        new Call(
+            new Peer(relayId, Peer.Role.APP, relayed.clientName()),
+            relayed.request(),
+            node.loop().nanoTime(),
+            (call, result) ->
+                node.network()
+                    .send(
+                        relayId,
+                        RelayMessage.PROTOCOL,
+                        new RelayMessage.Reply(relayed.clientId(), finishCall(call, result)))));
   }
 
   private void receiveCall(Call call) {
@@ -92,6 +136,11 @@ final class ClientEndpoint {
   }
 
   private void sendReply(Call call, Result result) {
+    node.network().send(call.client().id(), ClientMessage.PROTOCOL, finishCall(call, result));
+  }
+
+  /** Counts the call as answered, and returns its reply. */
+  private ClientMessage.Reply finishCall(Call call, Result result) {
     ShardReplica replica = replicas.find(call.request().shard());
     ShardLeader leader = replica == null ? null : replica.getLeader();
     EpochSummary epoch =
@@ -99,15 +148,11 @@ final class ClientEndpoint {
             ? node.control().getEpoch().summarize()
             : replica.getContext().state().getCatalog().getSummary();
     traffic.recordReply(call, result);
-    node.network()
-        .send(
-            call.client().id(),
-            ClientMessage.PROTOCOL,
-            new ClientMessage.Reply(
-                call.request().callId(),
-                epoch,
-                leader == null ? NodeInfo.NO_NODE : leader.getOtherSiteLeaderId(),
-                node.control().getClusterMap().version(),
-                result));
+    return new ClientMessage.Reply(
+        call.request().callId(),
+        epoch,
+        leader == null ? NodeInfo.NO_NODE : leader.getOtherSiteLeaderId(),
+        node.control().getClusterMap().version(),
+        result);
   }
 }

@@ -76,8 +76,9 @@ public final class StoreNode implements ControlLink.Node, NodeContext.Control {
             traffic::takeMeanLatencyNanos,
             () -> getReplicas().stream().map(ShardReplica::getWorker))
         .scheduleTick();
-    network.register(
-        ClientMessage.PROTOCOL, new ClientEndpoint(node, replicas, traffic)::onMessage);
+    ClientEndpoint clients = new ClientEndpoint(node, replicas, traffic);
+    network.register(ClientMessage.PROTOCOL, clients::onMessage);
+    network.register(RelayMessage.PROTOCOL, clients::onRelayMessage);
     if (mapFile.getMap().version() > 0) {
       openReplicas(config.bootstrap);
     }

@@ -48,6 +48,11 @@ final class Attempt extends IntrusiveList.Element<Attempt> implements PendingReq
   }
 
   @Override
+  public int nodeId() {
+    return node.id;
+  }
+
+  @Override
   public void onReply(Reply reply) {
     answered = true;
     node.attempts.remove(this);

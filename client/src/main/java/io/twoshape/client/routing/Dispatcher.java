@@ -84,11 +84,10 @@ final class Dispatcher {
   private void onReply(Peer sender, Reply reply) {
     PendingRequest request = messenger.removeRequest(reply.callId());
     NodeState node =
-        request instanceof Attempt attempt ? attempt.node : cluster.findNode(sender.id());
-    boolean recovered = node != null && node.isSuspected();
-    if (node != null) {
-      node.onReply();
-    }
+        request instanceof Attempt attempt
+            ? attempt.node
+            : cluster.findNode(request == null ? sender.id() : request.nodeId());
+    boolean recovered = node != null && observeLiveness(node, sender.id());
     if (request != null) {
       request.onReply(reply);
     }
@@ -97,10 +96,21 @@ final class Dispatcher {
     }
   }
 
+  /** Records that {@code node} has replied, and returns whether that ends its suspicion. */
+  private boolean observeLiveness(NodeState node, int senderId) {
+    boolean wasSuspected = node.isSuspected();
+    NodeState relay = wasSuspected && senderId != node.id ? cluster.findNode(senderId) : null;
+    if (relay != null) {
+      node.offerRelay(relay, loop.nanoTime());
+    }
+    node.onReply(senderId);
+    return wasSuspected && !node.isSuspected();
+  }
+
   private void onDisconnect(int nodeId) {
     cluster.onDisconnect(nodeId);
     NodeState node = cluster.findNode(nodeId);
-    if (node == null) {
+    if (node == null || node.isRelayed()) {
       return;
     }
     node.onDisconnect();

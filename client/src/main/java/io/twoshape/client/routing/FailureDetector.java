@@ -66,8 +66,9 @@ final class FailureDetector {
     if (node.silentTickCount == PING_TICK_COUNT) {
       oldest.shard.pingNode(node, oldest.call, nowNanos);
     } else if (node.silentTickCount >= SUSPICION_TICK_COUNT) {
+      List<Attempt> attempts = node.attempts.copyElements();
       node.onPingTimeout();
-      node.attempts.copyElements().forEach(attempt -> attempt.shard.dispatchCall(attempt.call));
+      attempts.forEach(attempt -> attempt.shard.dispatchCall(attempt.call));
     }
   }
 

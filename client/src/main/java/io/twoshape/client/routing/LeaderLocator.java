@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tracks the leader of one shard at one site. While the leader is unknown or suspected, calls wait
  * and the replicas are probed in turn, so an election costs the same traffic for any number of
- * calls.
+ * calls. Probes through other replicas find a leader that only this client cannot reach.
  */
 final class LeaderLocator {
   /** Just under the router's tick, so the first ticks of a search each send a probe. */
@@ -27,6 +27,11 @@ final class LeaderLocator {
 
   /** A search that outlasts an election suggests an outdated map or primary site. */
   private static final long REFRESH_AFTER_NANOS = 500_000_000;
+
+  private static final long RELAY_PROBE_INTERVAL_NANOS = 40_000_000;
+
+  /** Several round trips between the sites. */
+  private static final long SITE_SILENCE_NANOS = 150_000_000;
 
   private static final int OUTSTANDING_PROBE_COUNT_MAX = 32;
 
@@ -115,14 +120,27 @@ final class LeaderLocator {
             Math.max(PROBE_INTERVAL_NANOS_MIN, elapsedNanos / PROBE_INTERVAL_DIVISOR));
     nextProbeNanos = nowNanos + intervalNanos;
     // A silent leader may only be overloaded, and probes would keep it so.
-    if (leader != null && leader.tryAcquireProbe(nowNanos, PROBE_INTERVAL_NANOS_MAX)) {
-      sendProbe(leader, call, nowNanos);
+    if (leader != null && leader.directProbes.tryAcquire(nowNanos, PROBE_INTERVAL_NANOS_MAX)) {
+      sendProbe(leader, leader, call, nowNanos);
     }
     if (leader == null || leader.tryAcquireSuccessorProbe(nowNanos, intervalNanos)) {
       probeNextReplica(call, nowNanos);
     }
     if (elapsedNanos >= REFRESH_AFTER_NANOS) {
       cluster.refreshFromAnyNode();
+    }
+    if (elapsedNanos >= REFRESH_AFTER_NANOS
+        || (elapsedNanos >= SITE_SILENCE_NANOS && isSiteSilent())) {
+      probeThroughOtherSite(call, nowNanos, Math.max(intervalNanos, RELAY_PROBE_INTERVAL_NANOS));
+    }
+  }
+
+  /** Tests whether a relayed leader can be reached directly again. */
+  void probeDirectRoute(Call call, long nowNanos) {
+    if (leader != null
+        && leader.isRelayed()
+        && leader.directProbes.tryAcquire(nowNanos, PROBE_INTERVAL_NANOS_MAX)) {
+      sendProbe(leader, leader, call, nowNanos);
     }
   }
 
@@ -134,8 +152,8 @@ final class LeaderLocator {
     NodeState preferred = findPreferredLeader();
     if (preferred != null
         && preferred.isSuspected()
-        && preferred.tryAcquireProbe(nowNanos, PROBE_INTERVAL_NANOS_MAX)) {
-      sendProbe(preferred, call, nowNanos);
+        && preferred.directProbes.tryAcquire(nowNanos, PROBE_INTERVAL_NANOS_MAX)) {
+      sendProbe(preferred, preferred, call, nowNanos);
     }
   }
 
@@ -154,7 +172,7 @@ final class LeaderLocator {
       replicaIndex = (replicaIndex + 1) % replicas.size();
       NodeState replica = cluster.findNode(replicas.get(replicaIndex));
       if (replica != null && !isLeader(replica)) {
-        sendProbe(replica, call, nowNanos);
+        sendProbe(replica, replica, call, nowNanos);
         if (!replica.isSuspected()) {
           return;
         }
@@ -162,17 +180,58 @@ final class LeaderLocator {
     }
   }
 
-  void sendProbe(NodeState node, Call call, long nowNanos) {
+  private boolean isSiteSilent() {
+    return listReplicas(site).stream()
+        .noneMatch(replica -> replica.hasAnsweredRequestSince(searchStartNanos));
+  }
+
+  private void probeThroughOtherSite(Call call, long nowNanos, long intervalNanos) {
+    List<NodeState> relays = listReplicas(site.getOther());
+    for (NodeState replica : listReplicas(site)) {
+      if (!relays.isEmpty() && replica.otherSiteRelayProbes.tryAcquire(nowNanos, intervalNanos)) {
+        replica.otherSiteRelayIndex = (replica.otherSiteRelayIndex + 1) % relays.size();
+        sendProbe(relays.get(replica.otherSiteRelayIndex), replica, call, nowNanos);
+      }
+    }
+  }
+
+  private List<NodeState> listReplicas(Site replicaSite) {
+    return cluster.getMap().getReplicas(replicaSite, shard).stream()
+        .map(cluster::findNode)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  void sendProbe(NodeState nextHop, NodeState node, Call call, long nowNanos) {
     if (probeCallIds.size() == OUTSTANDING_PROBE_COUNT_MAX) {
       messenger.removeRequest(probeCallIds.remove());
     }
     probeCallIds.add(
         messenger.sendRequest(
+            nextHop.id,
             node.id,
             callId -> call.createProbe(callId, shard),
             reply -> {
-              node.onRequestAnswered(nowNanos);
+              if (nextHop.equals(node)) {
+                node.onDirectProbeAnswered();
+              }
+              if (nextHop.equals(node.getNextHop())) {
+                node.onRequestAnswered(nowNanos);
+              }
               onProbeReply.accept(node, reply);
+              probeNamedLeader(nextHop, reply.result(), call, nowNanos);
             }));
+  }
+
+  /** Probes the suspected leader on the route of a replica that still follows it. */
+  private void probeNamedLeader(NodeState relay, Result answer, Call call, long nowNanos) {
+    if (leader != null
+        && leader.isSuspected()
+        && answer instanceof Result.Retry retry
+        && retry.code() == ErrorCode.NOT_LEADER
+        && retry.leaderId() == leader.id
+        && leader.followerRelayProbes.tryAcquire(nowNanos, RELAY_PROBE_INTERVAL_NANOS)) {
+      sendProbe(relay, leader, call, nowNanos);
+    }
   }
 }

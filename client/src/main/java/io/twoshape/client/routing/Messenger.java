@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends requests and matches replies to them by call id. */
 final class Messenger {
-  private record Callback(long callId, Consumer<Reply> handler) implements PendingRequest {
+  private record Callback(long callId, int nodeId, Consumer<Reply> handler)
+      implements PendingRequest {
     @Override
     public void onReply(Reply reply) {
       handler.accept(reply);
@@ -33,15 +34,23 @@ final class Messenger {
 
   void sendAttempt(Attempt attempt, Request request) {
     pending.add(attempt);
-    network.send(attempt.node.id, ClientMessage.PROTOCOL, request);
+    sendThrough(attempt.node.getNextHop().id, attempt.node.id, request);
   }
 
   /** Sends the request that {@code createRequest} builds for a new call id, and returns that id. */
-  long sendRequest(int nodeId, LongFunction<Request> createRequest, Consumer<Reply> onReply) {
+  long sendRequest(
+      int nextHopId, int nodeId, LongFunction<Request> createRequest, Consumer<Reply> onReply) {
     long callId = pending.allocateCallId();
-    pending.add(new Callback(callId, onReply));
-    network.send(nodeId, ClientMessage.PROTOCOL, createRequest.apply(callId));
+    pending.add(new Callback(callId, nodeId, onReply));
+    sendThrough(nextHopId, nodeId, createRequest.apply(callId));
     return callId;
+  }
+
+  private void sendThrough(int nextHopId, int nodeId, Request request) {
+    network.send(
+        nextHopId,
+        ClientMessage.PROTOCOL,
+        nextHopId == nodeId ? request : new ClientMessage.Relay(nodeId, request));
   }
 
   /** Stops waiting for a reply, and returns the request if it was still pending. */

@@ -2,6 +2,7 @@ package io.twoshape.client.routing;
 
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
+import org.jspecify.annotations.Nullable;
 
 /** What the client has observed of one store node. */
 final class NodeState {
@@ -11,6 +12,9 @@ final class NodeState {
     SCHEDULED,
     DONE
   }
+
+  /** A node that resumes answers on both routes at once, and the direct one must win. */
+  private static final long RELAY_DELAY_NANOS = 20_000_000;
 
   final int id;
   final Site site;
@@ -26,18 +30,33 @@ final class NodeState {
 
   WarmUp warmUp = WarmUp.NOT_STARTED;
 
+  // One probe serves all shards, since any reply ends the suspicion.
+  final ProbeLimiter directProbes;
+  final ProbeLimiter followerRelayProbes;
+  final ProbeLimiter otherSiteRelayProbes;
+
+  /** Rotates the relays at the other site. */
+  int otherSiteRelayIndex;
+
+  private final ProbeLimiter successorProbes;
+
+  /** The node that relays all attempts. It is null while this node is suspected. */
+  private @Nullable NodeState relay;
+
+  private boolean hasRelayedReply;
+  private long firstRelayedReplyNanos;
   private boolean suspected;
   private boolean failureConfirmed;
   private long newestAnsweredSentNanos;
-  private long lastProbeNanos;
-  private long lastSuccessorProbeNanos;
 
   NodeState(NodeInfo node, long nowNanos) {
     id = node.id();
     site = node.site();
     newestAnsweredSentNanos = nowNanos;
-    lastProbeNanos = nowNanos;
-    lastSuccessorProbeNanos = nowNanos;
+    directProbes = new ProbeLimiter(nowNanos);
+    followerRelayProbes = new ProbeLimiter(nowNanos);
+    otherSiteRelayProbes = new ProbeLimiter(nowNanos);
+    successorProbes = new ProbeLimiter(nowNanos);
   }
 
   /** Returns whether the node has disconnected or ignored a ping, and has not replied since. */
@@ -45,8 +64,25 @@ final class NodeState {
     return suspected;
   }
 
+  boolean isRelayed() {
+    return relay != null;
+  }
+
+  /** Returns the node to which the requests for this one are sent. */
+  NodeState getNextHop() {
+    return relay == null ? this : relay;
+  }
+
+  /** Leaves the relay. The attempts in flight still get their replies through it. */
+  void onDirectProbeAnswered() {
+    relay = null;
+  }
+
   void onPingTimeout() {
     suspected = true;
+    if (relay != null) {
+      replaceRelay(null);
+    }
   }
 
   void onDisconnect() {
@@ -59,10 +95,30 @@ final class NodeState {
     failureConfirmed = true;
   }
 
-  void onReply() {
-    suspected = false;
-    failureConfirmed = false;
-    silentTickCount = 0;
+  /** Records a reply of this node that has arrived from {@code senderId}, which may be a relay. */
+  void onReply(int senderId) {
+    if (senderId == getNextHop().id) {
+      suspected = false;
+      failureConfirmed = false;
+      hasRelayedReply = false;
+      silentTickCount = 0;
+    }
+  }
+
+  /** Adopts {@code candidate}, which has relayed a reply, if no direct reply has come in time. */
+  void offerRelay(NodeState candidate, long nowNanos) {
+    if (!hasRelayedReply) {
+      hasRelayedReply = true;
+      firstRelayedReplyNanos = nowNanos;
+    } else if (nowNanos - firstRelayedReplyNanos >= RELAY_DELAY_NANOS) {
+      replaceRelay(candidate);
+    }
+  }
+
+  /** Counts the attempts in flight as lost with the previous route. */
+  private void replaceRelay(@Nullable NodeState newRelay) {
+    relay = newRelay;
+    attempts.copyElements().forEach(attempts::remove);
   }
 
   void onRequestAnswered(long sentNanos) {
@@ -79,26 +135,10 @@ final class NodeState {
   }
 
   /**
-   * Permits one probe per {@code intervalNanos} over all shards, since any reply ends the
-   * suspicion.
-   */
-  boolean tryAcquireProbe(long nowNanos, long intervalNanos) {
-    if (nowNanos - lastProbeNanos < intervalNanos) {
-      return false;
-    }
-    lastProbeNanos = nowNanos;
-    return true;
-  }
-
-  /**
    * A silent node may only be overloaded, so one of its shards asks for a successor per interval,
    * until one is found.
    */
   boolean tryAcquireSuccessorProbe(long nowNanos, long intervalNanos) {
-    if (!failureConfirmed && nowNanos - lastSuccessorProbeNanos < intervalNanos) {
-      return false;
-    }
-    lastSuccessorProbeNanos = nowNanos;
-    return true;
+    return successorProbes.tryAcquire(nowNanos, failureConfirmed ? 0 : intervalNanos);
   }
 }

@@ -6,5 +6,8 @@ import io.twoshape.rpc.message.ClientMessage.Reply;
 interface PendingRequest {
   long callId();
 
+  /** Returns the node that answers the request. */
+  int nodeId();
+
   void onReply(Reply reply);
 }

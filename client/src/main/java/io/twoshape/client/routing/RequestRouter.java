@@ -113,6 +113,7 @@ public final class RequestRouter {
     long sentCallId =
         messenger.sendRequest(
             nodeId,
+            nodeId,
             callId ->
                 new ClientMessage.Request(callId, shard, epoch, table, shape, operation, null),
             reply -> onReply.accept(Optional.of(reply)));

@@ -107,7 +107,7 @@ final class ShardRouter {
   }
 
   void pingNode(NodeState node, Call call, long nowNanos) {
-    view.getLocator(node.site).sendProbe(node, call, nowNanos);
+    view.getLocator(node.site).sendProbe(node.getNextHop(), node, call, nowNanos);
   }
 
   void dispatchCall(Call call) {
@@ -131,6 +131,7 @@ final class ShardRouter {
     LeaderLocator locator = view.getLocator(site);
     if (locator.hasResponsiveLeader()) {
       locator.probePreferredLeader(call, nowNanos);
+      locator.probeDirectRoute(call, nowNanos);
     } else {
       locator.searchLeader(call, nowNanos);
       stalledEpoch = stalledEpoch == NOT_STALLED ? view.getEpoch().number() : stalledEpoch;

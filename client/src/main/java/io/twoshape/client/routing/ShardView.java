@@ -77,7 +77,7 @@ final class ShardView {
   /** Learns the epoch and the version of the cluster map from a reply. */
   void observeVersions(NodeState sender, Reply reply) {
     cluster.observeEpoch(reply.epoch());
-    cluster.observeMapVersion(sender.id, reply.mapVersion());
+    cluster.observeMapVersion(sender.getNextHop().id, reply.mapVersion());
     if (fallbackEpoch != null && reply.epoch().number() > fallbackEpoch.number()) {
       fallbackEpoch = null;
     }

@@ -6,7 +6,7 @@ import io.twoshape.core.codec.Codec;
  * A family of messages.
  *
  * @param id the byte that identifies it in a frame: 1 client, 2 Raft, 3 file transfer, 4 control, 5
- *     replication, 6 verification, 7 operator
+ *     replication, 6 verification, 7 operator, 8 relay
  * @param requiredRole the least role that may send it
  */
 public record Protocol<M>(
@@ -15,6 +15,7 @@ public record Protocol<M>(
   public enum TrafficClass {
     INTERACTIVE,
     REPLICATION,
-    BULK
+    BULK,
+    RELAY
   }
 }

@@ -56,4 +56,8 @@ public sealed interface ClientMessage {
    */
   @Tag(4)
   record ClusterDescription(long callId, ClusterMap map, Epoch epoch) implements ClientMessage {}
+
+  /** Asks a store node to pass {@code request} to store node {@code nodeId}, and its reply back. */
+  @Tag(5)
+  record Relay(int nodeId, Request request) implements ClientMessage {}
 }

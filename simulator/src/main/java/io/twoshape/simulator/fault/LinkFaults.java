@@ -8,6 +8,7 @@ import io.twoshape.simulator.cluster.SimCluster;
 import io.twoshape.simulator.cluster.SimNode;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -31,6 +32,10 @@ final class LinkFaults {
         new Fault("node cut off from its peers", this::cutOffFromPeers),
         new Fault("node pause, clients served first", this::pauseAndServeClientsFirst),
         new Fault("one-way partition", this::partitionOneWay),
+        new Fault("node cut off from clients", node -> cutOffFromClients(List.of(node))),
+        new Fault(
+            "site cut off from clients",
+            node -> cutOffFromClients(cluster.getNodes(node.getInfo().site()))),
         new Fault("one protocol of a node stalled", this::stallProtocol),
         new Fault("site link cut", _ -> cutSiteLink()),
         new Fault(
@@ -76,6 +81,18 @@ final class LinkFaults {
         : blockTraffic(others, List.of(node));
   }
 
+  /** Blocks the requests, the replies or both, between {@code nodes} and about half the clients. */
+  private Runnable cutOffFromClients(List<SimNode> nodes) {
+    Set<Integer> nodeIds = collectIds(nodes);
+    int clientParity = random.nextInt(2);
+    BiPredicate<Integer, Integer> isCut =
+        (clientId, nodeId) ->
+            clientId < 0 && (clientId & 1) == clientParity && nodeIds.contains(nodeId);
+    Predicate<Envelope> requests = message -> isCut.test(message.from(), message.to());
+    Predicate<Envelope> replies = message -> isCut.test(message.to(), message.from());
+    return dropOrDelay(Draws.pickOne(random, List.of(requests, replies, requests.or(replies))));
+  }
+
   private Runnable stallProtocol(SimNode node) {
     int protocolId = 1 + random.nextInt(PROTOCOL_ID_MAX);
     return dropOrDelay(
@@ -95,10 +112,14 @@ final class LinkFaults {
   }
 
   private Runnable blockTraffic(List<SimNode> senders, List<SimNode> receivers) {
-    Set<Integer> senderIds = senders.stream().map(SimNode::getId).collect(Collectors.toSet());
-    Set<Integer> receiverIds = receivers.stream().map(SimNode::getId).collect(Collectors.toSet());
+    Set<Integer> senderIds = collectIds(senders);
+    Set<Integer> receiverIds = collectIds(receivers);
     return dropOrDelay(
         message -> senderIds.contains(message.from()) && receiverIds.contains(message.to()));
+  }
+
+  private static Set<Integer> collectIds(List<SimNode> nodes) {
+    return nodes.stream().map(SimNode::getId).collect(Collectors.toSet());
   }
 
   private Runnable dropOrDelay(Predicate<Envelope> predicate) {
