@@ -4,6 +4,7 @@ import io.twoshape.core.runtime.ChunkSink;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.raft.Membership;
 import io.twoshape.store.maintenance.MaintenanceMessage;
+import io.twoshape.store.pacing.LatencyGovernor;
 import io.twoshape.store.replication.CopyHeader;
 import io.twoshape.store.replication.ReplicationServices;
 import io.twoshape.store.replication.StreamMessage;
@@ -33,11 +34,11 @@ final class LocalReplicas {
   private final Map<Integer, ShardReplica> replicas = new TreeMap<>();
   private final Set<Integer> shardsBeingDestroyed = new HashSet<>();
 
-  LocalReplicas(NodeContext node, Disk disk) {
+  LocalReplicas(NodeContext node, Disk disk, LatencyGovernor governor) {
     this.node = node;
     this.disk = disk;
     this.heldRequests = new HeldRequests(node.loop());
-    this.replication = new ReplicationServices(node, this::onStreamMessage);
+    this.replication = new ReplicationServices(node, governor, this::onStreamMessage);
     node.network()
         .register(
             MaintenanceMessage.PROTOCOL,

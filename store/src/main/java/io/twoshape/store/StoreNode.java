@@ -15,6 +15,7 @@ import io.twoshape.raft.RaftHost;
 import io.twoshape.rpc.message.ClientMessage;
 import io.twoshape.store.control.ControlLink;
 import io.twoshape.store.maintenance.StepScheduler;
+import io.twoshape.store.pacing.LatencyGovernor;
 import io.twoshape.store.serving.TrafficMeter;
 import io.twoshape.store.shard.NodeContext;
 import io.twoshape.store.shard.ShardContext;
@@ -69,11 +70,15 @@ public final class StoreNode implements ControlLink.Node, NodeContext.Control {
         new NodeContext(
             config.self, config.settings, loop, network, raft, stores, new Catalog.Cache(), this);
     controlLink = new ControlLink(config.self, mapFile.getMap(), loop, network, this);
-    replicas = new LocalReplicas(node, disk);
+    LatencyGovernor governor =
+        new LatencyGovernor(
+            config.settings.backgroundShareMin(), config.settings.backgroundTaskCount());
+    replicas = new LocalReplicas(node, disk, governor);
     traffic = new TrafficMeter(node);
     new StepScheduler(
             node,
-            traffic::takeMeanLatencyNanos,
+            governor,
+            traffic::takeTailLatencyNanos,
             () -> getReplicas().stream().map(ShardReplica::getWorker))
         .scheduleTick();
     ClientEndpoint clients = new ClientEndpoint(node, replicas, traffic);

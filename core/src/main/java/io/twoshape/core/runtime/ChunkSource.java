@@ -11,6 +11,11 @@ public interface ChunkSource {
   /** Delivers the next chunk, or empty at the end. One read is outstanding at a time. */
   void readNext(Consumer<Optional<byte[]>> onChunk);
 
+  /** Returns whether a read allocates nothing, and instead waits for another transfer's chunk. */
+  default boolean isForwarding() {
+    return false;
+  }
+
   /**
    * Releases the snapshot. It may be called while a read is outstanding, whose callback is then
    * dropped.

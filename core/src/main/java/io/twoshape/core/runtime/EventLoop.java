@@ -7,8 +7,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * The single thread that owns a node's or a client's protocol state, with its clock and random
- * source. Only {@link #execute} and the clocks may be used from another thread. An exception that
- * escapes a task stops the node.
+ * source. Only {@link #execute}, {@link #sleep} and the clocks may be used from another thread. An
+ * exception that escapes a task stops the node.
  */
 public interface EventLoop {
   /** A scheduled task. */
@@ -55,6 +55,11 @@ public interface EventLoop {
    * stops the node.
    */
   <T> void offload(Pool pool, Callable<T> work, Consumer<T> onResult);
+
+  /**
+   * Suspends the offloaded work that calls it. Simulated work takes no time, and does not sleep.
+   */
+  default void sleep(long nanos) {}
 
   /**
    * Runs a garbage collection now if one would soon pause the process, and then {@code onReady} on

@@ -64,7 +64,9 @@ final class OutboundTransfer implements FileTransfer.Handle {
 
   /** Returns the chunks held in memory, or being read, after the receiver has accepted. */
   int countOutstandingChunks() {
-    return closed || !isAccepted() || exhausted ? 0 : window.size() + (reading ? 1 : 0);
+    // A forwarding read may wait for a sibling transfer, which would deadlock on the budget.
+    int readingCount = reading && !source.isForwarding() ? 1 : 0;
+    return closed || !isAccepted() || exhausted ? 0 : window.size() + readingCount;
   }
 
   boolean canReadChunk() {

@@ -187,6 +187,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
+  public void sleep(long nanos) {
+    LockSupport.parkNanos(nanos);
+  }
+
+  @Override
   public void collectGarbageIfDue(Runnable onReady) {
 
     // The requests that queued during the pause take about as long again.

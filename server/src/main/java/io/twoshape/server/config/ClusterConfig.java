@@ -58,6 +58,11 @@ public record ClusterConfig(
     return ClusterMap.createInitial(founders, shardCount, replicationFactor);
   }
 
+  /** Counts the nodes on the host of {@code node}, itself included. */
+  public long countColocatedNodes(NodeEntry node) {
+    return nodes.stream().filter(other -> other.host().equals(node.host())).count();
+  }
+
   public boolean allowsLinkEmulation() {
     return local || settings.linkEmulation();
   }

@@ -6,6 +6,7 @@ import io.twoshape.server.config.ClusterConfig;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.MemoryBudget;
 import io.twoshape.server.config.NodeEntry;
+import io.twoshape.server.config.ProcessorBudget;
 import io.twoshape.server.rehearsal.RehearsalTrigger;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -47,8 +48,7 @@ final class NodeCommandLine {
                 // The thread name tells a rehearsal's lines from the node's own.
                 "-Dorg.slf4j.simpleLogger.showThreadName=true",
                 "-Dorg.slf4j.simpleLogger.defaultLogLevel=info"));
-    long colocatedCount =
-        config.nodes().stream().filter(other -> other.host().equals(node.host())).count();
+    long colocatedCount = config.countColocatedNodes(node);
     command.addAll(selectRuntimeOptions(colocatedCount, node, memory));
     command.addAll(RehearsalTrigger.selectJvmOptions(colocatedCount));
     Arrays.stream(config.settings().jvmOptions().split(" "))
@@ -105,7 +105,8 @@ final class NodeCommandLine {
         "-XX:FreqInlineSize=150",
         "-XX:InlineSmallCode=1000",
         "-Xms" + initialHeapBytes,
-        "-XX:ActiveProcessorCount=" + Math.clamp(3L * coreCount / colocatedCount, 1, coreCount));
+        "-XX:ActiveProcessorCount="
+            + ProcessorBudget.computeProcessorCount(coreCount, colocatedCount));
   }
 
   /** The initial heaps of a machine's nodes take at most a quarter of its memory. */

@@ -8,6 +8,7 @@ import io.twoshape.core.runtime.Peer;
 import io.twoshape.rpc.loop.NettyEventLoop;
 import io.twoshape.rpc.transport.NettyNetwork;
 import io.twoshape.server.config.MemoryBudget;
+import io.twoshape.server.config.ProcessorBudget;
 import io.twoshape.server.disk.FileDisk;
 import io.twoshape.server.gateway.Gateway;
 import io.twoshape.server.http.EpochSource;
@@ -32,13 +33,17 @@ final class StoreService implements NodeService {
     MemoryBudget memory = MemoryBudget.divideCap(runtime.config().settings());
     Disk rowsDisk = new FileDisk(runtime.data().createSubdirectory("rows"));
     LsmSettings storage = LsmSettings.forMemory(memory.memtableBytes(), memory.indexBytes());
+    int processorCount = Runtime.getRuntime().availableProcessors();
     StoreNode.Config config =
         new StoreNode.Config(
             runtime.self().toNodeInfo(),
             runtime.createInitialMap(),
             runtime.founding(),
             StoreSettings.forHardware(
-                memory.heapBytes(), Runtime.getRuntime().availableProcessors()));
+                memory.heapBytes(),
+                processorCount,
+                ProcessorBudget.computeOwnCoreCount(
+                    processorCount, runtime.config().countColocatedNodes(runtime.self()))));
     store =
         runtime
             .loop()

@@ -42,7 +42,8 @@ public record ClusterSettings(
             Draws.pickOne(random, List.of(400, 1500, 1 << 20)),
             Draws.pickOne(random, List.of(1, 300, 256 << 10)),
             Draws.pickOne(random, List.of(1, 3, 1000)),
-            random.nextInt(1, 3)),
+            random.nextInt(1, 3),
+            0.5),
         new ControlSettings(
             Duration.ofMillis(300),
             ControlSettings.DEFAULTS.cutoverLagMax(),

@@ -56,12 +56,12 @@ final class DigestScan {
     return digest;
   }
 
-  void runStep(int rowLimit, Runnable onDone) {
+  void runStep(int rowLimit, Runnable onRow, Runnable onDone) {
     running = true;
     long position = digest.position();
     loop.offload(
         EventLoop.Pool.BACKGROUND,
-        () -> scanRows(position, rowCount + rowLimit),
+        () -> scanRows(position, rowCount + rowLimit, onRow),
         result -> {
           running = false;
           digest = result;
@@ -80,11 +80,15 @@ final class DigestScan {
     }
   }
 
-  private Digest scanRows(long position, long rowCountLimit) {
+  private Digest scanRows(long position, long rowCountLimit, Runnable onRow) {
     while (sourceIndex < sources.size() && rowCount < rowCountLimit) {
       Source source = sources.get(sourceIndex);
       if (source.view.scan(
-          cursor.getKey(), (key, record) -> addRow(source.mapper, key, record) < rowCountLimit)) {
+          cursor.getKey(),
+          (key, record) -> {
+            onRow.run();
+            return addRow(source.mapper, key, record) < rowCountLimit;
+          })) {
         sourceIndex++;
         cursor = new ScanCursor();
       }

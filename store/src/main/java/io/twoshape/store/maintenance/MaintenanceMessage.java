@@ -25,12 +25,18 @@ public sealed interface MaintenanceMessage {
    * A replica's progress.
    *
    * @param restoreId changes whenever the replica continues from a checkpoint or a copy
+   * @param scannedCount the rows that the replica has scanned for the last logged rewrite
    * @param rewritten whether every rewrite up to {@code position} is durable and its old files are
    *     deleted
    * @param digest null unless the replica holds a view for a verification
    */
   @Tag(2)
   record Progress(
-      int shard, long position, long restoreId, boolean rewritten, @Nullable Digest digest)
+      int shard,
+      long position,
+      long restoreId,
+      long scannedCount,
+      boolean rewritten,
+      @Nullable Digest digest)
       implements MaintenanceMessage {}
 }

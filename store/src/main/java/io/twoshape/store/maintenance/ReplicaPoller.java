@@ -5,6 +5,7 @@ import io.twoshape.store.shard.ShardContext;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -57,6 +58,23 @@ final class ReplicaPoller {
 
   void onProgress(int senderId, MaintenanceMessage.Progress progress) {
     answers.put(senderId, new Answer(progress, node.loop().nanoTime()));
+  }
+
+  /**
+   * Returns the mean of the rows that this site's answering replicas have scanned for the last
+   * logged rewrite.
+   */
+  OptionalDouble computeMeanScannedCount() {
+    return getLocalReplicas().stream()
+        .map(answers::get)
+        .filter(answer -> answer != null && !node.hasElapsed(ANSWER_TIMEOUT, answer.arrivalNanos))
+        .map(Answer::progress)
+        .mapToLong(
+            progress ->
+                progress.position() < shard.state().getRewritePosition()
+                    ? 0
+                    : progress.scannedCount())
+        .average();
   }
 
   List<Integer> getLocalReplicas() {

@@ -1,6 +1,7 @@
 package io.twoshape.store.maintenance;
 
 import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.store.pacing.DutyCycle;
 import io.twoshape.store.shard.NodeContext;
 import io.twoshape.store.shard.ShardContext;
 import io.twoshape.store.state.Change;
@@ -10,6 +11,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs one replica's share of a rewrite or a verification, a step at a time. */
 public final class ReplicaWorker {
+  /** The order in which a node serves its replicas. */
+  enum Priority {
+    /** Its views keep memtables and replaced files. */
+    VERIFICATION,
+    /**
+     * The site copy waits for it, and until it ends the event loop translates each row that is
+     * read.
+     */
+    LEADER_REWRITE,
+    FOLLOWER_REWRITE
+  }
+
   /**
    * Work stops this long after the last permit, so a replica that loses its leader fails closed.
    */
@@ -19,9 +32,6 @@ public final class ReplicaWorker {
    * A cancelled verification logs nothing, so its views are released once the polls have stopped.
    */
   private static final Duration DIGEST_TIMEOUT = Duration.ofSeconds(10);
-
-  /** Bounds how long the views of a deferred verification keep replaced files on disk. */
-  private static final Duration DEFERRAL_MAX = Duration.ofSeconds(15);
 
   /** Bounds the bulk loads of one rewrite, however low the rate cap is. */
   private static final int STEP_COUNT_MAX = 2000;
@@ -37,7 +47,6 @@ public final class ReplicaWorker {
   private int coordinatorId = NodeInfo.NO_NODE;
   private long restoreId;
   private long permitEndNanos;
-  private long digestStartNanos;
   private long digestNeededNanos;
   private long lastStepNanos;
   private long lastStepRowCount;
@@ -67,8 +76,7 @@ public final class ReplicaWorker {
       case Change.BeginVerification _ -> {
         dropDigest();
         digestScan = new DigestScan(shard.state(), node.loop(), coordinating);
-        digestStartNanos = node.loop().nanoTime();
-        digestNeededNanos = digestStartNanos;
+        digestNeededNanos = node.loop().nanoTime();
       }
       case Change.FinishVerification _, Change.InstallEpoch _ -> dropDigest();
       case Change.Write _,
@@ -96,15 +104,21 @@ public final class ReplicaWorker {
     }
   }
 
-  /**
-   * Returns whether this replica's work is a verification that may wait for other shards' rewrites.
-   */
-  boolean isDeferrable() {
-    return digestScan != null && !node.hasElapsed(DEFERRAL_MAX, digestStartNanos);
+  boolean hasWork() {
+    return digestScan != null || hasPendingRewrite();
+  }
+
+  Priority getPriority() {
+    if (digestScan != null) {
+      return Priority.VERIFICATION;
+    }
+    return shard.group().getLeaderId() == node.self().id()
+        ? Priority.LEADER_REWRITE
+        : Priority.FOLLOWER_REWRITE;
   }
 
   /** Starts a step if one is due, and returns whether it did. */
-  boolean startStep(Runnable onDone) {
+  boolean startStep(DutyCycle dutyCycle, Runnable onDone) {
     if (digestScan != null && node.hasElapsed(DIGEST_TIMEOUT, digestNeededNanos)) {
       dropDigest();
     }
@@ -121,7 +135,8 @@ public final class ReplicaWorker {
       if (table.hasPendingRewrite()) {
         // Nobody polls for a rewrite that finished while this replica was away.
         running =
-            (permitted || shard.state().getRewrite().done()) && startRewriteStep(table, finishStep);
+            (permitted || shard.state().getRewrite().done())
+                && startRewriteStep(table, dutyCycle, finishStep);
         return running;
       }
     }
@@ -129,6 +144,7 @@ public final class ReplicaWorker {
       running = true;
       digestScan.runStep(
           node.settings().rewriteRowCountMax(),
+          dutyCycle.createRowCallback(),
           () -> {
             sendProgress();
             finishStep.run();
@@ -145,7 +161,7 @@ public final class ReplicaWorker {
     return digestScan == null ? null : digestScan.getDigest();
   }
 
-  private boolean startRewriteStep(TableStorage table, Runnable onDone) {
+  private boolean startRewriteStep(TableStorage table, DutyCycle dutyCycle, Runnable onDone) {
     double rowsPerSecondMax = node.control().getWorkOrder().rowsPerSecondMax();
     int rowLimit = node.settings().rewriteRowCountMax();
     if (rowsPerSecondMax > 0) {
@@ -164,6 +180,7 @@ public final class ReplicaWorker {
     int chargedRowCountMax = rowsPerSecondMax > 0 ? rowLimit : 0;
     table.runRewriteStep(
         rowLimit,
+        dutyCycle.createRowCallback(),
         stepCounts -> {
           lastStepRowCount = Math.min(stepCounts.scannedCount(), chargedRowCountMax);
           checkpointIfDue(!table.hasPendingRewrite());
@@ -191,6 +208,11 @@ public final class ReplicaWorker {
             coordinatorId,
             MaintenanceMessage.PROTOCOL,
             new MaintenanceMessage.Progress(
-                shard.index(), shard.state().getPosition(), restoreId, rewritten, getDigest()));
+                shard.index(),
+                shard.state().getPosition(),
+                restoreId,
+                shard.state().getStorage().getRewriteCounts().scannedCount(),
+                rewritten,
+                getDigest()));
   }
 }

@@ -1,43 +1,44 @@
 package io.twoshape.store.maintenance;
 
+import io.twoshape.store.pacing.DutyCycle;
+import io.twoshape.store.pacing.LatencyGovernor;
 import io.twoshape.store.shard.NodeContext;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Shares a node's background time among its replicas, lowest shard first. Few shards are thus on
- * disk twice, and the replicas of a shard finish together.
+ * Shares a node's background time among its replicas, by {@link ReplicaWorker.Priority} and then
+ * lowest shard first, so few shards are on disk twice.
  */
 public final class StepScheduler {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(20);
   private static final int TICKS_PER_SAMPLE = 5;
-  private static final double CREDIT_NANOS_MAX = 20e6;
 
   private final NodeContext node;
+  private final LatencyGovernor governor;
   private final Supplier<Stream<ReplicaWorker>> workers;
   private final DoubleSupplier requestLatencyNanos;
-  private final LatencyGovernor governor;
+  private final DutyCycle dutyCycle;
   private int runningCount;
-  private double creditNanos;
-  private long creditedUntilNanos;
   private long tickDueNanos;
   private long tickDelayNanos;
   private int tickCount;
-  private boolean workedInSample;
 
-  /** {@code requestLatencyNanos} returns the mean latency since its previous call. */
+  /** {@code requestLatencyNanos} returns the tail latency since its previous call. */
   public StepScheduler(
       NodeContext node,
+      LatencyGovernor governor,
       DoubleSupplier requestLatencyNanos,
       Supplier<Stream<ReplicaWorker>> workers) {
     this.node = node;
+    this.governor = governor;
     this.workers = workers;
     this.requestLatencyNanos = requestLatencyNanos;
-    this.governor = new LatencyGovernor(node.settings().backgroundTaskCount());
-    this.creditedUntilNanos = node.loop().nanoTime();
+    this.dutyCycle = new DutyCycle(node.loop()::nanoTime, node.loop()::sleep);
   }
 
   /** Schedules the next tick, which schedules its successor. */
@@ -51,15 +52,12 @@ public final class StepScheduler {
     // too.
     tickDelayNanos += node.computeElapsedNanos(tickDueNanos);
     if (++tickCount == TICKS_PER_SAMPLE) {
-      governor.addSample(
-          (double) tickDelayNanos / tickCount + requestLatencyNanos.getAsDouble(), workedInSample);
+      governor.addSample((double) tickDelayNanos / tickCount + requestLatencyNanos.getAsDouble());
       tickCount = 0;
       tickDelayNanos = 0;
-      workedInSample = runningCount > 0;
     }
     startSteps();
-    boolean idle = runningCount == 0 && creditNanos >= 0;
-    if (idle || workers.get().noneMatch(ReplicaWorker::hasPendingRewrite)) {
+    if (runningCount == 0 || workers.get().noneMatch(ReplicaWorker::hasPendingRewrite)) {
       // No bulk load is due, and a rewrite is not finished while its old file waits to be reused.
       node.stores().deleteSpareFiles();
     }
@@ -67,34 +65,25 @@ public final class StepScheduler {
   }
 
   private void startSteps() {
-    updateCredit();
-    // Rewrites feed the site copy, so they go first. Verification then overlaps the last copies.
-    startStepsInOrder(workers.get().filter(worker -> !worker.isDeferrable()));
-    startStepsInOrder(workers.get().filter(ReplicaWorker::isDeferrable));
-  }
-
-  private void startStepsInOrder(Stream<ReplicaWorker> candidates) {
-    for (Iterator<ReplicaWorker> iterator = candidates.iterator();
-        creditNanos >= 0 && runningCount < governor.getThreadShare() && iterator.hasNext(); ) {
-      if (iterator.next().startStep(this::onStepDone)) {
+    Iterator<ReplicaWorker> candidates =
+        workers
+            .get()
+            .filter(ReplicaWorker::hasWork)
+            .sorted(Comparator.comparing(ReplicaWorker::getPriority))
+            .iterator();
+    while (runningCount < governor.getThreadShare() && candidates.hasNext()) {
+      if (candidates.next().startStep(dutyCycle, this::onStepDone)) {
         runningCount++;
-        workedInSample = true;
       }
+    }
+    dutyCycle.divideShare(governor.getThreadShare(), runningCount);
+    if (runningCount > 0) {
+      governor.recordWork();
     }
   }
 
   private void onStepDone() {
-    updateCredit();
     runningCount--;
     startSteps();
-  }
-
-  private void updateCredit() {
-    long elapsedNanos = node.computeElapsedNanos(creditedUntilNanos);
-    creditedUntilNanos += elapsedNanos;
-    creditNanos =
-        Math.min(
-            CREDIT_NANOS_MAX,
-            creditNanos + (double) elapsedNanos * (governor.getThreadShare() - runningCount));
   }
 }

@@ -136,10 +136,15 @@ public final class WorkCoordinator {
 
   private ShardStatus.Rewrite describeRewrite(boolean done) {
     RewriteCounts counts = state.getStorage().getRewriteCounts();
+    // Leaders rewrite first, so their own count would overstate the progress.
+    long scannedCount =
+        done
+            ? counts.scannedCount()
+            : (long) poller.computeMeanScannedCount().orElse((double) counts.scannedCount());
     return new ShardStatus.Rewrite(
         state.getRewrite().id(),
         done,
-        counts.scannedCount(),
+        scannedCount,
         counts.rewrittenCount(),
         counts.lostRaceCount(),
         counts.failure());

@@ -7,35 +7,36 @@ import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
 import io.twoshape.store.state.Command;
 import io.twoshape.store.state.ShardImage;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Receives a site copy on the standby's leader. The files cross the link once and are relayed to
- * the followers; once a majority has them staged, one log entry activates them.
+ * Receives a site copy on the standby's leader. The rows cross the link once, and are relayed to
+ * the followers as they arrive. A follower that missed them gets them from the leader's staged
+ * files. Once a majority has them staged, one log entry activates them.
  */
 final class InboundCopy {
   private final ShardContext shard;
   private final LeaderLog log;
   private final ReceivedCopy received;
-  private final List<FileTransfer.Handle> relays = new ArrayList<>();
+  private final Map<Integer, FileTransfer.Handle> relaysByNodeId = new TreeMap<>();
+  private final Set<Integer> stagedFollowerIds = new HashSet<>();
   private long proposedPosition;
-  private int awaitedRelayCount;
-  private final Set<Integer> stagedNodeIds = new HashSet<>();
 
   InboundCopy(ShardContext shard, LeaderLog log, ReceivedCopy received) {
     this.shard = shard;
     this.log = log;
     this.received = received;
-    received.setListener(this::relayReceivedCopy);
-    relayReceivedCopy();
+    received.setListener(this::relayStagedCopy);
+    relayStagedCopy();
   }
 
   boolean isRunning() {
-    return received.isReceiving() || awaitedRelayCount > 0 || isProposed();
+    return received.isReceiving() || !relaysByNodeId.isEmpty() || isProposed();
   }
 
   /**
@@ -50,19 +51,18 @@ final class InboundCopy {
     if (isRunning() || !isNewer(image)) {
       return null;
     }
-    return received.receiveCopy(
-        image, shard.state().getStorage().stageCopy(image.position(), shard.state().getPosition()));
+    stagedFollowerIds.clear();
+    ForwardingSink sink =
+        new ForwardingSink(
+            shard.state().getStorage().stageCopy(image.position(), shard.state().getPosition()));
+    for (int nodeId : listFollowerIds()) {
+      startRelay(nodeId, image, sink.addBranch(() -> cancelRelay(nodeId)));
+    }
+    return received.receiveCopy(image, sink);
   }
 
   void cancelRelays() {
-    relays.forEach(FileTransfer.Handle::cancel);
-  }
-
-  private void relayReceivedCopy() {
-    ShardImage image = received.getImage();
-    if (image != null && isNewer(image)) {
-      relayToFollowers(image);
-    }
+    List.copyOf(relaysByNodeId.keySet()).forEach(this::cancelRelay);
   }
 
   // Both sites share one history, so a later position from the other site's term as primary
@@ -74,49 +74,79 @@ final class InboundCopy {
         && image.epoch().primarySite() != shard.node().getSite();
   }
 
-  private void relayToFollowers(ShardImage image) {
-    List<Integer> voters = shard.group().getStatus().membership().voters();
-    byte[] header =
-        CopyHeader.CODEC.encode(
-            new CopyHeader(shard.index(), image, true, shard.state().getPosition()));
-    stagedNodeIds.clear();
-    relays.clear();
-    awaitedRelayCount = 1;
-    for (int nodeId : voters) {
+  private void relayStagedCopy() {
+    ShardImage image = received.getImage();
+    if (image == null || !isNewer(image)) {
+      return;
+    }
+    for (int nodeId : listFollowerIds()) {
       ChunkSource source =
-          nodeId == shard.node().self().id() || !log.isOpen()
+          stagedFollowerIds.contains(nodeId) || relaysByNodeId.containsKey(nodeId)
               ? null
               : shard.state().getStorage().exportStagedCopy(image.position());
       if (source != null) {
-        awaitedRelayCount++;
-        relays.add(
-            shard
-                .node()
-                .raft()
-                .getFileTransfer()
-                .send(
-                    nodeId,
-                    CopyHeader.TRANSFER_KIND,
-                    header,
-                    source,
-                    staged -> onRelayDone(image, nodeId, staged)));
+        startRelay(nodeId, image, source);
       }
     }
-    onRelayDone(image, shard.node().self().id(), true);
+    proposeIfStaged();
   }
 
-  private void onRelayDone(ShardImage image, int nodeId, boolean staged) {
+  private void startRelay(int nodeId, ShardImage image, ChunkSource source) {
+    byte[] header =
+        CopyHeader.CODEC.encode(
+            new CopyHeader(shard.index(), image, true, shard.state().getPosition()));
+    FileTransfer transfers = shard.node().raft().getFileTransfer();
+    relaysByNodeId.put(
+        nodeId,
+        transfers.send(
+            nodeId,
+            CopyHeader.TRANSFER_KIND,
+            header,
+            source,
+            staged -> onRelayDone(nodeId, staged)));
+  }
+
+  private void cancelRelay(int nodeId) {
+    FileTransfer.Handle relay = relaysByNodeId.remove(nodeId);
+    if (relay != null) {
+      relay.cancel();
+    }
+  }
+
+  private void onRelayDone(int nodeId, boolean staged) {
+    relaysByNodeId.remove(nodeId);
     if (staged) {
-      stagedNodeIds.add(nodeId);
+      stagedFollowerIds.add(nodeId);
     }
-    if (--awaitedRelayCount == 0) {
-      // The voters may have changed during the relay.
-      List<Integer> voters = shard.group().getStatus().membership().voters();
-      if (2 * voters.stream().filter(stagedNodeIds::contains).count() > voters.size()
-          && isNewer(image)) {
-        proposedPosition = image.position();
-        log.propose(new Command.InstallCopy(image));
-      }
+    proposeIfStaged();
+  }
+
+  private void proposeIfStaged() {
+    ShardImage image = received.getImage();
+    if (image == null || !relaysByNodeId.isEmpty()) {
+      return;
     }
+    // The voters may have changed during the relay.
+    List<Integer> voterIds = listVoterIds();
+    long stagedCount =
+        voterIds.stream()
+            .filter(nodeId -> isSelf(nodeId) || stagedFollowerIds.contains(nodeId))
+            .count();
+    if (2 * stagedCount > voterIds.size() && isNewer(image)) {
+      proposedPosition = image.position();
+      log.propose(new Command.InstallCopy(image));
+    }
+  }
+
+  private List<Integer> listFollowerIds() {
+    return listVoterIds().stream().filter(nodeId -> !isSelf(nodeId)).toList();
+  }
+
+  private List<Integer> listVoterIds() {
+    return shard.group().getStatus().membership().voters();
+  }
+
+  private boolean isSelf(int nodeId) {
+    return nodeId == shard.node().self().id();
   }
 }

@@ -1,14 +1,10 @@
 package io.twoshape.store.replication;
 
 import io.twoshape.core.driver.WorkOrder;
-import io.twoshape.core.runtime.ChunkSource;
 import io.twoshape.raft.FileTransfer;
 import io.twoshape.store.shard.NodeContext;
 import io.twoshape.store.shard.ShardContext;
 import java.time.Duration;
-import java.util.Optional;
-import java.util.concurrent.Semaphore;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,7 +37,7 @@ final class OutboundCopy {
 
   private final ShardContext shard;
   private final NodeContext node;
-  private final Semaphore permits;
+  private final ReplicationServices services;
   private final Runnable onSent;
   private Stage stage = Stage.UNNEEDED;
   private long waitingSinceNanos;
@@ -52,10 +48,10 @@ final class OutboundCopy {
   private long catchUpPosition;
   private long copiedBytes;
 
-  OutboundCopy(ShardContext shard, Semaphore permits, Runnable onSent) {
+  OutboundCopy(ShardContext shard, ReplicationServices services, Runnable onSent) {
     this.shard = shard;
     this.node = shard.node();
-    this.permits = permits;
+    this.services = services;
     this.onSent = onSent;
   }
 
@@ -67,7 +63,7 @@ final class OutboundCopy {
         && reachable
         && node.hasElapsed(delay, waitingSinceNanos)
         && !isDeferred()
-        && permits.tryAcquire()) {
+        && services.copyPermits().tryAcquire()) {
       LOG.info("copying shard {} to node {}", shard.index(), standbyLeaderId);
       stage = Stage.SENDING;
       transferStartNanos = node.loop().nanoTime();
@@ -83,7 +79,10 @@ final class OutboundCopy {
                   standbyLeaderId,
                   CopyHeader.TRANSFER_KIND,
                   header,
-                  countBytes(shard.state().getStorage().exportCompressedCopy()),
+                  new DelayedChunkSource(
+                      shard.state().getStorage().exportCompressedCopy(),
+                      node.loop(),
+                      this::reserveChunk),
                   this::onTransferDone);
     }
   }
@@ -172,7 +171,7 @@ final class OutboundCopy {
 
   private void releaseTransfer() {
     transfer = null;
-    permits.release();
+    services.copyPermits().release();
   }
 
   private void startWaiting(Duration newDelay) {
@@ -181,21 +180,11 @@ final class OutboundCopy {
     waitingSinceNanos = node.loop().nanoTime();
   }
 
-  private ChunkSource countBytes(ChunkSource source) {
-    return new ChunkSource() {
-      @Override
-      public void readNext(Consumer<Optional<byte[]>> onChunk) {
-        source.readNext(
-            chunk -> {
-              chunk.ifPresent(bytes -> copiedBytes += bytes.length);
-              onChunk.accept(chunk);
-            });
-      }
-
-      @Override
-      public void close() {
-        source.close();
-      }
-    };
+  private Duration reserveChunk(int byteCount) {
+    copiedBytes += byteCount;
+    // A copy that outlasts the retained changes would have to be repeated.
+    return services.budget().isHalfFull()
+        ? Duration.ZERO
+        : services.copyRate().reserveChunk(byteCount);
   }
 }

@@ -1,5 +1,7 @@
 package io.twoshape.store.replication;
 
+import io.twoshape.store.pacing.CopyRateLimiter;
+import io.twoshape.store.pacing.LatencyGovernor;
 import io.twoshape.store.shard.NodeContext;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
@@ -11,13 +13,18 @@ import java.util.function.BiConsumer;
  *     fewer changes
  */
 public record ReplicationServices(
-    StreamChannel channel, RetainedChanges.Budget budget, Semaphore copyPermits) {
+    StreamChannel channel,
+    RetainedChanges.Budget budget,
+    Semaphore copyPermits,
+    CopyRateLimiter copyRate) {
   private static final int CONCURRENT_COPY_COUNT = 2;
 
-  public ReplicationServices(NodeContext node, BiConsumer<Integer, StreamMessage> receiver) {
+  public ReplicationServices(
+      NodeContext node, LatencyGovernor governor, BiConsumer<Integer, StreamMessage> receiver) {
     this(
         new StreamChannel(node, receiver),
         new RetainedChanges.Budget(node.settings().retainedChangeBytesMax()),
-        new Semaphore(CONCURRENT_COPY_COUNT));
+        new Semaphore(CONCURRENT_COPY_COUNT),
+        new CopyRateLimiter(node.loop()::nanoTime, governor));
   }
 }

@@ -19,6 +19,10 @@ public final class RetainedChanges {
     public Budget(long bytesMax) {
       this.bytesMax = bytesMax;
     }
+
+    boolean isHalfFull() {
+      return usedBytes > bytesMax / 2;
+    }
   }
 
   /**

@@ -53,7 +53,7 @@ public final class StreamSender implements StreamEnd {
     this.retained = retained;
     this.channel = services.channel();
     this.peerId = peerId;
-    this.copy = new OutboundCopy(shard, services.copyPermits(), () -> round++);
+    this.copy = new OutboundCopy(shard, services, () -> round++);
     this.nextPosition = shard.state().getPosition() + 1;
     this.nextHeartbeatNanos = node.loop().nanoTime();
     this.round = shard.group().getTerm() << 32;

@@ -46,8 +46,7 @@ public final class TrafficMeter {
   private final long[] readLatencies = new long[LatencyCounts.BUCKET_COUNT];
   private final long[] writeLatencies = new long[LatencyCounts.BUCKET_COUNT];
 
-  private long recentLatencyNanos;
-  private int recentReplyCount;
+  private LatencyCounts takenLatencies = LatencyCounts.EMPTY;
 
   public TrafficMeter(NodeContext node) {
     this.node = node;
@@ -60,8 +59,6 @@ public final class TrafficMeter {
       return;
     }
     long latencyNanos = node.computeElapsedNanos(call.arrivalNanos());
-    recentLatencyNanos += latencyNanos;
-    recentReplyCount++;
     (call.isWrite() ? writeLatencies : readLatencies)
         [LatencyCounts.computeBucket(latencyNanos / 1000)]++;
     // A read of the default shape follows the migration by itself, so no gate waits for it.
@@ -84,12 +81,11 @@ public final class TrafficMeter {
     }
   }
 
-  /** Returns the mean latency of the replies since the previous call, or 0 if there were none. */
-  public double takeMeanLatencyNanos() {
-    double mean = (double) recentLatencyNanos / Math.max(1, recentReplyCount);
-    recentLatencyNanos = 0;
-    recentReplyCount = 0;
-    return mean;
+  /** Returns the p99 latency of the replies since the previous call, or 0 if there were none. */
+  public double takeTailLatencyNanos() {
+    LatencyCounts previous = takenLatencies;
+    takenLatencies = LatencyCounts.copyOf(readLatencies).add(LatencyCounts.copyOf(writeLatencies));
+    return takenLatencies.subtract(previous).computeQuantileMillis(0.99) * 1e6;
   }
 
   public List<ShapeUsage> getShapeUsage() {

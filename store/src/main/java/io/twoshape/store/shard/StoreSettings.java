@@ -9,17 +9,29 @@ package io.twoshape.store.shard;
  * @param commandBytesMax the size at which a log entry or a replication batch takes no more changes
  * @param rewriteRowCountMax the rows in one backfill or purge step
  * @param backgroundTaskCount the rewrite and verification steps that run at once
+ * @param backgroundShareMin the threads' worth of those steps that runs whatever the latency
  */
 public record StoreSettings(
     long retainedChangeBytesMax,
     int sessionBytesMax,
     int commandBytesMax,
     int rewriteRowCountMax,
-    int backgroundTaskCount) {
-  public static final StoreSettings DEFAULTS = forHardware(2L << 30, 4);
+    int backgroundTaskCount,
+    double backgroundShareMin) {
+  /** Lets a migration finish on a node that is always busy (journal/background-pacing.md). */
+  private static final double BACKGROUND_SHARE_PER_CORE = 0.22;
 
-  public static StoreSettings forHardware(long heapBytes, int coreCount) {
+  public static final StoreSettings DEFAULTS = forHardware(2L << 30, 4, 4);
+
+  /** {@code ownCoreCount} is below {@code processorCount} if other nodes share the machine. */
+  public static StoreSettings forHardware(long heapBytes, int processorCount, double ownCoreCount) {
+    int taskCount = Math.clamp(processorCount - 1, 1, 3);
     return new StoreSettings(
-        heapBytes / 4, 4 << 20, 256 << 10, 25_000, Math.clamp(coreCount - 1, 1, 3));
+        heapBytes / 4,
+        4 << 20,
+        256 << 10,
+        25_000,
+        taskCount,
+        Math.clamp(BACKGROUND_SHARE_PER_CORE * ownCoreCount, BACKGROUND_SHARE_PER_CORE, taskCount));
   }
 }

@@ -61,14 +61,19 @@ final class RewriteStep {
    * Scans, translates and loads the range, off the event loop. Returns whether it reached the
    * table's end.
    */
-  boolean loadRange() {
+  boolean loadRange(Runnable onRow) {
     if (splitter != null) {
       target.getStore().beginSplitting(splitter);
     }
     try (source;
         SortedStore.BulkLoad load = target.getStore().beginBulkLoad()) {
       boolean reachedEnd =
-          source.scan(cursor.getKey(), (key, record) -> moveRow(key, record, load));
+          source.scan(
+              cursor.getKey(),
+              (key, record) -> {
+                onRow.run();
+                return moveRow(key, record, load);
+              });
       load.commit();
       return reachedEnd;
     }

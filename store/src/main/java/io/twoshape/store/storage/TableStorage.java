@@ -120,14 +120,15 @@ public final class TableStorage {
 
   /**
    * Moves up to {@code rowLimit} rows of the oldest pending rewrite, or finishes it at once if that
-   * takes only the deletion of files. One step runs at a time.
+   * takes only the deletion of files. One step runs at a time. {@code onRow} runs off the event
+   * loop, and may block.
    */
-  public void runRewriteStep(int rowLimit, Consumer<RewriteCounts> onDone) {
+  public void runRewriteStep(int rowLimit, Runnable onRow, Consumer<RewriteCounts> onDone) {
     if (layout.nextGeneration() == null
         && layout.rewrites().getFirst().removesCompanionParts(getStore(false).getSplitter())) {
-      dropCompanions(onDone, () -> moveRows(rowLimit, onDone));
+      dropCompanions(onDone, () -> moveRows(rowLimit, onRow, onDone));
     } else {
-      moveRows(rowLimit, onDone);
+      moveRows(rowLimit, onRow, onDone);
     }
   }
 
@@ -153,7 +154,7 @@ public final class TableStorage {
         });
   }
 
-  private void moveRows(int rowLimit, Consumer<RewriteCounts> onDone) {
+  private void moveRows(int rowLimit, Runnable onRow, Consumer<RewriteCounts> onDone) {
     String target = Objects.requireNonNullElseGet(layout.nextGeneration(), registry::createName);
     List<String> used = List.of(layout.generation(), target);
     registry.retain(used);
@@ -168,7 +169,7 @@ public final class TableStorage {
     runningStep = step;
     loop.offload(
         EventLoop.Pool.BACKGROUND,
-        step::loadRange,
+        () -> step.loadRange(onRow),
         reachedEnd -> {
           runningStep = null;
           RewriteCounts counts = closed ? RewriteCounts.ZERO : finishStep(step, target, reachedEnd);

@@ -91,7 +91,7 @@ final class ShardStorageTest {
     RewriteCounts counts =
         awaitResult(
             onDone -> {
-              getTable().runRewriteStep(10, onDone);
+              getTable().runRewriteStep(10, () -> {}, onDone);
               putRow(DUAL, "a", "new");
               getTable().write("b", null);
               putRow(DUAL, "d", "inserted");
@@ -278,7 +278,7 @@ final class ShardStorageTest {
   }
 
   private RewriteCounts runStep(int rowLimit) {
-    return awaitResult(onDone -> getTable().runRewriteStep(rowLimit, onDone));
+    return awaitResult(onDone -> getTable().runRewriteStep(rowLimit, () -> {}, onDone));
   }
 
   private RewriteCounts finishRewrite() {

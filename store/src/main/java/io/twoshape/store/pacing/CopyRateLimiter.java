@@ -1,0 +1,39 @@
+package io.twoshape.store.pacing;
+
+import java.time.Duration;
+import java.util.function.LongSupplier;
+
+/**
+ * Spaces the chunks of a node's outbound site copies evenly. The standby's replicas store each
+ * chunk as it arrives, so this paces their work too.
+ */
+public final class CopyRateLimiter {
+  /**
+   * About what one thread's rewrites yield for the shards that a node leads, after compression, so
+   * the copies last as long as the rewrites do.
+   */
+  private static final double BYTES_PER_THREAD_SECOND = 25e6;
+
+  private final LongSupplier clock;
+  private final LatencyGovernor governor;
+  private long nextChunkNanos;
+
+  public CopyRateLimiter(LongSupplier clock, LatencyGovernor governor) {
+    this.clock = clock;
+    this.governor = governor;
+    this.nextChunkNanos = clock.getAsLong();
+  }
+
+  /** Returns how long a chunk of {@code byteCount} bytes must wait before it is sent. */
+  public Duration reserveChunk(int byteCount) {
+    governor.recordWork();
+    if (!governor.isLimiting()) {
+      return Duration.ZERO;
+    }
+    long nowNanos = clock.getAsLong();
+    long delayNanos = Math.max(0, nextChunkNanos - nowNanos);
+    double seconds = byteCount / (BYTES_PER_THREAD_SECOND * governor.getThreadShare());
+    nextChunkNanos = nowNanos + delayNanos + (long) (seconds * 1e9);
+    return Duration.ofNanos(delayNanos);
+  }
+}

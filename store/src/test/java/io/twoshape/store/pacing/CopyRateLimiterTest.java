@@ -1,0 +1,29 @@
+package io.twoshape.store.pacing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+final class CopyRateLimiterTest {
+  private static final int CHUNK_BYTES = 500_000;
+
+  private long nowNanos;
+
+  @Test
+  void spacesChunksEvenlyAndAccumulatesNoCreditWhileIdle() {
+    CopyRateLimiter limiter = new CopyRateLimiter(() -> nowNanos, new LatencyGovernor(0.5, 3));
+    nowNanos += Duration.ofMinutes(1).toNanos();
+    assertThat(limiter.reserveChunk(CHUNK_BYTES)).isZero();
+    Duration interval = limiter.reserveChunk(CHUNK_BYTES);
+    assertThat(interval).isPositive();
+    assertThat(limiter.reserveChunk(CHUNK_BYTES)).isEqualTo(interval.multipliedBy(2));
+  }
+
+  @Test
+  void delaysNothingAtTheFullThreadShare() {
+    CopyRateLimiter limiter = new CopyRateLimiter(() -> nowNanos, new LatencyGovernor(3, 3));
+    assertThat(limiter.reserveChunk(CHUNK_BYTES)).isZero();
+    assertThat(limiter.reserveChunk(CHUNK_BYTES)).isZero();
+  }
+}
