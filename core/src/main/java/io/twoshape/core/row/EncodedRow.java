@@ -40,14 +40,14 @@ record EncodedRow(int columnCount, byte[] content) {
     output.writeRaw(content, 0, content.length);
   }
 
-  Row decode() {
+  Row.Builder decode() {
     ByteReader input = new ByteReader(content);
     Row.Builder builder = Row.builder();
     for (int i = 0; i < columnCount; i++) {
       int start = input.skip(input.readVarInt());
       builder.set(decodeName(start, input.getOffset()), Values.read(input));
     }
-    return builder.build();
+    return builder;
   }
 
   private String decodeName(int start, int end) {

@@ -145,7 +145,7 @@ public final class Row {
   private Columns getColumns() {
     Columns columns = built != null ? built : decoded;
     if (columns == null) {
-      columns = Objects.requireNonNull(encoded).decode().getColumns();
+      columns = Objects.requireNonNull(encoded).decode().buildColumns();
       decoded = columns;
     }
     return columns;
@@ -207,7 +207,8 @@ public final class Row {
     }
 
     public Row build() {
-      return new Row(new Columns(Arrays.copyOf(names, size), Arrays.copyOf(values, size)));
-    }
+      return new Row(buildColumns()); }
+
+private Columns buildColumns() { return new Columns(Arrays.copyOf(names, size), Arrays.copyOf(values, size)); }
   }
 }

@@ -1,6 +1,8 @@
 package io.twoshape.store.serving;
 
 import io.twoshape.core.row.ErrorCode;
+import org.jspecify.annotations.Nullable;
+import io.twoshape.core.row.Mutation;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.rpc.message.ClientMessage;
 import io.twoshape.rpc.message.Operation;
@@ -13,6 +15,9 @@ public record Call(
     ClientMessage.Request request,
     long arrivalNanos,
     BiConsumer<Call, Result> replier) {
+  /** The objects of a decoded request, or of one mutation, without their text and column bytes. */
+  private static final int OVERHEAD_BYTES = 300;
+
   void reply(Result result) {
     replier.accept(this, result);
   }
@@ -23,5 +28,23 @@ public record Call(
 
   boolean isWrite() {
     return request.operation() instanceof Operation.Write;
+  }
+
+  int estimateHeapBytes() {
+    int bytes = OVERHEAD_BYTES + estimateBytes(request.table()) + estimateBytes(request.shape()) + estimateBytes(request.callerName());
+    switch (request.operation()) {
+      case Operation.Get get -> bytes += estimateBytes(get.key());
+      case Operation.Scan scan -> bytes += estimateBytes(scan.afterKey());
+      case Operation.Write write -> {
+        for (Mutation mutation : write.mutations()) {
+          bytes += OVERHEAD_BYTES + estimateBytes(mutation.key()) + mutation.columns().measureEncodedBytes();
+        }
+      }
+    }
+    return bytes;
+  }
+
+  private static int estimateBytes(@Nullable String text) {
+    return text == null ? 0 : text.length() * Character.BYTES;
   }
 }

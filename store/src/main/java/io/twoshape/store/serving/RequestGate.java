@@ -68,7 +68,7 @@ public final class RequestGate {
 
   /** Handles the held writes again. They can follow an epoch in the log before it commits. */
   public void releaseHeldWrites() {
-    releaseCalls(takeHeld(heldWrites, Duration.ZERO), this::resumeWrite);
+    releaseCalls(takeHeld(heldWrites, Duration.ZERO), this::resumeCall);
   }
 
   public void expireHeld() {
@@ -85,7 +85,7 @@ public final class RequestGate {
     releaseCalls(takeHeld(heldReads, Duration.ZERO), this::redirectCall);
   }
 
-  private void resumeWrite(Call call) {
+  private void resumeCall(Call call) {
     if (log.isOpen()) {
       handle(call);
     } else {
@@ -111,6 +111,12 @@ public final class RequestGate {
   }
 
   private void handleRead(Call call) {
+    // New reads wait behind released writes, which have already waited for a whole cutover.
+HeldRequests.Entry deferred = nodeRequests.isResumingWrites() ? nodeRequests.tryReserve(call) : null;
+    if (deferred != null) {
+      nodeRequests.releaseCall(deferred, this::resumeCall);
+      return;
+    }
     // Reads would slow the commit of a seal, for which writes are already waiting.
     if (!admit(call, log.getEpoch().sealed() ? log.getEpoch() : shard.state().getEpoch())) {
       return;
@@ -214,7 +220,5 @@ public final class RequestGate {
     call.replyRetry(code, shard.group().getLeaderId());
   }
 
-  static int measureBytes(Call call) {
-    return ClientMessage.PROTOCOL.codec().encode(call.request()).length;
-  }
+  
 }

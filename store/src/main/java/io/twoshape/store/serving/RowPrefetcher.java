@@ -39,7 +39,7 @@ public final class RowPrefetcher {
       call.replyRetry(ErrorCode.OVERLOADED, shard.group().getLeaderId());
       return true;
     }
-    int bytes = RequestGate.measureBytes(call);
+    int bytes = call.estimateHeapBytes();
     pendingKeyCount += keys.size();
     pendingBytes += bytes;
     storage.prefetchRows(

@@ -24,7 +24,7 @@ class HeldRequestsTest {
   @Test
   void writesResumeBeforeReadsAndOtherTasksRunBetweenBatches() {
     List<String> events = new ArrayList<>();
-    for (int index = 0; index < 2 * HeldRequests.BATCH_READ_COUNT; index++) {
+    for (int index = 0; index < 2 * HeldRequests.BATCH_CALL_COUNT; index++) {
       requests.releaseCall(
           requests.tryReserve(createCall(new Operation.Get("key"))),
           _ -> {
@@ -36,8 +36,27 @@ class HeldRequestsTest {
 
     world.runFor(Duration.ofMillis(1));
 
-    assertThat(events).hasSize(4 * HeldRequests.BATCH_READ_COUNT + 1).startsWith("write");
-    assertThat(events.indexOf("other")).isEqualTo(1 + HeldRequests.BATCH_READ_COUNT);
+    assertThat(events).hasSize(4 * HeldRequests.BATCH_CALL_COUNT + 1).startsWith("write");
+    assertThat(events.indexOf("other")).isEqualTo(1 + HeldRequests.BATCH_CALL_COUNT);
+  }
+
+  @Test
+  void writesResumeInOrderOfArrivalAndThenOfRelease() {
+    long[] arrivalNanos = {30, 10, 20, 10, 10};
+    List<Integer> resumedIndexes = new ArrayList<>();
+    Call write = createWrite(10);
+    for (int index = 0; index < arrivalNanos.length; index++) {
+      int releaseIndex = index;
+      requests.releaseCall(
+          requests.tryReserve(new Call(write.client(), write.request(), arrivalNanos[index], write.replier())),
+          _ -> resumedIndexes.add(releaseIndex));
+    }
+    assertThat(requests.isResumingWrites()).isTrue();
+
+    world.runFor(Duration.ofMillis(1));
+
+    assertThat(resumedIndexes).containsExactly(1, 3, 4, 2, 0);
+    assertThat(requests.isResumingWrites()).isFalse();
   }
 
   @Test
