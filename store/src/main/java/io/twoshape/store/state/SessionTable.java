@@ -1,4 +1,5 @@
 package io.twoshape.store.state;
+import java.util.stream.Stream;
 
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.rpc.message.Result;
@@ -34,21 +35,13 @@ public final class SessionTable {
     }
   }
 
-  private static final class Session {
-    final NavigableMap<Long, Answer> answers = new TreeMap<>();
-    long completedBelow;
-
-    long estimateBytes() {
-      return ENTRY_BYTES + answers.values().stream().mapToLong(Answer::estimateBytes).sum();
-    }
-  }
-
-  private static final int ENTRY_BYTES = 32;
+  static final int ENTRY_BYTES = 32;
 
   /** An eviction frees a tenth of the table, so it can pass over three tenths. */
   private static final int EVICTION_CANDIDATE_FACTOR = 4;
 
-  private final LinkedHashMap<SessionId, Session> sessions = new LinkedHashMap<>();
+  private final Map<SessionId, Session> sessions = new LinkedHashMap<>();
+private long useCount;
   private long watermark;
   private long estimatedBytes;
 
@@ -56,8 +49,7 @@ public final class SessionTable {
     watermark = image.watermark;
     for (SessionImage stored : image.sessions) {
       Session session = new Session();
-      session.completedBelow = stored.completedBelow;
-      session.answers.putAll(stored.answers);
+      session.setLastUse(++useCount); session.completeBelow(stored.completedBelow); stored.answers.forEach(session::addAnswer);
       sessions.put(stored.id, session);
       estimatedBytes += session.estimateBytes();
     }
@@ -69,13 +61,13 @@ public final class SessionTable {
    */
   public @Nullable Result findResult(SessionId id, long sequence, long fingerprint) {
     Session session = sessions.get(id);
-    if (session == null ? id.createdMillis() <= watermark : sequence < session.completedBelow) {
+    if (session == null ? id.createdMillis() <= watermark : sequence < session.getCompletedBelow()) {
       return new Result.Refused(
           ErrorCode.OUTCOME_UNKNOWN,
           "the request id has expired; read the row to learn whether the write applied",
           watermark);
     }
-    Answer answer = session == null ? null : session.answers.get(sequence);
+    Answer answer = session == null ? null : session.findAnswer(sequence);
     if (answer == null) {
       return null;
     }
@@ -104,7 +96,7 @@ public final class SessionTable {
    * those with the earliest dates, which raise the watermark least.
    */
   public List<SessionId> selectOldestSessions(long bytes) {
-    List<SessionId> candidates = selectPrefix(sessions.keySet(), EVICTION_CANDIDATE_FACTOR * bytes);
+    List<SessionId> candidates = selectPrefix(streamByLastUse().map(Map.Entry::getKey).toList(), EVICTION_CANDIDATE_FACTOR * bytes);
     candidates.sort(Comparator.comparingLong(SessionId::createdMillis));
     return selectPrefix(candidates, bytes);
   }
@@ -119,20 +111,22 @@ public final class SessionTable {
     return prefix;
   }
 
+  private Stream<Map.Entry<SessionId, Session>> streamByLastUse() {
+    return sessions.entrySet().stream().sorted(Comparator.comparingLong(entry -> entry.getValue().getLastUse()));
+  }
+
   void addReceipt(Change.Receipt receipt) {
     Session session = sessions.get(receipt.session());
     if (session == null) {
       session = new Session();
-      estimatedBytes += ENTRY_BYTES;
+      sessions.put(receipt.session(), session);
+    } else {
+      estimatedBytes -= session.estimateBytes();
     }
-    sessions.putLast(receipt.session(), session);
-    Answer answer = new Answer(receipt.fingerprint(), receipt.result());
-    session.answers.put(receipt.sequence(), answer);
-    estimatedBytes += answer.estimateBytes();
-    session.completedBelow = Math.max(session.completedBelow, receipt.completedBelow());
-    while (!session.answers.isEmpty() && session.answers.firstKey() < session.completedBelow) {
-      estimatedBytes -= session.answers.pollFirstEntry().getValue().estimateBytes();
-    }
+    session.setLastUse(++useCount);
+    session.completeBelow(receipt.completedBelow());
+    session.addAnswer(receipt.sequence(), new Answer(receipt.fingerprint(), receipt.result()));
+    estimatedBytes += session.estimateBytes();
   }
 
   void expireSessions(List<SessionId> ids) {
@@ -144,14 +138,12 @@ public final class SessionTable {
 
   Image createImage() {
     return new Image(
-        watermark,
-        sessions.entrySet().stream()
+        watermark, streamByLastUse()
             .map(
                 entry ->
                     new SessionImage(
                         entry.getKey(),
-                        entry.getValue().completedBelow,
-                        new TreeMap<>(entry.getValue().answers)))
+                        entry.getValue().getCompletedBelow(), entry.getValue().copyAnswers()))
             .toList());
   }
 }

@@ -1,0 +1,96 @@
+package io.twoshape.store.state;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.rpc.message.Result;
+import io.twoshape.store.state.SessionTable.Answer;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answers of one session, by sequence number. Most sessions have one, to an applied write. It
+ * is kept in primitive fields, so that replacing it gives the garbage collector nothing to copy.
+ */
+final class Session {
+  private long completedBelow;
+  private long lastUse;
+  private long estimatedBytes = SessionTable.ENTRY_BYTES;
+
+  /** Null if there is no inline answer. */
+  private @Nullable Site inlineSite;
+
+  private long inlineSequence;
+  private long inlineFingerprint;
+  private long inlineVersion;
+  private long inlineEpoch;
+
+  /** Null instead of empty. */
+  private @Nullable NavigableMap<Long, Answer> otherAnswers;
+
+  long getCompletedBelow() {
+    return completedBelow;
+  }
+
+  long getLastUse() {
+    return lastUse;
+  }
+
+  void setLastUse(long lastUse) {
+    this.lastUse = lastUse;
+  }
+
+  long estimateBytes() {
+    return estimatedBytes;
+  }
+
+  @Nullable Answer findAnswer(long sequence) {
+    if (inlineSite != null && sequence == inlineSequence) {
+      return createInlineAnswer(inlineSite);
+    }
+    return otherAnswers == null ? null : otherAnswers.get(sequence);
+  }
+
+  NavigableMap<Long, Answer> copyAnswers() {
+    NavigableMap<Long, Answer> answers =
+        otherAnswers == null ? new TreeMap<>() : new TreeMap<>(otherAnswers);
+    if (inlineSite != null) {
+      answers.put(inlineSequence, createInlineAnswer(inlineSite));
+    }
+    return answers;
+  }
+
+  /** Drops the answers below {@code sequence}, which the client has received. */
+  void completeBelow(long sequence) {
+    completedBelow = Math.max(completedBelow, sequence);
+    if (inlineSite != null && inlineSequence < completedBelow) {
+      estimatedBytes -= SessionTable.ENTRY_BYTES;
+      inlineSite = null;
+    }
+    while (otherAnswers != null && otherAnswers.firstKey() < completedBelow) {
+      estimatedBytes -= otherAnswers.pollFirstEntry().getValue().estimateBytes();
+      otherAnswers = otherAnswers.isEmpty() ? null : otherAnswers;
+    }
+  }
+
+  /** Stores the answer of a {@code sequence} that has none, unless the client has completed it. */
+  void addAnswer(long sequence, Answer answer) {
+    if (sequence < completedBelow) {
+      return;
+    }
+    estimatedBytes += answer.estimateBytes();
+    if (inlineSite == null && answer.result() instanceof Result.Written written) {
+      inlineSite = written.site();
+      inlineSequence = sequence;
+      inlineFingerprint = answer.fingerprint();
+      inlineVersion = written.version();
+      inlineEpoch = written.epoch();
+    } else {
+      otherAnswers = otherAnswers == null ? new TreeMap<>() : otherAnswers;
+      otherAnswers.put(sequence, answer);
+    }
+  }
+
+  private Answer createInlineAnswer(Site site) {
+    return new Answer(inlineFingerprint, new Result.Written(inlineVersion, inlineEpoch, site));
+  }
+}
