@@ -129,6 +129,19 @@ class TwoshapeClientTest {
   }
 
   @Test
+  void refusesRequestsBeyondTheOutstandingLimit() {
+    try (TwoshapeClient limited =
+        TwoshapeClient.builder().clusterDirectory(directory).outstandingRequestLimit(1).connect()) {
+      TableClient orders = limited.getTable("orders", "v1");
+      var unanswered = orders.async().get("first");
+      assertThatThrownBy(() -> orders.get("second"))
+          .isInstanceOf(UnavailableException.class)
+          .hasMessageContaining("already has 1 outstanding");
+      assertThat(unanswered).isNotDone();
+    }
+  }
+
+  @Test
   void scansAllShardsAcrossEmptyPages() {
     VersionedRow first = new VersionedRow("b", 1, ROW);
     VersionedRow second = new VersionedRow("a", 2, ROW);

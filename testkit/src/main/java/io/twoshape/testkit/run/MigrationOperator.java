@@ -84,6 +84,9 @@ final class MigrationOperator {
   }
 
   private void runCommand(Command command, Event.Step.Kind kind, boolean switchesSite) {
+    if (switchesSite) {
+      collectGarbageIfDue();
+    }
     EpochSummary before = epoch;
     long sentMicros = RunClock.readMicros();
     try {
@@ -101,6 +104,13 @@ final class MigrationOperator {
                 epoch.phase(),
                 epoch.primarySite(),
                 1e3 * RunClock.measureSecondsSince(sentMicros)));
+  }
+
+  /** A collection in this process stops all app servers at once, which no real fleet does. */
+  private void collectGarbageIfDue() {
+    probeClient.<Boolean>awaitReply(
+        (_, onCollected) ->
+            probeClient.getLoop().collectGarbageIfDue(() -> onCollected.accept(true)));
   }
 
   void awaitTask(Action.Await await) {
