@@ -3,6 +3,7 @@ package io.twoshape.rpc.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.twoshape.core.codec.MalformedDataException;
 import io.twoshape.core.row.ErrorCode;
@@ -70,6 +71,11 @@ final class Connection extends ByteToMessageDecoder {
 
   @Override
   public void handlerAdded(ChannelHandlerContext handlerContext) {
+    // Input can resume after a partition while output still waits for TCP's retransmission backoff.
+    channel
+        .config()
+        .setOption(
+            EpollChannelOption.TCP_USER_TIMEOUT, (int) LivenessMonitor.SILENCE_TIMEOUT.toMillis());
     group.addConnection(this);
     // Deferred, so that no listener runs inside the send that found the socket closed.
     channel.closeFuture().addListener(future -> group.loop.execute(this::onClosed));

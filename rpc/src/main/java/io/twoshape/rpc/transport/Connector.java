@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens outbound connections. */
 final class Connector {
-  /** A new attempt replaces the kernel's SYN retransmission, whose backoff starts at one second. */
+
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
 
   private final ConnectionGroup group;
@@ -53,15 +53,8 @@ final class Connector {
                         + " is not a loopback address and requires TLS; configure the cluster's CA certificate"));
             reportEnd.run();
           } else {
-            ChannelFuture attempt = openChannel(target, address, handshake);
-            attempt.addListener(
-                result -> {
-                  if (result.isSuccess()) {
-                    attempt.channel().closeFuture().addListener(closed -> reportEnd.run());
-                  } else {
-                    reportEnd.run();
-                  }
-                });
+            new StaggeredConnect(() -> openChannel(target, address, handshake), reportEnd)
+                .startAttempt();
           }
         });
   }

@@ -17,6 +17,9 @@ final class LivenessMonitor {
   private static final int ACKNOWLEDGEMENT_TICK_COUNT = 4;
   private static final int IDLE_TICK_COUNT_MAX = 40;
 
+  /** How long sent data may stay unanswered. */
+  static final Duration SILENCE_TIMEOUT = TICK_INTERVAL.multipliedBy(SILENT_TICK_COUNT_MAX);
+
   /** What the connection must do after a tick. */
   enum Action {
     NONE,
