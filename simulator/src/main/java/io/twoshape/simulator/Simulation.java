@@ -8,6 +8,7 @@ import io.twoshape.simruntime.SimWorld;
 import io.twoshape.simulator.cluster.ClusterSettings;
 import io.twoshape.simulator.cluster.Draws;
 import io.twoshape.simulator.cluster.SimCluster;
+import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.fault.FaultInjector;
 import io.twoshape.simulator.invariant.Invariant;
 import io.twoshape.simulator.workload.AppClient;
@@ -35,6 +36,9 @@ public final class Simulation {
     harness = new Harness(world, ClusterSettings.draw(random));
     load = new RandomLoad(harness.cluster, harness.epochs, harness.coverage, random.nextInt(3, 40));
     planCount = random.nextInt(4) == 0 ? 2 : 1;
+    if (random.nextBoolean()) {
+      harness.cluster.getNodes().forEach(SimNode::allowDrops);
+    }
     harness.epochs.addCommitListener(this::onEpochCommitted);
   }
 

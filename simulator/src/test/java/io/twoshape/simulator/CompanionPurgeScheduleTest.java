@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CompanionPurgeScheduleTest extends ScriptedCluster {
   @BeforeEach
   void advanceToCutover() {
-    cluster.getNodes().forEach(node -> node.getStores().setRefusingDrops(false));
+    cluster.getNodes().forEach(SimNode::allowDrops);
     advanceTo(Phase.SITE_CUTOVER);
     runMillis(3000);
   }

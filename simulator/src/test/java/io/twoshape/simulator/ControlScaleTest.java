@@ -180,8 +180,8 @@ class ControlScaleTest {
     }
 
     private void replaceDeadNode() {
-      SimNode victim = cluster.getNodes(NodeInfo.Role.STORE, Site.B).getFirst();
-      cluster.retireNode(victim);
+      SimNode failedNode = cluster.getNodes(NodeInfo.Role.STORE, Site.B).getFirst();
+      cluster.retireNode(failedNode);
       world.runFor(DEAD_NODE_TIMEOUT.multipliedBy(2));
       assertThat(getControlLeader().getClusterMap().version()).isGreaterThan(1);
     }

@@ -26,6 +26,7 @@ public final class SimNode {
   private SimDisk disk;
   private SimProcess process;
   private SimStores stores;
+  private boolean refusingDrops;
   private @Nullable StoreNode store;
   private @Nullable ControlNode control;
 
@@ -34,6 +35,8 @@ public final class SimNode {
     this.info = info;
     this.initialMap = initialMap;
     disk = cluster.getWorld().createDisk();
+    // The replicas of a shard then purge in different ways, and must still have identical rows.
+    refusingDrops = info.id() % 3 == 0;
     startProcess(initialMap.version() > 0);
   }
 
@@ -46,8 +49,7 @@ public final class SimNode {
     process = cluster.getWorld().startNode(info.id(), info.site());
     process.setOnDiskFailure(() -> cluster.onDiskFailure(this));
     stores = new SimStores(disk, process.getLoop());
-    // The replicas of a shard then purge in different ways, and must still have identical rows.
-    stores.setRefusingDrops(info.id() % 3 == 0);
+    stores.setRefusingDrops(refusingDrops);
     store = null;
     control = null;
     for (EventLoop.Pool pool : EventLoop.Pool.values()) {
@@ -86,6 +88,12 @@ public final class SimNode {
               driver,
               driver);
     }
+  }
+
+  /** Lets this process and later ones purge by deleting companion files. */
+  public void allowDrops() {
+    refusingDrops = false;
+    stores.setRefusingDrops(false);
   }
 
   /** Stops the process without closing its connections, and loses or tears unsynced data. */

@@ -28,7 +28,7 @@ final class MachineFaults {
 
   List<Fault> listFaults() {
     return List.of(
-        new Fault("crash", node -> stopNodes(List.of(node), victim -> victim.getProcess().crash())),
+        new Fault("crash", node -> stopNodes(List.of(node), target -> target.getProcess().crash())),
         new Fault("power loss", node -> stopNodes(List.of(node), SimNode::losePower)),
         new Fault("site power loss", this::cutSitePower),
         new Fault("node pause", node -> pauseProcess(node.getProcess())),
