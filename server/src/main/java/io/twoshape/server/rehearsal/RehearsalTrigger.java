@@ -4,6 +4,7 @@ import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.rpc.transport.LinkConditions;
 import io.twoshape.server.disk.FileTrees;
+import io.twoshape.store.storage.ChunkCompressor;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -87,6 +88,7 @@ public final class RehearsalTrigger {
     try {
       // Cheap enough for every node. Otherwise expand waits while all nodes load the translators.
       new RehearsalTable().preloadPlan();
+      ChunkCompressor.preloadLibrary();
       if (Boolean.getBoolean(ENABLED_PROPERTY)) {
         runRehearsal(founding);
       }

@@ -4,10 +4,17 @@ import com.github.luben.zstd.Zstd;
 import io.twoshape.core.codec.ByteSlice;
 
 /** Applies Zstandard to the chunks of one copy. Each result is valid until the next call. */
-final class ChunkCompressor {
+public final class ChunkCompressor {
   private static final int LEVEL = 1;
 
   private byte[] buffer = new byte[0];
+
+  ChunkCompressor() {}
+
+  /** Links the native library, which would otherwise compete with requests just after expand. */
+  public static void preloadLibrary() {
+    var _ = new ChunkCompressor().compress(ByteSlice.of(new byte[1]));
+  }
 
   CopyChunk.CompressedData compress(ByteSlice content) {
     reserveBuffer(Math.toIntExact(Zstd.compressBound(content.getLength())));
