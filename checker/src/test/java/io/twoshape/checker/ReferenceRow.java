@@ -53,7 +53,7 @@ record ReferenceRow(Row source, Row target) {
         previous != null && mutation.kind() == Mutation.Kind.PATCH
             ? previous.getRow(shape).toBuilder().setAll(mutation.columns()).build()
             : mutation.columns();
-    Row other = inSource ? PLAN.up(written) : PLAN.down(written);
+    Row other = inSource ? PLAN.translateUp(written) : PLAN.translateDown(written);
     if (previous != null
         && selectColumns(previous.getRow(shape), true).equals(selectColumns(written, true))) {
       other =

@@ -68,7 +68,7 @@ public record Plan(
   }
 
   /** Returns a prefix of the SHA-256 digest of the plan's text. */
-  public String hash() {
+  public String computeHash() {
     return Hashing.sha256()
         .hashString(text, StandardCharsets.UTF_8)
         .toString()
@@ -137,12 +137,12 @@ public record Plan(
   }
 
   /** Translates a newly inserted source row. Columns that no operation reads are copied. */
-  public Row up(Row row) {
+  public Row translateUp(Row row) {
     return RowTranslation.translate(operations, Direction.UP, row);
   }
 
   /** Translates a newly inserted target row. Columns that no operation reads are copied. */
-  public Row down(Row row) {
+  public Row translateDown(Row row) {
     return RowTranslation.translate(operations, Direction.DOWN, row);
   }
 

@@ -53,7 +53,7 @@ final class TableExpansion {
         new Migration(
             plan.name(),
             plan.text(),
-            plan.hash(),
+            plan.computeHash(),
             attempt,
             createShape(),
             Migration.Stage.EXPANDED);

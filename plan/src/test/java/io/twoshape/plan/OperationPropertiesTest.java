@@ -167,11 +167,11 @@ class OperationPropertiesTest {
   @Property(seed = "3")
   void offlineTranslationEqualsStoredTranslation(@ForAll("generateHistories") History history) {
     Fixture fixture = history.fixture();
-    Row target = fixture.plan.up(history.initial());
+    Row target = fixture.plan.translateUp(history.initial());
     assertThat(fixture.dual.read(fixture.dual.put(null, "v1", history.initial(), 1), "v2"))
         .isEqualTo(target);
     assertThat(fixture.dual.read(fixture.dual.put(null, "v2", target, 1), "v1"))
-        .isEqualTo(fixture.plan.down(target));
+        .isEqualTo(fixture.plan.translateDown(target));
   }
 
   @Property(seed = "4")

@@ -80,9 +80,9 @@ class PlanTest {
             down: {fax: string(number), mail: "null"}
         """)
             .bindTable(CUSTOMERS);
-    assertThat(plan.up(Row.of("fax", "12"))).isEqualTo(Row.of("number", 12));
-    assertThat(plan.up(Row.of("mail", "x"))).isEqualTo(Row.of("number", null));
-    assertThatThrownBy(() -> plan.up(Row.of("fax", "9".repeat(30))))
+    assertThat(plan.translateUp(Row.of("fax", "12"))).isEqualTo(Row.of("number", 12));
+    assertThat(plan.translateUp(Row.of("mail", "x"))).isEqualTo(Row.of("number", null));
+    assertThatThrownBy(() -> plan.translateUp(Row.of("fax", "9".repeat(30))))
         .hasMessageContaining("'number' failed")
         .hasMessageNotContaining("999");
   }

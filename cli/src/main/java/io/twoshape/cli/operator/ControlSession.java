@@ -7,8 +7,6 @@ import io.twoshape.orchestrator.api.CommandRequest;
 import io.twoshape.orchestrator.api.CommandResult;
 import io.twoshape.orchestrator.api.GatedStep;
 import io.twoshape.server.Deadline;
-import io.twoshape.server.config.ClusterConfig;
-import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.launcher.LocalCluster;
 import io.twoshape.server.operator.OperatorClient;
 import java.nio.file.Path;
@@ -25,16 +23,9 @@ final class ControlSession {
   private final OperatorClient client;
 
   ControlSession(Path path) {
-    ClusterDirectory directory = ClusterDirectory.open(path);
-    ClusterConfig config = directory.getConfig();
     LocalCluster cluster = LocalCluster.attach(path);
-    if (config.local()
-        && config.selectNodes(NodeInfo.Role.CONTROL).stream()
-            .noneMatch(node -> cluster.isRunning(node.id()))) {
-      throw CommandException.forFailure(
-          "no control node of " + path + " is running. Run 'twoshape cluster start'.");
-    }
-    client = new OperatorClient(directory, LEADER_TIMEOUT);
+    cluster.requireRunningNode(NodeInfo.Role.CONTROL);
+    client = new OperatorClient(cluster.getDirectory(), LEADER_TIMEOUT);
   }
 
   OperatorClient getClient() {

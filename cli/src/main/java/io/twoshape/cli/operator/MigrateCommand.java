@@ -133,7 +133,9 @@ public final class MigrateCommand {
     openSession().runCommand(new Resume());
   }
 
-  @Command(name = "throttle", description = "Cap the rate of backfill and purge.")
+  @Command(
+      name = "throttle",
+      description = "Cap the rows per second that backfill or purge rewrites.")
   void throttleWork(
       @Parameters(
               paramLabel = "ROWS_PER_SECOND",

@@ -8,16 +8,13 @@ import io.twoshape.orchestrator.api.Command.AddNode;
 import io.twoshape.orchestrator.api.Command.DrainNode;
 import io.twoshape.orchestrator.api.Command.RemoveNode;
 import io.twoshape.orchestrator.api.Command.UndoDrain;
-import io.twoshape.orchestrator.api.Status;
 import io.twoshape.server.config.ClusterConfig;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.NodeEntry;
-import io.twoshape.server.config.Topology;
 import io.twoshape.server.disk.DataDirectory;
 import io.twoshape.server.launcher.LocalCluster;
 import io.twoshape.server.launcher.NodeMain;
 import io.twoshape.server.launcher.NodeProcesses;
-import io.twoshape.server.launcher.PortAllocator;
 import io.twoshape.server.launcher.ReadinessProbe;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -143,12 +140,12 @@ public final class NodeCommand {
           "--host is required for a cluster from 'cluster init', and not allowed for a local one");
     }
     ControlSession session = new ControlSession(directory.getPath());
-    recordMissingNodes(cluster, session.getClient().getStatus());
+    NodeAllocator allocator = new NodeAllocator(cluster);
+    allocator.recordMissingNodes(session.getClient().getStatus());
     NodeInfo node =
         host == null
-            ? new PortAllocator(cluster.getPath())
-                .allocateNode(cluster.getConfig().computeNextNodeId(), role, site)
-            : prepareRemoteNode(cluster, role, site, host.toLowerCase(Locale.ROOT));
+            ? allocator.allocateLocalNode(role, site)
+            : allocator.allocateRemoteNode(role, site, host.toLowerCase(Locale.ROOT));
     session.runCommand(new AddNode(node));
     cluster.addNode(node);
     if (host == null) {
@@ -193,32 +190,5 @@ public final class NodeCommand {
       new ReadinessProbe(cluster, processes).awaitListening(node, START_TIMEOUT);
       System.out.printf("Node %d runs as process %d at %s.%n", nodeId, node.pid(), node.httpUrl());
     }
-  }
-
-  /**
-   * Records nodes that an interrupted {@code node add} committed, so that their ids are not reused.
-   */
-  private static void recordMissingNodes(ClusterDirectory cluster, Status status) {
-    int nextNodeId = cluster.getConfig().computeNextNodeId();
-    status.nodes().stream()
-        .map(Status.NodeHealth::node)
-        .filter(node -> node.id() >= nextNodeId)
-        .forEach(cluster::addNode);
-  }
-
-  private static NodeInfo prepareRemoteNode(
-      ClusterDirectory cluster, NodeInfo.Role role, Site site, String host) {
-    ClusterConfig config = cluster.getConfig();
-    List<NodeInfo> others = config.getNodeInfos();
-    int firstPort = others.stream().mapToInt(NodeInfo::port).min().orElseThrow();
-    NodeInfo node =
-        Topology.assignPorts(config.computeNextNodeId(), role, site, host, firstPort, others);
-    if (config.tls()) {
-      cluster.getCredentials().issueCertificates(List.of(host));
-    } else if (!Topology.isLoopback(host)) {
-      throw CommandException.forFailure(
-          "this cluster has no TLS, so host " + host + " must be a loopback address");
-    }
-    return node;
   }
 }

@@ -128,8 +128,7 @@ final class StatusText {
             problem -> text.append("  ").append(TextTable.escapeControls(problem)).append('\n'));
     if (status.problems().size() > LISTED_COUNT_MAX) {
       text.append(
-          "  and %d more; --json lists them all%n"
-              .formatted(status.problems().size() - LISTED_COUNT_MAX));
+          "  and %d more; see --json%n".formatted(status.problems().size() - LISTED_COUNT_MAX));
     }
     return text.toString();
   }

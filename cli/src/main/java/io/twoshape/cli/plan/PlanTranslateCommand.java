@@ -57,7 +57,7 @@ final class PlanTranslateCommand implements Callable<Integer> {
     }
     RowReader reader = new JsonLinesReader("standard input", System.in, inputShape);
     RowWriter writer = new JsonLinesWriter(new FileOutputStream(FileDescriptor.out));
-    Function<Row, Row> translation = down ? plan::down : plan::up;
+    Function<Row, Row> translation = down ? plan::translateDown : plan::translateUp;
     try {
       for (RawRow row = reader.readNext(); row != null; row = reader.readNext()) {
         writer.writeRow(row.decode(translation));

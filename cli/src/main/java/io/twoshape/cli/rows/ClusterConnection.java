@@ -4,9 +4,9 @@ import io.twoshape.cli.CommandException;
 import io.twoshape.client.TwoshapeClient;
 import io.twoshape.client.routing.RouterSettings;
 import io.twoshape.core.cluster.ClusterMap;
+import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.schema.Shape;
-import io.twoshape.server.config.ClusterConfig;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.launcher.LocalCluster;
 import java.nio.file.Path;
@@ -24,7 +24,7 @@ public record ClusterConnection(TwoshapeClient client, ClusterMap map, Epoch epo
   }
 
   static ClusterConnection open(Path directory, Duration requestTimeout) {
-    requireRunningNode(directory);
+    LocalCluster.attach(directory).requireRunningNode(NodeInfo.Role.STORE);
     TwoshapeClient client;
     try {
       client =
@@ -38,16 +38,6 @@ public record ClusterConnection(TwoshapeClient client, ClusterMap map, Epoch epo
     }
     var description = client.describeCluster();
     return new ClusterConnection(client, description.map(), description.epoch());
-  }
-
-  /** Fails without the connection timeout if the cluster is local and stopped. */
-  private static void requireRunningNode(Path directory) {
-    LocalCluster cluster = LocalCluster.attach(directory);
-    ClusterConfig config = cluster.getDirectory().getConfig();
-    if (config.local() && config.nodes().stream().noneMatch(node -> cluster.isRunning(node.id()))) {
-      throw CommandException.forFailure(
-          "no node of " + directory + " is running. Run 'twoshape cluster start'.");
-    }
   }
 
   static Shape selectShape(String kind, String name, List<Shape> shapes) {

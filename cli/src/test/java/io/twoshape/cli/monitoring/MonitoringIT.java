@@ -129,7 +129,8 @@ class MonitoringIT {
     URLConnection connection =
         URI.create(node.httpUrl() + "/metrics").toURL().openConnection(Proxy.NO_PROXY);
     connection.setReadTimeout((int) TestCluster.TIMEOUT.toMillis());
-    connection.setRequestProperty("Authorization", "Bearer " + token);
+    // The scheme is case-insensitive.
+    connection.setRequestProperty("Authorization", "bearer " + token);
     try (InputStream body = connection.getInputStream()) {
       return new String(body.readAllBytes(), StandardCharsets.UTF_8);
     }

@@ -1,6 +1,7 @@
 package io.twoshape.client.routing;
 
 import io.netty.buffer.ByteBufUtil;
+import io.twoshape.core.codec.Utf8;
 import io.twoshape.core.row.Bytes;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Limits;
@@ -8,7 +9,6 @@ import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.row.Row;
 import io.twoshape.rpc.message.ClientNames;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +43,7 @@ public final class RequestValidator {
   }
 
   static void validateKey(String key) {
-    if (hasUnpairedSurrogate(key)) {
+    if (Utf8.hasUnpairedSurrogate(key)) {
       throw new RefusalException(ErrorCode.BAD_REQUEST, "key contains an unpaired surrogate");
     }
     checkLimit("key", ByteBufUtil.utf8Bytes(key), "bytes", Limits.KEY_BYTES_MAX);
@@ -92,7 +92,7 @@ public final class RequestValidator {
 
   private static void validateValue(String column, @Nullable Object value) {
     if (value instanceof String text) {
-      if (hasUnpairedSurrogate(text)) {
+      if (Utf8.hasUnpairedSurrogate(text)) {
         throw new RefusalException(
             ErrorCode.BAD_REQUEST, "column '" + column + "' contains an unpaired surrogate");
       }
@@ -109,16 +109,6 @@ public final class RequestValidator {
               + value.getClass().getTypeName()
               + "; expected String, Long, Double, Boolean or Bytes");
     }
-  }
-
-  // UTF-8 encoding would silently replace one with a question mark.
-  private static boolean hasUnpairedSurrogate(String text) {
-    for (int i = 0; i < text.length(); i++) {
-      if (Character.isSurrogate(text.charAt(i))) {
-        return !StandardCharsets.UTF_8.newEncoder().canEncode(text);
-      }
-    }
-    return false;
   }
 
   private static void checkLimit(String subject, long actual, String unit, int limit) {

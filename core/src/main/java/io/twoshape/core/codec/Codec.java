@@ -2,6 +2,7 @@ package io.twoshape.core.codec;
 
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes and decodes one type. Implementations are stateless and thread-safe. */
@@ -24,6 +25,26 @@ public interface Codec<T extends @Nullable Object> {
       throw new MalformedDataException("trailing bytes after offset " + input.getOffset());
     }
     return value;
+  }
+
+  /**
+   * Prefixes each value with the byte {@code version}. Reading any other version throws the result
+   * of {@code onMismatch}.
+   */
+  static <T> Codec<T> addVersion(
+      Codec<T> codec, int version, IntFunction<RuntimeException> onMismatch) {
+    return of(
+        (output, value) -> {
+          output.writeByte(version);
+          codec.write(output, value);
+        },
+        input -> {
+          int foundVersion = input.readByte();
+          if (foundVersion != version) {
+            throw onMismatch.apply(foundVersion);
+          }
+          return codec.read(input);
+        });
   }
 
   static <T> Codec<T> of(BiConsumer<ByteWriter, T> writer, Function<ByteReader, T> reader) {

@@ -27,7 +27,16 @@ public final class ControlLog implements StateMachine {
 
   record Checkpoint(byte[] raftMetadata, byte[] state) {}
 
-  private static final Codec<Entry> ENTRY_CODEC = deriveVersionedCodec(Entry.class);
+  private static final Codec<Entry> ENTRY_CODEC =
+      Codec.addVersion(
+          Codecs.derive(Entry.class),
+          FORMAT_VERSION,
+          version ->
+              new MalformedDataException(
+                  "the control log has format version "
+                      + version
+                      + ", expected "
+                      + FORMAT_VERSION));
   private static final Codec<Checkpoint> CHECKPOINT_CODEC = Codecs.derive(Checkpoint.class);
 
   /** Observes the log. */
@@ -179,22 +188,5 @@ public final class ControlLog implements StateMachine {
     }
     restoreState(checkpoint.state());
     initialMetadata = checkpoint.raftMetadata();
-  }
-
-  private static <T> Codec<T> deriveVersionedCodec(Class<T> type) {
-    Codec<T> codec = Codecs.derive(type);
-    return Codec.of(
-        (output, value) -> {
-          output.writeByte(FORMAT_VERSION);
-          codec.write(output, value);
-        },
-        input -> {
-          int version = input.readByte();
-          if (version != FORMAT_VERSION) {
-            throw new MalformedDataException(
-                "the control log has format version " + version + ", expected " + FORMAT_VERSION);
-          }
-          return codec.read(input);
-        });
   }
 }

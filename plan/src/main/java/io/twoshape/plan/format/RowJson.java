@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import io.twoshape.core.codec.Utf8;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Limits;
 import io.twoshape.core.row.RefusalException;
@@ -135,22 +136,11 @@ public final class RowJson {
     if (!matches) {
       throw ColumnValues.createTypeError(column);
     }
-    if (hasUnpairedSurrogate(text)) {
+    if (Utf8.hasUnpairedSurrogate(text)) {
       throw createRefusal(
           "column '" + column.name() + "' has an unpaired surrogate, which UTF-8 cannot store");
     }
     return ColumnValues.parse(column, text);
-  }
-
-  private static boolean hasUnpairedSurrogate(String text) {
-    for (int i = 0; i < text.length(); ) {
-      int codePoint = text.codePointAt(i);
-      if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
-        return true;
-      }
-      i += Character.charCount(codePoint);
-    }
-    return false;
   }
 
   private static RefusalException createRefusal(String message) {

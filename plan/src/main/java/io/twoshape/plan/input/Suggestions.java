@@ -3,6 +3,7 @@ package io.twoshape.plan.input;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Locale;
+import java.util.function.ToIntFunction;
 import org.apache.commons.text.similarity.LevenshteinDistance;
 
 /** Builds the message for a name that is not among the valid ones. */
@@ -19,10 +20,12 @@ public final class Suggestions {
     String lowerCase = shown.toLowerCase(Locale.ROOT);
     LevenshteinDistance distance =
         new LevenshteinDistance(Math.min(EDIT_DISTANCE_MAX, shown.length() / 2));
+    ToIntFunction<String> measureDistance =
+        valid -> distance.apply(lowerCase, valid.toLowerCase(Locale.ROOT));
     String hint =
         validNames.stream()
-            .filter(valid -> distance.apply(lowerCase, valid) >= 0)
-            .min(Comparator.comparing(valid -> distance.apply(lowerCase, valid)))
+            .filter(valid -> measureDistance.applyAsInt(valid) >= 0)
+            .min(Comparator.comparingInt(measureDistance))
             .map(valid -> "did you mean '" + valid + "'?")
             .orElseGet(() -> "expected one of: " + String.join(", ", validNames));
     return "unknown " + kind + " '" + shown + "'; " + hint;

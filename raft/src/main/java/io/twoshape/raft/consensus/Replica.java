@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * </ul>
  */
 public final class Replica implements RaftGroup, NodeLog.Reader {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
   private static final int COMMAND_BYTES_MAX = 8 << 20;
 
   final int groupId;
@@ -234,7 +234,7 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
     Role previous = role;
     role = new Follower(this, leaderId);
     if (previous instanceof Leader leader) {
-      LOGGER.debug("node {} stops leading group {} in term {}", node.nodeId, groupId, term);
+      LOG.debug("node {} stops leading group {} in term {}", node.nodeId, groupId, term);
       leader.stop();
     }
   }
@@ -249,7 +249,7 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
   }
 
   void transitionToLeader() {
-    LOGGER.debug("node {} leads group {} in term {}", node.nodeId, groupId, getTerm());
+    LOG.debug("node {} leads group {} in term {}", node.nodeId, groupId, getTerm());
     elections.onLeaderKnown();
     Leader leader = new Leader(this);
     role = leader;

@@ -1,7 +1,5 @@
 package io.twoshape.raft.log;
 
-import io.twoshape.core.codec.ByteReader;
-import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.core.codec.Codec;
 import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.codec.MalformedDataException;
@@ -11,23 +9,20 @@ public record LogSummary(LogPosition position, Configuration configuration) {
   public static final LogSummary EMPTY = new LogSummary(LogPosition.EMPTY, Configuration.EMPTY);
 
   private static final int FORMAT_VERSION = 2;
-  private static final Codec<LogSummary> FIELDS_CODEC = Codecs.derive(LogSummary.class);
+  private static final Codec<LogSummary> METADATA_CODEC =
+      Codec.addVersion(
+          Codecs.derive(LogSummary.class),
+          FORMAT_VERSION,
+          version ->
+              new MalformedDataException("unsupported checkpoint metadata version " + version));
 
   /** Returns the metadata that a state machine stores with a checkpoint. */
   public byte[] encodeMetadata() {
-    ByteWriter output = new ByteWriter();
-    output.writeByte(FORMAT_VERSION);
-    FIELDS_CODEC.write(output, this);
-    return output.toByteArray();
+    return METADATA_CODEC.encode(this);
   }
 
   public static LogSummary decodeMetadata(byte[] metadata) {
-    ByteReader input = new ByteReader(metadata);
-    int version = input.readByte();
-    if (version != FORMAT_VERSION) {
-      throw new MalformedDataException("unsupported checkpoint metadata version " + version);
-    }
-    return FIELDS_CODEC.read(input);
+    return METADATA_CODEC.decode(metadata);
   }
 
   public LogSummary selectLater(LogSummary other) {

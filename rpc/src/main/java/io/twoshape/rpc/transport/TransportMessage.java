@@ -22,7 +22,14 @@ sealed interface TransportMessage {
    */
   int WIRE_VERSION = 1;
 
-  Codec<TransportMessage> CODEC = addVersion(Codecs.derive(TransportMessage.class));
+  Codec<TransportMessage> CODEC =
+      Codec.addVersion(
+          Codecs.derive(TransportMessage.class),
+          WIRE_VERSION,
+          version ->
+              new RefusalException(
+                  ErrorCode.BAD_REQUEST,
+                  "wire version " + version + " is incompatible with version " + WIRE_VERSION));
 
   /** The initiator's statements, which every proof covers. {@code targetNodeId} is 0 for a seed. */
   record Claims(
@@ -53,21 +60,4 @@ sealed interface TransportMessage {
   /** Acknowledges input when there is nothing else to send. */
   @Tag(5)
   record Heartbeat() implements TransportMessage {}
-
-  private static Codec<TransportMessage> addVersion(Codec<TransportMessage> codec) {
-    return Codec.of(
-        (output, message) -> {
-          output.writeByte(WIRE_VERSION);
-          codec.write(output, message);
-        },
-        input -> {
-          int version = input.readByte();
-          if (version != WIRE_VERSION) {
-            throw new RefusalException(
-                ErrorCode.BAD_REQUEST,
-                "wire version " + version + " is incompatible with version " + WIRE_VERSION);
-          }
-          return codec.read(input);
-        });
-  }
 }

@@ -73,7 +73,8 @@ public record ClusterConfig(
 
   /** Adds {@code entry}, or replaces the node with its id. */
   ClusterConfig withNode(NodeEntry entry) {
-    return withNodes(
+    return copyWith(
+        settings,
         Stream.concat(streamOtherNodes(entry.id()), Stream.of(entry))
             .sorted(Comparator.comparingInt(NodeEntry::id))
             .toList(),
@@ -81,6 +82,22 @@ public record ClusterConfig(
   }
 
   ClusterConfig withSettings(NodeSettings newSettings) {
+    return copyWith(newSettings, nodes, removedNodes);
+  }
+
+  ClusterConfig withoutNode(int id) {
+    return copyWith(
+        settings,
+        streamOtherNodes(id).toList(),
+        Stream.concat(removedNodes.stream(), Stream.of(getNode(id))).toList());
+  }
+
+  private Stream<NodeEntry> streamOtherNodes(int id) {
+    return nodes.stream().filter(node -> node.id() != id);
+  }
+
+  private ClusterConfig copyWith(
+      NodeSettings newSettings, List<NodeEntry> newNodes, List<NodeEntry> newRemovedNodes) {
     return new ClusterConfig(
         formatVersion,
         clusterId,
@@ -90,30 +107,6 @@ public record ClusterConfig(
         replicationFactor,
         foundingNodeCount,
         newSettings,
-        nodes,
-        removedNodes);
-  }
-
-  ClusterConfig withoutNode(int id) {
-    return withNodes(
-        streamOtherNodes(id).toList(),
-        Stream.concat(removedNodes.stream(), Stream.of(getNode(id))).toList());
-  }
-
-  private Stream<NodeEntry> streamOtherNodes(int id) {
-    return nodes.stream().filter(node -> node.id() != id);
-  }
-
-  private ClusterConfig withNodes(List<NodeEntry> newNodes, List<NodeEntry> newRemovedNodes) {
-    return new ClusterConfig(
-        formatVersion,
-        clusterId,
-        local,
-        tls,
-        shardCount,
-        replicationFactor,
-        foundingNodeCount,
-        settings,
         newNodes,
         newRemovedNodes);
   }

@@ -89,7 +89,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     if (BodyBudget.isExempt(bodyBytes) || bodyBytes > Limits.REQUEST_BYTES_MAX) {
       return;
     }
-    if (findRole(request.headers().get(HttpHeaderNames.AUTHORIZATION)) == null) {
+    if (findRole(request) == null) {
       refuseBody(request, ErrorCode.UNAUTHENTICATED, "the request has no valid bearer token");
     } else if (hasCapacity(bodyBytes)) {
       setRequestBodyBytes(bodyBytes);
@@ -114,12 +114,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     return server.getEpochs();
   }
 
-  Peer.@Nullable Role findRole(@Nullable String authorization) {
-    if (authorization == null
-        || !authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
-      return null;
-    }
-    return server.findRole(authorization.substring(BEARER_PREFIX.length()).strip());
+  Peer.@Nullable Role findRole(HttpRequest request) {
+    return server.findRole(getBearerToken(request));
+  }
+
+  /** Returns the bearer token of {@code request}; empty if it has none. */
+  static String getBearerToken(HttpRequest request) {
+    String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+    return authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
+        ? authorization.substring(BEARER_PREFIX.length()).strip()
+        : "";
   }
 
   void runOnLoop(Runnable task) {

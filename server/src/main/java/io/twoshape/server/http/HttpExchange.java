@@ -27,6 +27,7 @@ import java.net.URLDecoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +71,15 @@ public final class HttpExchange {
 
   /** Returns the role of the bearer token, or null without a valid one. */
   public Peer.@Nullable Role getRole() {
-    return connection.findRole(findHeader(HttpHeaderNames.AUTHORIZATION));
+    return connection.findRole(request);
+  }
+
+  /** Returns whether the request has the bearer token {@code expected}, in constant time. */
+  public boolean hasBearerToken(String expected) {
+    return !expected.isEmpty()
+        && MessageDigest.isEqual(
+            expected.getBytes(StandardCharsets.UTF_8),
+            HttpConnection.getBearerToken(request).getBytes(StandardCharsets.UTF_8));
   }
 
   /** Returns the loop that runs this connection's handlers. */

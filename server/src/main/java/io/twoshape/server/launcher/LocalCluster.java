@@ -101,6 +101,20 @@ public final class LocalCluster implements AutoCloseable {
     return findProcess(nodeId).isPresent();
   }
 
+  /**
+   * Fails at once, instead of after a timeout, if the cluster is local and runs no node of {@code
+   * role}.
+   */
+  public void requireRunningNode(NodeInfo.Role role) {
+    ClusterConfig config = directory.getConfig();
+    if (config.local()
+        && config.selectNodes(role).stream().noneMatch(node -> isRunning(node.id()))) {
+      throw new ClusterException(
+          "no %s node of %s is running. Run 'twoshape cluster start'."
+              .formatted(role, directory.getPath()));
+    }
+  }
+
   /** Starts the node unless it is running, without waiting for it to be ready. */
   public void startNode(int nodeId) {
     processes.startNode(nodeId);

@@ -21,9 +21,7 @@ import io.twoshape.server.http.HttpRoutes;
 import io.twoshape.store.StoreNode;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.security.MessageDigest;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -37,16 +35,14 @@ public final class MonitoringApi {
   private final int nodeId;
   private final EventLoop loop;
   private final Path dataDirectory;
-  private final byte[] expectedAuthorization;
+  private final String monitorToken;
 
   public MonitoringApi(ClusterDirectory directory, int nodeId, EventLoop loop) {
     this.directory = directory;
     this.nodeId = nodeId;
     this.loop = loop;
     dataDirectory = directory.resolveDataDirectory(nodeId);
-    expectedAuthorization =
-        ("Bearer " + directory.getCredentials().readMonitorToken())
-            .getBytes(StandardCharsets.UTF_8);
+    monitorToken = directory.getCredentials().readMonitorToken();
   }
 
   public void addStoreRoutes(HttpRoutes routes, StoreNode store) {
@@ -136,11 +132,7 @@ public final class MonitoringApi {
         path,
         null,
         exchange -> {
-          String authorization =
-              Objects.toString(exchange.findHeader(HttpHeaderNames.AUTHORIZATION), "");
-          if (!MessageDigest.isEqual(
-                  expectedAuthorization, authorization.getBytes(StandardCharsets.UTF_8))
-              && exchange.getRole() != Peer.Role.OPERATOR) {
+          if (!exchange.hasBearerToken(monitorToken) && exchange.getRole() != Peer.Role.OPERATOR) {
             throw new RefusalException(
                 ErrorCode.UNAUTHENTICATED,
                 "send the monitor token or the operator token as 'Authorization: Bearer TOKEN'");
