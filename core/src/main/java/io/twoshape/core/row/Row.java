@@ -207,8 +207,11 @@ public final class Row {
     }
 
     public Row build() {
-      return new Row(buildColumns()); }
+      return new Row(buildColumns());
+    }
 
-private Columns buildColumns() { return new Columns(Arrays.copyOf(names, size), Arrays.copyOf(values, size)); }
+    private Columns buildColumns() {
+      return new Columns(Arrays.copyOf(names, size), Arrays.copyOf(values, size));
+    }
   }
 }

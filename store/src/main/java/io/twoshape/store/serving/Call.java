@@ -1,13 +1,13 @@
 package io.twoshape.store.serving;
 
 import io.twoshape.core.row.ErrorCode;
-import org.jspecify.annotations.Nullable;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.rpc.message.ClientMessage;
 import io.twoshape.rpc.message.Operation;
 import io.twoshape.rpc.message.Result;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** A client's request that awaits its reply. */
 public record Call(
@@ -31,13 +31,20 @@ public record Call(
   }
 
   int estimateHeapBytes() {
-    int bytes = OVERHEAD_BYTES + estimateBytes(request.table()) + estimateBytes(request.shape()) + estimateBytes(request.callerName());
+    int bytes =
+        OVERHEAD_BYTES
+            + estimateBytes(request.table())
+            + estimateBytes(request.shape())
+            + estimateBytes(request.callerName());
     switch (request.operation()) {
       case Operation.Get get -> bytes += estimateBytes(get.key());
       case Operation.Scan scan -> bytes += estimateBytes(scan.afterKey());
       case Operation.Write write -> {
         for (Mutation mutation : write.mutations()) {
-          bytes += OVERHEAD_BYTES + estimateBytes(mutation.key()) + mutation.columns().measureEncodedBytes();
+          bytes +=
+              OVERHEAD_BYTES
+                  + estimateBytes(mutation.key())
+                  + mutation.columns().measureEncodedBytes();
         }
       }
     }

@@ -2,7 +2,6 @@ package io.twoshape.store.serving;
 
 import io.twoshape.core.runtime.EventLoop;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -11,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node's budget for the requests that its shards hold, and their release. A cutover releases
- * thousands at once, so they resume in batches, the oldest writes first, and the loop polls its sockets in
- * between (journal/switch-under-load.md).
+ * thousands at once, so they resume in batches, the oldest writes first, and the loop polls its
+ * sockets in between (journal/switch-under-load.md).
  */
 public final class HeldRequests {
   /** A call that is charged to the budget. */
@@ -25,9 +24,8 @@ public final class HeldRequests {
   /** About a millisecond of work, so that one batch commits while the next is evaluated. */
   static final int BATCH_CALL_COUNT = 64;
 
-  private static final Comparator<Release> RELEASE_ORDER = Comparator.comparingLong(Release::rank).thenComparingLong(Release::sequence);
-
-  
+  private static final Comparator<Release> RELEASE_ORDER =
+      Comparator.comparingLong(Release::rank).thenComparingLong(Release::sequence);
 
   private final EventLoop loop;
   private final Queue<Release> releasedWrites = new PriorityQueue<>(RELEASE_ORDER);
@@ -77,7 +75,7 @@ public final class HeldRequests {
       release.handler.accept(release.entry.call);
     }
     if (hasReleasedCalls()) {
-// Unlike a queued task, a timer runs after the sockets have been polled again.
+      // Unlike a queued task, a timer runs after the sockets have been polled again.
       loop.schedule(Duration.ZERO, this::runBatch);
     }
   }

@@ -3,7 +3,6 @@ package io.twoshape.store.serving;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Limits;
-import io.twoshape.rpc.message.ClientMessage;
 import io.twoshape.rpc.message.Operation;
 import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
@@ -112,7 +111,8 @@ public final class RequestGate {
 
   private void handleRead(Call call) {
     // New reads wait behind released writes, which have already waited for a whole cutover.
-HeldRequests.Entry deferred = nodeRequests.isResumingWrites() ? nodeRequests.tryReserve(call) : null;
+    HeldRequests.Entry deferred =
+        nodeRequests.isResumingWrites() ? nodeRequests.tryReserve(call) : null;
     if (deferred != null) {
       nodeRequests.releaseCall(deferred, this::resumeCall);
       return;
@@ -219,6 +219,4 @@ HeldRequests.Entry deferred = nodeRequests.isResumingWrites() ? nodeRequests.try
   private void refuseAttempt(Call call, ErrorCode code) {
     call.replyRetry(code, shard.group().getLeaderId());
   }
-
-  
 }

@@ -1,5 +1,4 @@
 package io.twoshape.store.state;
-import java.util.stream.Stream;
 
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.rpc.message.Result;
@@ -9,9 +8,8 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +39,7 @@ public final class SessionTable {
   private static final int EVICTION_CANDIDATE_FACTOR = 4;
 
   private final Map<SessionId, Session> sessions = new LinkedHashMap<>();
-private long useCount;
+  private long useCount;
   private long watermark;
   private long estimatedBytes;
 
@@ -49,7 +47,9 @@ private long useCount;
     watermark = image.watermark;
     for (SessionImage stored : image.sessions) {
       Session session = new Session();
-      session.setLastUse(++useCount); session.completeBelow(stored.completedBelow); stored.answers.forEach(session::addAnswer);
+      session.setLastUse(++useCount);
+      session.completeBelow(stored.completedBelow);
+      stored.answers.forEach(session::addAnswer);
       sessions.put(stored.id, session);
       estimatedBytes += session.estimateBytes();
     }
@@ -61,7 +61,9 @@ private long useCount;
    */
   public @Nullable Result findResult(SessionId id, long sequence, long fingerprint) {
     Session session = sessions.get(id);
-    if (session == null ? id.createdMillis() <= watermark : sequence < session.getCompletedBelow()) {
+    if (session == null
+        ? id.createdMillis() <= watermark
+        : sequence < session.getCompletedBelow()) {
       return new Result.Refused(
           ErrorCode.OUTCOME_UNKNOWN,
           "the request id has expired; read the row to learn whether the write applied",
@@ -96,7 +98,9 @@ private long useCount;
    * those with the earliest dates, which raise the watermark least.
    */
   public List<SessionId> selectOldestSessions(long bytes) {
-    List<SessionId> candidates = selectPrefix(streamByLastUse().map(Map.Entry::getKey).toList(), EVICTION_CANDIDATE_FACTOR * bytes);
+    List<SessionId> candidates =
+        selectPrefix(
+            streamByLastUse().map(Map.Entry::getKey).toList(), EVICTION_CANDIDATE_FACTOR * bytes);
     candidates.sort(Comparator.comparingLong(SessionId::createdMillis));
     return selectPrefix(candidates, bytes);
   }
@@ -112,7 +116,8 @@ private long useCount;
   }
 
   private Stream<Map.Entry<SessionId, Session>> streamByLastUse() {
-    return sessions.entrySet().stream().sorted(Comparator.comparingLong(entry -> entry.getValue().getLastUse()));
+    return sessions.entrySet().stream()
+        .sorted(Comparator.comparingLong(entry -> entry.getValue().getLastUse()));
   }
 
   void addReceipt(Change.Receipt receipt) {
@@ -138,12 +143,14 @@ private long useCount;
 
   Image createImage() {
     return new Image(
-        watermark, streamByLastUse()
+        watermark,
+        streamByLastUse()
             .map(
                 entry ->
                     new SessionImage(
                         entry.getKey(),
-                        entry.getValue().getCompletedBelow(), entry.getValue().copyAnswers()))
+                        entry.getValue().getCompletedBelow(),
+                        entry.getValue().copyAnswers()))
             .toList());
   }
 }

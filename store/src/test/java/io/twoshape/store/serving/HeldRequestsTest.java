@@ -48,7 +48,8 @@ class HeldRequestsTest {
     for (int index = 0; index < arrivalNanos.length; index++) {
       int releaseIndex = index;
       requests.releaseCall(
-          requests.tryReserve(new Call(write.client(), write.request(), arrivalNanos[index], write.replier())),
+          requests.tryReserve(
+              new Call(write.client(), write.request(), arrivalNanos[index], write.replier())),
           _ -> resumedIndexes.add(releaseIndex));
     }
     assertThat(requests.isResumingWrites()).isTrue();

@@ -23,7 +23,7 @@ final class SessionTableTest {
     SplittableRandom random = new SplittableRandom(seed);
     SessionTable table = new SessionTable(SessionTable.Image.EMPTY);
     SessionTable neverRestored = new SessionTable(SessionTable.Image.EMPTY);
-List<Change.Receipt> recorded = new ArrayList<>();
+    List<Change.Receipt> recorded = new ArrayList<>();
     for (int i = 1; i <= 100; i++) {
       SessionId session = new SessionId(i / 5 + random.nextInt(10), random.nextInt(2));
       long sequence = 1L + random.nextInt(5);
@@ -34,19 +34,25 @@ List<Change.Receipt> recorded = new ArrayList<>();
                 sequence,
                 random.nextLong(sequence + 1),
                 0,
-                random.nextBoolean() ? new Result.Written(i, i / 2, Site.B) : new Result.Refused(ErrorCode.NOT_FOUND, "no such row", i)));
-        table.addReceipt(recorded.getLast()); neverRestored.addReceipt(recorded.getLast());
+                random.nextBoolean()
+                    ? new Result.Written(i, i / 2, Site.B)
+                    : new Result.Refused(ErrorCode.NOT_FOUND, "no such row", i)));
+        table.addReceipt(recorded.getLast());
+        neverRestored.addReceipt(recorded.getLast());
       }
       if (random.nextInt(10) == 0) {
-        table.expireSessions(table.selectOldestSessions(100)); neverRestored.expireSessions(neverRestored.selectOldestSessions(100));
+        table.expireSessions(table.selectOldestSessions(100));
+        neverRestored.expireSessions(neverRestored.selectOldestSessions(100));
       }
       SessionTable restored = new SessionTable(CODEC.decode(CODEC.encode(table.createImage())));
-      assertThat(restored.estimateBytes()).isEqualTo(neverRestored.estimateBytes()); assertThat(restored.createImage()).isEqualTo(neverRestored.createImage());
+      assertThat(restored.estimateBytes()).isEqualTo(neverRestored.estimateBytes());
+      assertThat(restored.createImage()).isEqualTo(neverRestored.createImage());
       table = restored;
     }
     for (Change.Receipt receipt : recorded) {
       Result result = table.findResult(receipt.session(), receipt.sequence(), 0);
-      if (!(result instanceof Result.Refused refused && refused.code() == ErrorCode.OUTCOME_UNKNOWN)) {
+      if (!(result instanceof Result.Refused refused
+          && refused.code() == ErrorCode.OUTCOME_UNKNOWN)) {
         assertThat(result).isEqualTo(receipt.result());
       }
     }
