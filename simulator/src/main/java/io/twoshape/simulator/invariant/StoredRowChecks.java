@@ -8,6 +8,7 @@ import io.twoshape.core.runtime.Disk;
 import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.SimCluster;
 import io.twoshape.simulator.cluster.SimNode;
+import io.twoshape.store.shard.ShardContext;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
@@ -45,6 +46,11 @@ public final class StoredRowChecks {
         }
         if (node.getStores().hasDeletedData("")) {
           return Optional.of(node + " keeps a spare file of a deleted store");
+        }
+        ShardContext replica = node.findReplica(shard);
+        if (replica != null
+            && stores.stream().anyMatch(rows -> rows.size() != replica.state().getRowCount())) {
+          return Optional.of("the row count of shard %d on %s is wrong".formatted(shard, node));
         }
         distinctContents.addAll(stores);
         if (distinctContents.size() > 1) {

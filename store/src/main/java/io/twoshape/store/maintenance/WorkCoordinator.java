@@ -78,7 +78,7 @@ public final class WorkCoordinator {
     Digest digest = worker.getDigest();
     long verificationId = shard.node().control().getWorkOrder().verificationId();
     return new ShardStatus.Work(
-        tables.stream().mapToLong(TableStorage::estimateRowCount).sum(),
+        state.getRowCount(),
         tables.stream().mapToLong(TableStorage::estimateBytes).sum(),
         state.getRewrite().done() ? state.getRewrite() : describeRewrite(false),
         verification == null || digest == null

@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteEvaluator {
   /** The effect of a write. A refused write has no rows. */
-  record Evaluation(Result result, int tableId, List<Change.RowChange> rows) {
+  record Evaluation(Result result, int tableId, List<Change.RowChange> rows, int rowCountDelta) {
     static Evaluation refuse(Result.Refused refusal) {
-      return new Evaluation(refusal, 0, List.of());
+      return new Evaluation(refusal, 0, List.of(), 0);
     }
   }
 
@@ -34,6 +34,7 @@ final class WriteEvaluator {
   private final long version;
   private final Map<String, Change.RowChange> rows = new LinkedHashMap<>();
   private int recordBytes;
+  private int rowCountDelta;
 
   WriteEvaluator(LeaderLog log, Site site) {
     this.log = log;
@@ -61,7 +62,8 @@ final class WriteEvaluator {
       return new Evaluation(
           new Result.Written(version, log.getEpoch().number(), site),
           target.tableId(),
-          List.copyOf(rows.values()));
+          List.copyOf(rows.values()),
+          rowCountDelta);
     } catch (RefusalException refusal) {
       return Evaluation.refuse(Target.toResult(refusal));
     }
@@ -94,6 +96,7 @@ final class WriteEvaluator {
           ErrorCode.TOO_LARGE,
           "the rows of one write exceed " + RECORD_BYTES_MAX + " bytes once stored");
     }
+    rowCountDelta += (record == null ? 0 : 1) - (previous == null ? 0 : 1);
     rows.put(key, new Change.RowChange(key, record));
     return null;
   }

@@ -91,7 +91,8 @@ final class WriteHandler {
     attempts.add(call);
     uncommittedCalls.put(id, attempts);
     log.append(
-        new Change.Write(receipt, evaluation.tableId(), evaluation.rows()),
+        new Change.Write(
+            receipt, evaluation.tableId(), evaluation.rows(), evaluation.rowCountDelta()),
         () -> {
           uncommittedCalls.remove(id);
           attempts.removeFirst().reply(receipt.result());

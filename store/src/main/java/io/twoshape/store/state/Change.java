@@ -25,9 +25,14 @@ public sealed interface Change {
   record Receipt(
       SessionId session, long sequence, long completedBelow, long fingerprint, Result result) {}
 
-  /** A write as its leader evaluated it. A final refusal has no rows. */
+  /**
+   * A write as its leader evaluated it. A final refusal has no rows.
+   *
+   * @param rowCountDelta the inserted rows minus the deleted ones
+   */
   @Tag(1)
-  record Write(Receipt receipt, int tableId, List<RowChange> rows) implements Change {}
+  record Write(Receipt receipt, int tableId, List<RowChange> rows, int rowCountDelta)
+      implements Change {}
 
   @Tag(2)
   record ExpireSessions(List<SessionId> sessions) implements Change {}

@@ -8,6 +8,7 @@ import io.twoshape.core.epoch.Epoch;
  */
 public record ShardImage(
     long position,
+    long rowCount,
     Epoch epoch,
     SessionTable.Image sessions,
     ShardStatus.Rewrite rewrite,
@@ -15,6 +16,7 @@ public record ShardImage(
     ShardStatus.Verification verification) {
   public static final ShardImage EMPTY =
       new ShardImage(
+          0,
           0,
           Epoch.INITIAL,
           SessionTable.Image.EMPTY,

@@ -10,6 +10,7 @@ public final class ShardState {
   private final ShardStorage storage;
   private final Catalog.Cache catalogs;
   private long position;
+  private long rowCount;
   private Catalog catalog;
   private SessionTable sessions;
   private ShardStatus.Rewrite rewrite;
@@ -25,6 +26,7 @@ public final class ShardState {
   /** Replaces everything but the rows, which the caller has replaced in storage. */
   public final void restoreImage(ShardImage image) {
     position = image.position();
+    rowCount = image.rowCount();
     catalog = catalogs.getCatalog(image.epoch());
     sessions = new SessionTable(image.sessions());
     rewrite = image.rewrite();
@@ -34,7 +36,13 @@ public final class ShardState {
 
   public ShardImage createImage() {
     return new ShardImage(
-        position, getEpoch(), sessions.createImage(), rewrite, rewritePosition, verification);
+        position,
+        rowCount,
+        getEpoch(),
+        sessions.createImage(),
+        rewrite,
+        rewritePosition,
+        verification);
   }
 
   /** Applies the change at the next position. */
@@ -58,6 +66,11 @@ public final class ShardState {
 
   public long getPosition() {
     return position;
+  }
+
+  /** Returns the number of rows in all tables. */
+  public long getRowCount() {
+    return rowCount;
   }
 
   public Catalog getCatalog() {
@@ -90,6 +103,7 @@ public final class ShardState {
   }
 
   private void applyWrite(Change.Write write) {
+    rowCount += write.rowCountDelta();
     sessions.addReceipt(write.receipt());
     for (Change.RowChange row : write.rows()) {
       storage.getTable(write.tableId()).write(row.key(), row.record());
