@@ -1,6 +1,9 @@
 import com.sun.management.OperatingSystemMXBean;
 import io.twoshape.core.codec.ByteSlice;
+import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.core.runtime.Disk;
+import io.twoshape.plan.record.RecordSplitter;
+import io.twoshape.plan.record.RecordSplitter.Role;
 import io.twoshape.rpc.loop.NettyEventLoop;
 import io.twoshape.server.disk.FileDisk;
 import io.twoshape.store.lsm.LsmSettings;
@@ -16,6 +19,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
@@ -26,15 +30,26 @@ import org.HdrHistogram.Recorder;
  * that syncs a log. CPU time is the process's, without that thread.
  *
  * <p>In the checkout's root: {@code java -cp "$(echo .twoshape-build/[0-9]*)/*"
- * benchmarks/StorageEngine.java NEW_DIRECTORY STORE_COUNT ROWS_PER_STORE MEMORY_MIB}.
+ * benchmarks/StorageEngine.java NEW_DIRECTORY STORE_COUNT ROWS_PER_STORE MEMORY_MIB MAPPED_MIB}.
  */
 final class StorageEngine {
   private static final int GET_COUNT = 1_000_000;
   private static final byte[] FIRST_KEY = "shp-000000000000".getBytes(StandardCharsets.UTF_8);
+  private static final int COLUMN_COUNT = 15;
+  private static final int REMOVED_COLUMN_ID = 3;
+  private static final RecordSplitter SPLITTER =
+      new RecordSplitter(
+          1,
+          IntStream.range(0, COLUMN_COUNT)
+              .mapToObj(id -> id == REMOVED_COLUMN_ID ? Role.REMOVED : Role.KEPT)
+              .toList());
+
+  /** The first cell's content, which holds the row's number. */
+  private static final int ROW_OFFSET = 5;
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final Recorder syncMicros = new Recorder(2);
-  private final byte[] value = new byte[344];
+  private final byte[] value = createRecord();
   private final SortedStores engine;
   private final SortedStore[] stores;
   private final int rowCount;
@@ -44,7 +59,6 @@ final class StorageEngine {
     this.engine = engine;
     this.rowCount = rowCount;
     stores = new SortedStore[storeCount];
-    random.nextBytes(value);
     logThread = Thread.ofPlatform().daemon().start(() -> syncLog(disk.open("log")));
   }
 
@@ -52,7 +66,10 @@ final class StorageEngine {
     Disk disk = new FileDisk(Files.createDirectory(Path.of(arguments[0])));
     long memoryBytes = Long.parseLong(arguments[3]) << 20;
     try (NettyEventLoop loop = new NettyEventLoop("engine", Throwable::printStackTrace)) {
-      SortedStores engine = loop.call(() -> new LsmStores(disk, loop, LsmSettings.forMemory(memoryBytes / 2, memoryBytes / 2)));
+      LsmSettings settings =
+          LsmSettings.forMemory(memoryBytes / 2, memoryBytes / 2)
+              .withMappedBytesMax(Long.parseLong(arguments[4]) << 20);
+      SortedStores engine = loop.call(() -> new LsmStores(disk, loop, settings));
       int storeCount = Integer.parseInt(arguments[1]);
       new StorageEngine(disk, engine, storeCount, Integer.parseInt(arguments[2])).runPhases();
     }
@@ -69,7 +86,24 @@ final class StorageEngine {
     measurePhase("put", totalCount / 7 * 12, () -> putRows(totalCount / 7, 12));
     measurePhase("get after put", GET_COUNT, this::getRows);
     measurePerStore("scan after put", this::scanStore);
-    
+    measurePerStore("split rewrite", this::splitStore);
+    measurePerStore("scan, joined", this::scanStore);
+    measurePhase("get, warm-up", GET_COUNT, this::getRows);
+    measurePhase("get, joined", GET_COUNT, this::getRows);
+    measurePhase("get, main part", GET_COUNT, () -> getRows(SortedStore::getMainPart));
+    measurePerStore("drop companions", index -> stores[index].dropCompanions());
+  }
+
+  private static byte[] createRecord() {
+    ByteWriter record = new ByteWriter();
+    record.writeRaw(new byte[] {1, 1, 1}, 0, 3);
+    for (int columnId = 0; columnId < COLUMN_COUNT; columnId++) {
+      int length = columnId == REMOVED_COLUMN_ID ? 45 : 19;
+      record.writeVarInt(columnId << 1);
+      record.writeVarInt(length + 1);
+      record.writeRaw(new byte[length], 0, length);
+    }
+    return record.toByteArray();
   }
 
   private void loadStore(int index) {
@@ -92,8 +126,18 @@ final class StorageEngine {
   }
 
   private void rewriteStore(int index) {
+    moveRows(index, "first-" + index, engine.create("next-" + index));
+  }
+
+  private void splitStore(int index) {
+    SortedStore target = engine.create("split-" + index);
+    target.beginSplitting(SPLITTER);
+    moveRows(index, "next-" + index, target);
+  }
+
+  private void moveRows(int index, String sourceName, SortedStore target) {
     SortedStore source = stores[index];
-    stores[index] = engine.create("next-" + index);
+    stores[index] = target;
     try (SortedStore.BulkLoad load = stores[index].beginBulkLoad()) {
       scanRows(
           source,
@@ -104,13 +148,18 @@ final class StorageEngine {
       load.commit();
     }
     stores[index].flush();
-    deleteStore(source, "first-" + index);
+    deleteStore(source, sourceName);
   }
 
   private void getRows() {
+    getRows(SortedStore::get);
+  }
+
+  private void getRows(BiFunction<SortedStore, byte[], byte[]> lookup) {
     for (int count = 0; count < GET_COUNT; count++) {
       int row = random.nextInt(rowCount);
-      checkRow(ByteSlice.of(stores[random.nextInt(stores.length)].get(formatKey(row))), row);
+      SortedStore store = stores[random.nextInt(stores.length)];
+      checkRow(ByteSlice.of(lookup.apply(store, formatKey(row))), row);
     }
   }
 
@@ -176,7 +225,7 @@ final class StorageEngine {
   }
 
   private byte[] formatValue(int row) {
-    return ByteBuffer.wrap(value).putInt(0, row).array();
+    return ByteBuffer.wrap(value).putInt(ROW_OFFSET, row).array();
   }
 
   private static void scanRows(SortedStore store, SortedStore.Visitor visitor) {
@@ -186,7 +235,7 @@ final class StorageEngine {
   }
 
   private static boolean checkRow(ByteSlice found, int expectedRow) {
-    if (ByteBuffer.wrap(found.getArray()).getInt(found.getOffset()) != expectedRow) {
+    if (ByteBuffer.wrap(found.getArray()).getInt(found.getOffset() + ROW_OFFSET) != expectedRow) {
       throw new IllegalStateException("row " + expectedRow + " has another row's value");
     }
     return true;

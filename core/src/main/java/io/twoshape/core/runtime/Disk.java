@@ -12,6 +12,15 @@ public interface Disk {
   /** Ends the name of the file that an interrupted {@link #replaceFile} may leave. */
   String TEMPORARY_SUFFIX = ".tmp";
 
+  /** The start of a file in memory. It stays valid after the file is closed. */
+  interface Mapping extends AutoCloseable {
+    /** Fills {@code target} with the bytes from {@code position} on. */
+    void read(long position, byte[] target);
+
+    @Override
+    void close();
+  }
+
   /** An open file. */
   interface File extends AutoCloseable {
     long size();
@@ -25,6 +34,20 @@ public interface Disk {
 
     /** As {@link #read(long, int)}, into the start of {@code target}. Returns the byte count. */
     int read(long position, byte[] target, int length);
+
+    /** Maps the first {@code length} bytes, which must not change. By default they are copied. */
+    default Mapping map(long length) {
+      byte[] content = read(0, Math.toIntExact(length));
+      return new Mapping() {
+        @Override
+        public void read(long position, byte[] target) {
+          System.arraycopy(content, (int) position, target, 0, target.length);
+        }
+
+        @Override
+        public void close() {}
+      };
+    }
 
     void write(long position, byte[] source, int offset, int length);
 

@@ -80,6 +80,7 @@ public record RecordSplitter(long attempt, List<Role> roles) {
     if (attempt != 0 && recordAttempt != attempt) {
       return false;
     }
+    int lastRemovedId = roles.lastIndexOf(Role.REMOVED);
     int keptStart = record.getOffset();
     while (input.hasRemaining()) {
       int start = input.getOffset();
@@ -89,6 +90,9 @@ public record RecordSplitter(long attempt, List<Role> roles) {
       if (role == Role.UNKNOWN) {
         return false;
       }
+      if (attempt != 0 && columnId > lastRemovedId) {
+        break; // The attempt that converted this record left no unknown cell.
+      }
       if (role == Role.REMOVED) {
         main.writeRaw(record.getArray(), keptStart, start - keptStart);
         keptStart = input.getOffset();
@@ -96,7 +100,8 @@ public record RecordSplitter(long attempt, List<Role> roles) {
         companion.writeSlice(ByteSlice.of(record.getArray(), start, keptStart - start));
       }
     }
-    main.writeRaw(record.getArray(), keptStart, input.getOffset() - keptStart);
+    main.writeRaw(
+        record.getArray(), keptStart, record.getOffset() + record.getLength() - keptStart);
     return true;
   }
 

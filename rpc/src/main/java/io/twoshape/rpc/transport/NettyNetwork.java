@@ -45,7 +45,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
    * share.
    */
   private static final long OUTPUT_BYTES_MAX =
-      Math.min(64 << 20, PlatformDependent.maxDirectMemory() / 8);
+      Math.min(64 << 20, PlatformDependent.maxDirectMemory() / 4);
 
   private static final int TRAFFIC_CLASS_COUNT = TrafficClass.values().length;
 

@@ -3,8 +3,7 @@ package io.twoshape.server.config;
 /**
  * The division of a node's memory cap.
  *
- * @param heapBytes the heap without {@code indexBytes}
- * @param directBytes the direct memory without {@code memtableBytes}
+ * @param heapBytes the heap without {@code indexBytes} and {@code memtableBytes}
  */
 public record MemoryBudget(long heapBytes, long directBytes, long indexBytes, long memtableBytes) {
   // Class metadata, compiled code, thread stacks and the collector's own tables.
@@ -21,10 +20,14 @@ public record MemoryBudget(long heapBytes, long directBytes, long indexBytes, lo
   }
 
   public long getTotalHeapBytes() {
-    return heapBytes + indexBytes;
+    return heapBytes + indexBytes + memtableBytes;
   }
 
-  public long getTotalDirectBytes() {
-    return directBytes + memtableBytes;
+  /**
+   * Returns the part of the heap's budget that this process has not taken, which mapped files may
+   * use.
+   */
+  public long measureUncommittedHeapBytes() {
+    return Math.max(0, getTotalHeapBytes() - Runtime.getRuntime().totalMemory());
   }
 }

@@ -93,6 +93,11 @@ public final class FileDisk implements Disk {
     }
 
     @Override
+    public Disk.Mapping map(long length) {
+      return new FileMapping(channel, length);
+    }
+
+    @Override
     public void write(long position, byte[] source, int offset, int length) {
       int writtenCount = 0;
       while (writtenCount < length) {

@@ -32,7 +32,7 @@ public final class HttpServer {
   private final @Nullable SslContext tls;
   private final Semaphore connectionPermits = new Semaphore(CONNECTION_COUNT_MAX);
 
-  private final BodyBudget bodyBudget = new BodyBudget(PlatformDependent.maxDirectMemory() / 8);
+  private final BodyBudget bodyBudget = new BodyBudget(PlatformDependent.maxDirectMemory() / 4);
 
   public HttpServer(HttpRoutes routes, NodeCredentials credentials, EpochSource epochs) {
     this.routes = routes;

@@ -33,7 +33,7 @@ final class NodeCommandLine {
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-Xmx" + memory.getTotalHeapBytes(),
-                "-XX:MaxDirectMemorySize=" + memory.getTotalDirectBytes(),
+                "-XX:MaxDirectMemorySize=" + memory.directBytes(),
                 "-XX:+ExitOnOutOfMemoryError",
                 // By default, the classes that a migration loads trigger a collection.
                 "-XX:MetaspaceSize=128m",

@@ -32,7 +32,9 @@ final class StoreService implements NodeService {
 
     MemoryBudget memory = MemoryBudget.divideCap(runtime.config().settings());
     Disk rowsDisk = new FileDisk(runtime.data().createSubdirectory("rows"));
-    LsmSettings storage = LsmSettings.forMemory(memory.memtableBytes(), memory.indexBytes());
+    LsmSettings storage =
+        LsmSettings.forMemory(memory.memtableBytes(), memory.indexBytes())
+            .withMappedBytesMax(memory::measureUncommittedHeapBytes);
     int processorCount = Runtime.getRuntime().availableProcessors();
     StoreNode.Config config =
         new StoreNode.Config(

@@ -41,7 +41,8 @@ import java.util.stream.IntStream;
 final class RehearsalCluster {
   private static final int REPLICA_COUNT = 3;
   private static final int SHARD_COUNT = 3;
-  private static final LsmSettings STORAGE_SETTINGS = LsmSettings.forMemory(6 << 20, 1 << 20);
+  private static final LsmSettings STORAGE_SETTINGS =
+      LsmSettings.forMemory(6 << 20, 1 << 20).withMappedBytesMax(() -> 1 << 20);
   private static final RaftSettings RAFT_SETTINGS = RaftSettings.DEFAULTS.withLogSize(1 << 20, 8);
   private static final ControlSettings CONTROL_SETTINGS =
       new ControlSettings(

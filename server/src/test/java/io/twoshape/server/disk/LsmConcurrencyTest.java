@@ -42,7 +42,7 @@ final class LsmConcurrencyTest {
                   new LsmStores(
                       new FileDisk(directory),
                       loop,
-                      new LsmSettings(200 << 10, 2048, 2, 1024, 4096)));
+                      new LsmSettings(200 << 10, 2048, () -> 1 << 20, 2, 1024, 4096)));
       store = stores.create("store");
       writeUntil(KEY_COUNT);
       List<Future<?>> tasks = new ArrayList<>();

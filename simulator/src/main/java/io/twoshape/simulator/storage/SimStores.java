@@ -155,6 +155,7 @@ public final class SimStores implements SortedStores {
               new LsmSettings(
                   random.nextInt(64 << 10, 256 << 10),
                   random.nextInt(1 << 10, 16 << 10),
+                  () -> 32 << 10,
                   random.nextInt(1, 16),
                   random.nextInt(128, 2048),
                   random.nextInt(256, 1024)));

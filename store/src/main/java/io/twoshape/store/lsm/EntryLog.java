@@ -1,6 +1,8 @@
 package io.twoshape.store.lsm;
 
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,8 @@ final class EntryLog {
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   private static final int CACHE_LINE_BYTES = 64;
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
 
   private final SlabPool pool;
   private volatile int[] slabs = new int[1];
@@ -40,7 +44,8 @@ final class EntryLog {
       slabs[slabCount++] = pool.allocateSlab();
     }
     int offset = getChunkOffset(address);
-    getChunk(address).putInt(offset, key.length).putInt(offset + Integer.BYTES, valueLength);
+    INT.set(getChunk(address), offset, key.length);
+    INT.set(getChunk(address), offset + Integer.BYTES, valueLength);
     writeBytes(address + HEADER_BYTES, key);
     if (value != null) {
       writeBytes(address + HEADER_BYTES + key.length, value);
@@ -112,14 +117,15 @@ final class EntryLog {
   }
 
   private int readInt(int address) {
-    return getChunk(address).getInt(getChunkOffset(address));
+    return (int) INT.get(getChunk(address), getChunkOffset(address));
   }
 
   private byte[] readBytes(int start, int length) {
     byte[] target = new byte[length];
     for (int address = start; address < start + length; address = computeSlabEnd(address)) {
       int end = Math.min(start + length, computeSlabEnd(address));
-      getChunk(address).get(getChunkOffset(address), target, address - start, end - address);
+      System.arraycopy(
+          getChunk(address), getChunkOffset(address), target, address - start, end - address);
     }
     return target;
   }
@@ -127,7 +133,8 @@ final class EntryLog {
   private void writeBytes(int start, byte[] source) {
     for (int address = start; address < start + source.length; address = computeSlabEnd(address)) {
       int end = Math.min(start + source.length, computeSlabEnd(address));
-      getChunk(address).put(getChunkOffset(address), source, address - start, end - address);
+      System.arraycopy(
+          source, address - start, getChunk(address), getChunkOffset(address), end - address);
     }
   }
 
@@ -135,7 +142,7 @@ final class EntryLog {
     return (address | (SlabPool.SLAB_BYTES - 1)) + 1;
   }
 
-  private ByteBuffer getChunk(int address) {
+  private byte[] getChunk(int address) {
     return pool.getChunk(slabs[address / SlabPool.SLAB_BYTES]);
   }
 

@@ -1,11 +1,14 @@
 package io.twoshape.store.lsm;
 
+import java.util.function.LongSupplier;
+
 /**
  * The bounds of one node's stores.
  *
- * @param memtableBytesMax direct memory for memtables. Flushing starts at a third of it, the node
- *     is overloaded at two thirds, and above it a write waits for a flush.
+ * @param memtableBytesMax heap for memtables. Flushing starts at a third of it, the node is
+ *     overloaded at two thirds, and above it a write waits for a flush.
  * @param indexBytesMax heap for cached section indexes
+ * @param mappedBytesMax the size of the run files that are mapped into memory, which may change
  * @param openFileCountMax the cached file descriptors
  * @param sectionBytes the size at which a section takes no more entries
  * @param exportChunkBytes the size of the largest chunk of an export
@@ -13,6 +16,7 @@ package io.twoshape.store.lsm;
 public record LsmSettings(
     long memtableBytesMax,
     long indexBytesMax,
+    LongSupplier mappedBytesMax,
     int openFileCountMax,
     int sectionBytes,
     int exportChunkBytes) {
@@ -29,6 +33,11 @@ public record LsmSettings(
 
   public static LsmSettings forMemory(long memtableBytesMax, long indexBytesMax) {
     return new LsmSettings(
-        memtableBytesMax, indexBytesMax, 2048, SectionIndex.OFFSET_LIMIT, 500 << 10);
+        memtableBytesMax, indexBytesMax, () -> 0, 2048, SectionIndex.OFFSET_LIMIT, 500 << 10);
+  }
+
+  public LsmSettings withMappedBytesMax(LongSupplier bytes) {
+    return new LsmSettings(
+        memtableBytesMax, indexBytesMax, bytes, openFileCountMax, sectionBytes, exportChunkBytes);
   }
 }

@@ -34,17 +34,17 @@ final class LsmStore implements SortedStore {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    return findValue(key, true);
+    return findValue(key, Lookup.WHOLE_VALUE);
   }
 
   @Override
   public byte @Nullable [] getMainPart(byte[] key) {
-    return findValue(key, false);
+    return findValue(key, Lookup.MAIN_PART);
   }
 
   @Override
   public void prefetch(byte[] key) {
-    get(key);
+    findValue(key, Lookup.PREFETCH);
   }
 
   @Override
@@ -186,10 +186,10 @@ final class LsmStore implements SortedStore {
     }
   }
 
-  private byte @Nullable [] findValue(byte[] key, boolean joining) {
+  private byte @Nullable [] findValue(byte[] key, Lookup lookup) {
     StoreVersion version = current.retainVersion();
     try {
-      return version.findValue(key, files.computeHash(key), joining);
+      return version.findValue(key, files.computeHash(key), lookup);
     } finally {
       version.references.release();
     }

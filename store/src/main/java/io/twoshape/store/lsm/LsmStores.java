@@ -32,7 +32,11 @@ public final class LsmStores implements SortedStores {
         new FlushScheduler(settings.memtableBytesMax(), loadedStores.values(), loop);
     shared =
         new SharedResources(
-            settings, new SlabPool(), flushes, new TaskQueue(loop), new TaskQueue(loop));
+            settings,
+            new SlabPool(settings.memtableBytesMax()),
+            flushes,
+            new TaskQueue(loop),
+            new TaskQueue(loop));
     hashSeed = loop.getRandom().nextLong();
     List<String> names = listNames();
     suspectNames =
@@ -91,7 +95,7 @@ public final class LsmStores implements SortedStores {
     return shared.flushes().isOverloaded();
   }
 
-  /** Returns the direct memory of all memtables, including flushed ones that a snapshot keeps. */
+  /** Returns the memory of all memtables, including flushed ones that a snapshot keeps. */
   public long getMemtableBytes() {
     return shared.slabs().getUsedBytes();
   }

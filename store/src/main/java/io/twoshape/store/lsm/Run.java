@@ -53,20 +53,16 @@ final class Run {
     return new Run(file, listSections(), newCompanion);
   }
 
-  /**
-   * Returns the key's value, {@link StoreVersion#TOMBSTONE}, or null if it has no entry.
-   *
-   * @param joining false to return only the value's main part, unless that is empty
-   */
-  byte @Nullable [] findValue(byte[] key, long hash, boolean joining) {
-    byte[] main = findStoredValue(key, hash);
+  /** Returns the key's value, {@link StoreVersion#TOMBSTONE}, or null if it has no entry. */
+  byte @Nullable [] findValue(byte[] key, long hash, Lookup lookup) {
+    byte[] main = findStoredValue(key, hash, lookup);
     if (companion == null
         || main == null
         || StoreVersion.isTombstone(main)
-        || (!joining && main.length > 0)) {
+        || (lookup == Lookup.MAIN_PART && main.length > 0)) {
       return main;
     }
-    byte[] companionPart = companion.run.findStoredValue(key, hash);
+    byte[] companionPart = companion.run.findStoredValue(key, hash, lookup);
     if (companionPart == null) {
       return main;
     }
@@ -140,8 +136,8 @@ final class Run {
     return companion == null ? Stream.of(this) : Stream.of(this, companion.run);
   }
 
-  private byte @Nullable [] findStoredValue(byte[] key, long hash) {
+  private byte @Nullable [] findStoredValue(byte[] key, long hash, Lookup lookup) {
     int index = locator.findIndex(key);
-    return index == sections.length ? null : sections[index].findValue(key, hash);
+    return index == sections.length ? null : sections[index].findValue(key, hash, lookup);
   }
 }

@@ -36,6 +36,7 @@ final class RunFile {
   private final long number;
   private final String name;
   private final FifoCache.Slot<Descriptor> descriptor = new FifoCache.Slot<>();
+  private final MappedReader mapped;
   private final List<Section> sections = new ArrayList<>();
   private final Object appendLock = new Object();
   private volatile long endPosition;
@@ -49,6 +50,7 @@ final class RunFile {
     this.endPosition = endPosition;
     syncedPosition = endPosition;
     name = storeName + "." + number + kind.suffix;
+    mapped = new MappedReader(directory, name);
     references = new ReferenceCount(() -> directory.deletions.submit(this::delete));
   }
 
@@ -76,6 +78,12 @@ final class RunFile {
   /** Returns a value that makes an entry's checksum invalid in another file or position. */
   int computeSalt(long position) {
     return Long.hashCode(number * 0x9e3779b97f4a7c15L + position);
+  }
+
+  void readRange(long position, byte[] target, Lookup lookup) {
+    if (lookup == Lookup.PREFETCH || !mapped.tryRead(position, target, endPosition)) {
+      readFully(position, target, target.length);
+    }
   }
 
   void readFully(long position, byte[] target, int length) {
@@ -126,8 +134,9 @@ final class RunFile {
     }
   }
 
-  /** Frees the descriptor and the cached indexes. */
+  /** Frees the mapping, the descriptor and the cached indexes. */
   synchronized void unload() {
+    mapped.unmapFile();
     directory.descriptors.evict(descriptor);
     sections.forEach(directory.indexes::evict);
   }

@@ -50,7 +50,7 @@ final class Section extends FifoCache.Slot<int[]> {
   }
 
   /** Returns the key's value, {@link StoreVersion#TOMBSTONE}, or null if it has no entry. */
-  byte @Nullable [] findValue(byte[] key, long hash) {
+  byte @Nullable [] findValue(byte[] key, long hash, Lookup lookup) {
     int[] cachedSlots = getCachedValue();
     int[] slots = cachedSlots != null ? cachedSlots : loadIndex();
     // Waiting for slots.length would add a cache miss.
@@ -59,7 +59,7 @@ final class Section extends FifoCache.Slot<int[]> {
         slots[slotIndex] != 0;
         slotIndex = SectionIndex.computeNextIndex(slotIndex, slotCount)) {
       int offset = SectionIndex.matchSlot(slots[slotIndex], hash);
-      byte[] value = offset < 0 ? null : readValue(offset, key);
+      byte[] value = offset < 0 ? null : readValue(offset, key, lookup);
       if (value != null) {
         return value;
       }
@@ -68,7 +68,8 @@ final class Section extends FifoCache.Slot<int[]> {
   }
 
   int[] loadIndex() {
-    byte[] entry = readBytes(dataBytes, computeIndexBytes(entryCount));
+    byte[] entry = new byte[computeIndexBytes(entryCount)];
+    file.readFully(position + dataBytes, entry, entry.length);
     file.verifyEntry(entry, position + dataBytes);
     int[] slots = SectionIndex.decodeSlots(entry, EntryFormat.HEADER_BYTES);
     cacheIndex(slots);
@@ -80,8 +81,8 @@ final class Section extends FifoCache.Slot<int[]> {
   }
 
   /** Returns null if the entry at {@code offset} has another key. */
-  private byte @Nullable [] readValue(int offset, byte[] key) {
-    byte[] entry = readEntry(offset);
+  private byte @Nullable [] readValue(int offset, byte[] key, Lookup lookup) {
+    byte[] entry = readEntry(offset, lookup);
     int keyEnd = EntryFormat.HEADER_BYTES + EntryFormat.readKeyLength(entry, 0);
     if (!Arrays.equals(entry, EntryFormat.HEADER_BYTES, keyEnd, key, 0, key.length)) {
       return null;
@@ -92,13 +93,13 @@ final class Section extends FifoCache.Slot<int[]> {
         : Arrays.copyOfRange(entry, keyEnd, keyEnd + valueLength);
   }
 
-  private byte[] readEntry(int offset) {
+  private byte[] readEntry(int offset, Lookup lookup) {
     int bytesMax = dataBytes - offset;
     // The index has no lengths, so an entry of over 1.5 times the mean takes a second read.
-    byte[] entry = readBytes(offset, Math.min(bytesMax, dataBytes / entryCount * 3 / 2));
+    byte[] entry = readBytes(offset, Math.min(bytesMax, dataBytes / entryCount * 3 / 2), lookup);
     long entryBytes = EntryFormat.readEntryBytes(entry, 0);
     if (entryBytes > entry.length && entryBytes <= bytesMax) {
-      entry = readBytes(offset, (int) entryBytes);
+      entry = readBytes(offset, (int) entryBytes, lookup);
     }
     file.verifyEntry(entry, position + offset);
     return entry;
@@ -108,9 +109,9 @@ final class Section extends FifoCache.Slot<int[]> {
     return EntryFormat.HEADER_BYTES + SectionIndex.computeSlotCount(entryCount) * Integer.BYTES;
   }
 
-  private byte[] readBytes(int offset, int length) {
+  private byte[] readBytes(int offset, int length, Lookup lookup) {
     byte[] content = new byte[length];
-    file.readFully(position + offset, content, length);
+    file.readRange(position + offset, content, lookup);
     return content;
   }
 }

@@ -30,6 +30,7 @@ final class StoreDirectory {
   final Disk disk;
   final FifoCache<int[]> indexes;
   final FifoCache<RunFile.Descriptor> descriptors;
+  final MappingBudget mappings;
   final TaskQueue deletions;
   final RunFileRegistry runFiles;
   final Queue<ByteWriter> idleWriteBuffers = new ArrayBlockingQueue<>(IDLE_BUFFER_COUNT_MAX);
@@ -45,6 +46,7 @@ final class StoreDirectory {
     indexes = new FifoCache<>(settings.indexBytesMax(), _ -> {});
     descriptors = new FifoCache<>(settings.openFileCountMax(), open -> open.references().release());
     deletions = new TaskQueue(loop);
+    mappings = new MappingBudget(settings.mappedBytesMax(), deletions);
     runFiles = new RunFileRegistry(disk);
     for (String name : disk.listFiles()) {
       Matcher parts = FILE_NAME.matcher(name);

@@ -140,6 +140,7 @@ final class StoreFiles {
     }
     durable.references.release();
     durable = next;
+    directory.mappings.enforceLimit();
   }
 
   void unloadFiles() {

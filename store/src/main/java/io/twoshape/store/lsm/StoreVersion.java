@@ -33,19 +33,23 @@ final class StoreVersion {
     return value == TOMBSTONE;
   }
 
-  byte @Nullable [] findValue(byte[] key, long hash, boolean joining) {
+  byte @Nullable [] findValue(byte[] key, long hash, Lookup lookup) {
     byte[] value = null;
     for (int index = 0; value == null && index < memtables.size(); index++) {
       value = memtables.get(index).findValue(key, hash);
     }
     for (int index = 0; value == null && index < runs.size(); index++) {
-      value = runs.get(index).findValue(key, hash, joining);
+      value = runs.get(index).findValue(key, hash, lookup);
     }
     return isTombstone(value) ? null : value;
   }
 
   long getMemtableBytes() {
-    return memtables.stream().mapToLong(Memtable::getSizeBytes).sum();
+    long bytes = 0;
+    for (Memtable memtable : memtables) {
+      bytes += memtable.getSizeBytes();
+    }
+    return bytes;
   }
 
   long estimateBytes() {

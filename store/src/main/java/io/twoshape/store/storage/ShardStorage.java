@@ -34,6 +34,11 @@ public final class ShardStorage {
   private final GenerationRegistry registry;
   private final ManifestWriter manifest;
   private final Map<Integer, TableStorage> tables = new TreeMap<>();
+
+  /** Saves most requests the cache misses of a lookup in {@link #tables}. */
+  private @Nullable TableStorage lastTable;
+
+  private int lastTableId;
   private boolean destroyed;
 
   /**
@@ -68,8 +73,12 @@ public final class ShardStorage {
 
   /** Returns the table's storage. The result is valid until a copy is activated or installed. */
   public TableStorage getTable(int tableId) {
-    TableStorage table = tables.get(tableId);
-    return table != null ? table : createTable(tableId);
+    if (lastTable == null || lastTableId != tableId) {
+      TableStorage table = tables.get(tableId);
+      lastTable = table != null ? table : createTable(tableId);
+      lastTableId = tableId;
+    }
+    return lastTable;
   }
 
   public Collection<TableStorage> getTables() {
@@ -220,6 +229,7 @@ public final class ShardStorage {
   private void replaceTables(List<TableLayout> layouts) {
     List<TableStorage> replaced = List.copyOf(tables.values());
     tables.clear();
+    lastTable = null;
     layouts.forEach(
         layout -> tables.put(layout.tableId(), new TableStorage(layout, registry, loop)));
     replaced.forEach(TableStorage::close);

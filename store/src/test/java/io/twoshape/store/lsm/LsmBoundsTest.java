@@ -23,7 +23,7 @@ final class LsmBoundsTest {
   private static final String VALUE = "v".repeat(200);
 
   private final SimulatedNode node =
-      new SimulatedNode(1, new LsmSettings(MEMTABLE_BYTES_MAX, 4096, 4, 2048, 500 << 10));
+      new SimulatedNode(1, new LsmSettings(MEMTABLE_BYTES_MAX, 4096, () -> 0, 4, 2048, 500 << 10));
   private final SortedStore store = node.stores.create("store");
 
   @Test

@@ -21,7 +21,7 @@ final class LsmCorruptionTest {
 
   @BeforeEach
   void createNode() {
-    node = new SimulatedNode(1, new LsmSettings(1 << 20, 1 << 20, 8, 128, 1024));
+    node = new SimulatedNode(1, new LsmSettings(1 << 20, 1 << 20, () -> 0, 8, 128, 1024));
     createStore("store");
   }
 

@@ -98,6 +98,7 @@ final class LsmModelTest {
               new LsmSettings(
                   random.nextInt(8 << 10, 100 << 10),
                   random.nextInt(8 << 10),
+                  () -> 16 << 10,
                   random.nextInt(1, 8),
                   1 << random.nextInt(1, 13),
                   random.nextInt(16, 2048)));
