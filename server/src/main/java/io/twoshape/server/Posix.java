@@ -7,6 +7,8 @@ import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 
 /** The system calls that the JDK does not expose. */
@@ -15,7 +17,8 @@ public final class Posix {
   public static final int SIGSTOP = LINUX ? 19 : 17;
   public static final int SIGCONT = LINUX ? 18 : 19;
 
-  private static final int SCHED_IDLE = 5;
+  public static final int CURRENT_THREAD = 0;
+  private static final int CORE_COUNT_MAX = 8192;
 
   private static final MethodHandle KILL =
       linkFunction("kill", ValueLayout.JAVA_INT, ValueLayout.JAVA_INT);
@@ -35,19 +38,22 @@ public final class Posix {
     }
   }
 
-  /** On Linux, moves the calling thread to SCHED_IDLE. If the kernel refuses, nothing changes. */
-  public static void setIdleSchedulingPolicy() {
-    if (LINUX) {
-      invokeFunction(
-          linkFunction(
-              "sched_setscheduler",
-              ValueLayout.JAVA_INT,
-              ValueLayout.JAVA_INT,
-              ValueLayout.ADDRESS),
-          0,
-          SCHED_IDLE,
-          Arena.ofAuto().allocate(ValueLayout.JAVA_INT));
-    }
+  /** Returns the cores that the calling thread may run on; none except on Linux. */
+  public static List<Integer> listAllowedCores() {
+    MemorySegment mask = Arena.ofAuto().allocate(ValueLayout.JAVA_LONG, CORE_COUNT_MAX / Long.SIZE);
+    return LINUX && invokeAffinityFunction("sched_getaffinity", CURRENT_THREAD, mask) == 0
+        ? BitSet.valueOf(mask.toArray(ValueLayout.JAVA_LONG)).stream().boxed().toList()
+        : List.of();
+  }
+
+  /** Restricts a thread to {@code cores}, on Linux. If the kernel refuses, nothing changes. */
+  public static void setAllowedCores(int threadId, Collection<Integer> cores) {
+    BitSet mask = new BitSet();
+    cores.forEach(mask::set);
+    invokeAffinityFunction(
+        "sched_setaffinity",
+        threadId,
+        Arena.ofAuto().allocateFrom(ValueLayout.JAVA_LONG, mask.toLongArray()));
   }
 
   /** Replaces this process with {@code command}, keeping its pid and standard streams. */
@@ -64,6 +70,12 @@ public final class Posix {
               arguments);
       throw new ClusterException("execv of " + command.getFirst() + " returned " + result);
     }
+  }
+
+  private static int invokeAffinityFunction(String name, int threadId, MemorySegment mask) {
+    MethodHandle function =
+        linkFunction(name, ValueLayout.JAVA_INT, ValueLayout.JAVA_LONG, ValueLayout.ADDRESS);
+    return invokeFunction(function, threadId, mask.byteSize(), mask);
   }
 
   private static MethodHandle linkFunction(String name, MemoryLayout... parameters) {

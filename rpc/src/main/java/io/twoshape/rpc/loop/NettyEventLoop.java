@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -77,21 +76,13 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   private final SingleThreadIoEventLoop nettyLoop;
-  private final Map<Pool, ExecutorService> pools = new EnumMap<>(Pool.class);
-  private final Map<Pool, Executor> externalPools;
+  private final Map<Pool, ThreadPoolExecutor> pools = new EnumMap<>(Pool.class);
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final Consumer<Throwable> onFatalError;
   private volatile boolean stopped;
 
   /** Creates a loop that passes the first exception that escapes a task to {@code onFatalError}. */
   public NettyEventLoop(String name, Consumer<Throwable> onFatalError) {
-    this(name, onFatalError, Map.of());
-  }
-
-  /** Creates a loop that uses the caller's {@code externalPools} instead of its own. */
-  public NettyEventLoop(
-      String name, Consumer<Throwable> onFatalError, Map<Pool, Executor> externalPools) {
-    this.externalPools = externalPools;
     this.onFatalError = onFatalError;
     nettyLoop = new PacedLoop(name);
     int threadCount = Math.min(8, Runtime.getRuntime().availableProcessors());
@@ -105,7 +96,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   // Callers bound the queue: each waits for its results before it submits more.
-  private static ExecutorService createPool(String name, int threadCount) {
+  private static ThreadPoolExecutor createPool(String name, int threadCount) {
     return new ThreadPoolExecutor(
         threadCount,
         threadCount,
@@ -122,6 +113,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   public static Class<? extends ServerSocketChannel> getServerChannelClass() {
     return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  }
+
+  /** Starts the pools' threads now, instead of from the loop when they are first needed. */
+  public void startPoolThreads() {
+    pools.values().forEach(ThreadPoolExecutor::prestartAllCoreThreads);
   }
 
   public SingleThreadIoEventLoop getNettyLoop() {
@@ -172,7 +168,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   @Override
   public <T> void offload(Pool pool, Callable<T> work, Consumer<T> onResult) {
-    Objects.requireNonNull(externalPools.getOrDefault(pool, pools.get(pool)))
+    Objects.requireNonNull(pools.get(pool))
         .execute(
             () -> {
               try {

@@ -23,6 +23,7 @@ import java.util.Map;
  * @param deadNodeTimeoutMs how long a store node is silent before its replicas are rebuilt
  * @param linkEmulation whether the operator token may delay and cut links, for drills; a local
  *     cluster always allows it
+ * @param pinThreads whether threads are pinned to cores; {@code CoreLayout} says when that helps
  * @param jvmOptions separated by spaces; they follow, and so override, the computed options
  */
 public record NodeSettings(
@@ -34,6 +35,7 @@ public record NodeSettings(
     long electionTimeoutMs,
     long deadNodeTimeoutMs,
     boolean linkEmulation,
+    boolean pinThreads,
     String jvmOptions) {
   private static final long DURATION_MILLIS_MAX = Duration.ofDays(365).toMillis();
 
@@ -46,6 +48,7 @@ public record NodeSettings(
           ControlSettings.DEFAULTS.drainTimeout().toMillis(),
           RaftSettings.DEFAULTS.electionTimeout().toMillis(),
           ControlSettings.DEFAULTS.deadNodeTimeout().toMillis(),
+          false,
           false,
           "");
 

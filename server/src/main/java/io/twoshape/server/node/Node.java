@@ -12,6 +12,7 @@ import io.twoshape.raft.RaftSettings;
 import io.twoshape.rpc.loop.NettyEventLoop;
 import io.twoshape.rpc.security.NodeCredentials;
 import io.twoshape.rpc.transport.NettyNetwork;
+import io.twoshape.server.affinity.CoreLayout;
 import io.twoshape.server.config.ClusterConfig;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.NodeEntry;
@@ -65,7 +66,10 @@ public final class Node {
             self.role(),
             runtime.config().allowsLinkEmulation())
         .startWhenReady(
-            runtime.loop(), runtime.founding(), () -> node.service.findUnreadyReason().isEmpty());
+            runtime.loop(),
+            runtime.founding(),
+            () -> node.service.findUnreadyReason().isEmpty(),
+            node::pinThreads);
     LOG.info(
         "{} node {} of site {} listens on {}:{} and {}",
         self.role(),
@@ -83,9 +87,7 @@ public final class Node {
         directory.getCredentials().loadNodeCredentials(config, self.host());
     DataDirectory data =
         DataDirectory.open(directory.resolveDataDirectory(nodeId), config.clusterId(), nodeId);
-    NettyEventLoop loop =
-        new NettyEventLoop(
-            "node", FatalErrors::haltNode, IdlePriorityPools.createPools(self.role()));
+    NettyEventLoop loop = new NettyEventLoop("node", FatalErrors::haltNode);
     NettyNetwork network =
         NettyNetwork.listen(loop, createIoLoops(self, loop), self.toNodeInfo(), credentials);
     LinkEmulation links = new LinkEmulation(directory);
@@ -128,6 +130,17 @@ public final class Node {
     return IntStream.range(0, count)
         .mapToObj(index -> new NettyEventLoop(name + "-" + index, FatalErrors::haltNode))
         .toList();
+  }
+
+  /** Follows the warm-up, whose compilations need every core. */
+  private void pinThreads() {
+    CoreLayout.findLayout(runtime.config(), runtime.self().host())
+        .ifPresent(
+            layout -> {
+              // A thread that the loop started later would inherit the loop's core.
+              runtime.loop().startPoolThreads();
+              layout.pinNodeThreads(runtime.self().toNodeInfo());
+            });
   }
 
   private void startHttpServer() {

@@ -70,16 +70,27 @@ public final class RehearsalTrigger {
         .toList();
   }
 
-  /** Polls {@code isReady} on the node's {@code loop}, so that start-up and recovery go first. */
-  public void startWhenReady(EventLoop loop, boolean founding, BooleanSupplier isReady) {
+  /**
+   * Polls {@code isReady} on the node's {@code loop}, so that start-up and recovery go first.
+   * {@code onEnded} runs off the loop.
+   */
+  public void startWhenReady(
+      EventLoop loop, boolean founding, BooleanSupplier isReady, Runnable onEnded) {
 
     loop.schedule(
         founding ? POLL_INTERVAL : RESTART_POLL_INTERVAL,
         () -> {
           if (isReady.getAsBoolean()) {
-            Thread.ofPlatform().name("warm-up").daemon().start(() -> warmUpNode(founding));
+            Thread.ofPlatform()
+                .name("warm-up")
+                .daemon()
+                .start(
+                    () -> {
+                      warmUpNode(founding);
+                      onEnded.run();
+                    });
           } else {
-            startWhenReady(loop, founding, isReady);
+            startWhenReady(loop, founding, isReady, onEnded);
           }
         });
   }

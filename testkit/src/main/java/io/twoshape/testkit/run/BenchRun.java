@@ -4,6 +4,8 @@ import io.twoshape.checker.format.HistoryRecorder;
 import io.twoshape.checker.history.HistoryHeader;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.plan.input.TextFiles;
+import io.twoshape.server.affinity.CoreLayout;
+import io.twoshape.server.config.ClusterConfig;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.launcher.LocalCluster;
 import io.twoshape.testkit.data.ShipmentGenerator;
@@ -20,6 +22,7 @@ import io.twoshape.testkit.workload.Workload;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
@@ -40,10 +43,12 @@ public final class BenchRun {
             TextFiles.read(options.schemaFile()),
             List.of(planText),
             TimeUnit.MICROSECONDS.convert(options.clockError()));
+    Optional<List<Integer>> clientCores = findClientCores(directory.getConfig());
+    int coreCount = clientCores.map(List::size).orElse(Runtime.getRuntime().availableProcessors());
     int loadLoopCount =
         options.loopCount() > 0
             ? options.loopCount()
-            : LoadGenerator.computeLoopCount(scenario, share);
+            : LoadGenerator.computeLoopCount(scenario, share, coreCount);
     int rowLoopCount = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4);
     // Probes and bulk transfers have their own loops, so that they and the load do not delay each
     // other.
@@ -55,6 +60,7 @@ public final class BenchRun {
           HistoryRecorder history = HistoryRecorder.create(options.historyFile(), header);
           ClientLoops loadLoops = new ClientLoops(directory, "load", loadLoopCount);
           ClientLoops rowLoops = new ClientLoops(directory, "rows", rowLoopCount)) {
+        clientCores.ifPresent(loadLoops::pinLoops);
         Workload workload = createWorkload(scenario, options, cluster, keys, history);
         List<ClusterClient> rowClients = connectRowClients(rowLoops);
         RunContext context =
@@ -73,6 +79,13 @@ public final class BenchRun {
             : new FollowerRun(context).followRun();
       }
     }
+  }
+
+  private static Optional<List<Integer>> findClientCores(ClusterConfig config) {
+    return config.local()
+        ? CoreLayout.findLayout(config, config.nodes().getFirst().host())
+            .map(CoreLayout::clientCores)
+        : Optional.empty();
   }
 
   private static Workload createWorkload(

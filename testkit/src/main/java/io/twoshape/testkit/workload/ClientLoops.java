@@ -10,6 +10,7 @@ import io.twoshape.rpc.loop.NettyEventLoop;
 import io.twoshape.rpc.security.ClientCredentials;
 import io.twoshape.rpc.transport.NettyNetwork;
 import io.twoshape.server.ClusterException;
+import io.twoshape.server.Posix;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.NodeEntry;
 import java.time.Duration;
@@ -42,6 +43,14 @@ public final class ClientLoops implements AutoCloseable {
         IntStream.range(0, loopCount)
             .mapToObj(_ -> new NettyEventLoop(threadName, this::failWaiters))
             .toList();
+  }
+
+  /** Pins each loop to one of {@code cores}, in turn. */
+  public void pinLoops(List<Integer> cores) {
+    for (int index = 0; index < loops.size(); index++) {
+      List<Integer> ownCore = List.of(cores.get(index % cores.size()));
+      loops.get(index).execute(() -> Posix.setAllowedCores(Posix.CURRENT_THREAD, ownCore));
+    }
   }
 
   public int getLoopCount() {

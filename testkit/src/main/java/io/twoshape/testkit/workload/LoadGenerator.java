@@ -40,14 +40,14 @@ public final class LoadGenerator {
   }
 
   /** Returns how many event loops carry one generator's share of the load without queueing. */
-  public static int computeLoopCount(Scenario scenario, GeneratorShare share) {
+  public static int computeLoopCount(Scenario scenario, GeneratorShare share, int coreCount) {
     long needed =
         (long)
             Math.ceil(
                 scenario.load().getRequestsPerSecond()
                     / share.count()
                     / REQUESTS_PER_SECOND_PER_LOOP);
-    return Math.clamp(needed, 1, Runtime.getRuntime().availableProcessors());
+    return Math.clamp(needed, 1, coreCount);
   }
 
   /** Returns the {@link RunClock} time at which the load started. */

@@ -1,0 +1,5 @@
+/** Pins threads to cores, for the {@code pin_threads} setting. */
+@NullMarked
+package io.twoshape.server.affinity;
+
+import org.jspecify.annotations.NullMarked;
