@@ -1,4 +1,5 @@
 package io.twoshape.orchestrator;
+import io.twoshape.core.driver.NodeDriver;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -41,7 +42,32 @@ class PlacementTest {
   }
 
   @Test
-  void silenceOfHalfASiteReplacesNothing() {
+  void leaderOfAHotShardLeadsNoOtherAtEitherSiteUntilTheLoadIsEven() {
+    store.requestRates = shard -> shard == 0 ? 30_000 : 5_000;
+    cluster.runForSeconds(3);
+    assertThat(countShardsLedWithShardZero()).containsExactly(1L, 1L);
+
+    long mapVersion = store.map.version();
+    store.requestRates = shard -> shard == 0 ? 26_000 : 5_000;
+    cluster.runForSeconds(3);
+    store.requestRates = _ -> NodeDriver.RATE_UNKNOWN;
+    cluster.runForSeconds(3);
+    assertThat(store.map.version()).isEqualTo(mapVersion);
+
+    store.requestRates = _ -> 5_000;
+    cluster.runForSeconds(3);
+    assertThat(countShardsLedWithShardZero()).containsExactly(2L, 2L);
+  }
+
+  @Test
+  void skewUnderLightLoadMovesNoLeader() {
+    store.requestRates = shard -> shard == 0 ? 1_500 : 0;
+    cluster.runForSeconds(3);
+
+    assertThat(store.map.version()).isEqualTo(1);
+  }
+
+  @Test void silenceOfHalfASiteReplacesNothing() {
     silenceNodes(21, 22);
     cluster.runForSeconds(10);
 
@@ -149,4 +175,7 @@ class PlacementTest {
             id -> store.map.replicasA().stream().filter(replicas -> replicas.contains(id)).count())
         .toList();
   }
+
+private List<Long> countShardsLedWithShardZero() {
+ return Stream.of(store.map.replicasA(), store.map.replicasB()).map(placement -> placement.stream().filter(replicas -> replicas.getFirst().equals(placement.getFirst().getFirst())).count()).toList(); }
 }

@@ -1,4 +1,5 @@
 package io.twoshape.orchestrator;
+import java.util.function.IntToLongFunction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -56,7 +57,7 @@ final class ScriptedStore {
   final Map<Integer, Long> deathNanosByNode = new HashMap<>();
   final List<Runnable> stepListeners = new ArrayList<>();
   ClusterMap map;
-  long controlTerm;
+  IntToLongFunction requestRates = _ -> 0; long controlTerm;
   boolean linkCut;
   boolean reversePathBlocked;
   boolean workHeld;

@@ -111,7 +111,7 @@ final class ClientEndpoint {
           call,
           new Result.Refused(ErrorCode.BAD_REQUEST, "callerName is not a valid client name", 0));
     } else if (hasOnlyKeysOfShard(call.request())) {
-      leader.getRequests().handle(call);
+      leader.handleCall(call);
     } else {
       sendReply(
           call,

@@ -1,4 +1,5 @@
 package io.twoshape.store;
+import io.twoshape.store.serving.Call;
 
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.driver.ShardStatus;
@@ -35,7 +36,7 @@ final class ShardLeader {
   private final LeaderLog log;
   private final RequestGate requests;
   private final WorkCoordinator work;
-  private StreamEnd stream;
+  private StreamEnd stream; private RequestRateMeter requestRate;
 
   ShardLeader(
       ShardContext shard,
@@ -51,7 +52,7 @@ final class ShardLeader {
     this.log = new LeaderLog(shard);
     this.requests = new RequestGate(shard, log, heldRequests);
     this.work = new WorkCoordinator(shard, log, worker);
-    this.stream = createStreamEnd(NodeInfo.NO_NODE);
+    this.stream = createStreamEnd(NodeInfo.NO_NODE); this.requestRate = new RequestRateMeter(shard.node().loop().nanoTime());
     LOG.info("leading shard {} in term {}", shard.index(), shard.group().getTerm());
   }
 
@@ -59,9 +60,9 @@ final class ShardLeader {
     return log;
   }
 
-  RequestGate getRequests() {
-    return requests;
-  }
+  void handleCall(Call call) { requestRate.countRequest(); requests.handle(call); }
+
+long sampleRequestsPerSecond() { return requestRate.sampleRequestsPerSecond(shard.node().loop().nanoTime()); }
 
   WorkCoordinator getWork() {
     return work;
@@ -104,6 +105,8 @@ final class ShardLeader {
     if (isCommittedPrimary() != (stream instanceof StreamSender)) {
       stream.close();
       stream = createStreamEnd(stream.getPeerId());
+// The rate of a standby says nothing about its load as primary.
+requestRate = new RequestRateMeter(shard.node().loop().nanoTime());
     }
     switch (stream) {
       case StreamSender sender -> sender.pump();

@@ -1,4 +1,5 @@
 package io.twoshape.store;
+import java.util.Objects;
 
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
@@ -130,8 +131,9 @@ public final class StoreNode implements ControlLink.Node, NodeContext.Control {
 
   @Override
   public List<ShardStatus> getLeaderStatuses() {
-    return replicas.listLeaders().stream().map(ShardLeader::getStatus).toList();
-  }
+    return replicas.listLeaders().stream().map(ShardLeader::getStatus).toList(); }
+
+@Override public long sampleRequestsPerSecond(int shard) { return Objects.requireNonNull(replicas.findLeader(shard)).sampleRequestsPerSecond(); }
 
   @Override
   public List<GroupStatus> getGroupStatuses() {

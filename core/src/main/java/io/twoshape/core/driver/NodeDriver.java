@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * Places replicas and observes nodes. Observations exist only during a {@link ShardDriver} term.
  */
 public interface NodeDriver {
+ long RATE_UNKNOWN = -1;
+
   /**
    * A shard's replicas at one site, as its leader sees them.
    *
@@ -48,5 +50,8 @@ public interface NodeDriver {
   /** Returns null if the shard's leader at {@code site} has not reported recently. */
   @Nullable ReplicaSet getReplicaSet(Site site, int shard);
 
-  List<Recovery> getRecoveries(int nodeId);
+  /** Returns the shard's recent request rate, or {@link #RATE_UNKNOWN}. */
+long getRequestsPerSecond(Site site, int shard);
+
+List<Recovery> getRecoveries(int nodeId);
 }

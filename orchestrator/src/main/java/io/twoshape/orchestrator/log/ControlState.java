@@ -1,4 +1,5 @@
 package io.twoshape.orchestrator.log;
+import java.util.Map;
 
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.epoch.Epoch;
@@ -27,7 +28,7 @@ public final class ControlState {
   private Change.@Nullable Scope scope;
 
   ControlState(ClusterMap initialMap) {
-    topology = new Topology(initialMap, List.of(), List.of());
+    topology = new Topology(initialMap, List.of(), List.of(), Map.of());
   }
 
   public Epoch getEpoch() {

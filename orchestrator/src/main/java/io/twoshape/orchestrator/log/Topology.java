@@ -1,4 +1,5 @@
 package io.twoshape.orchestrator.log;
+import java.util.Map;
 
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
@@ -12,9 +13,10 @@ import java.util.Optional;
  *
  * @param drainingNodeIds nodes that must hold no replica
  * @param removedNodeIds nodes that leave the map once drained, or have left it
+ * @param shardWeights for each hot shard, how many shards it counts for when leaders are balanced
  */
 @Tag(8)
-public record Topology(ClusterMap map, List<Integer> drainingNodeIds, List<Integer> removedNodeIds)
+public record Topology(ClusterMap map, List<Integer> drainingNodeIds, List<Integer> removedNodeIds, Map<Integer, Integer> shardWeights)
     implements Change {
   public Optional<NodeInfo> findNode(int nodeId) {
     return map.nodes().stream().filter(node -> node.id() == nodeId).findFirst();

@@ -38,8 +38,7 @@ public final class NodeCommands {
     return new Topology(
         new ClusterMap(
             map.version() + 1, appendDistinct(map.nodes(), node), map.replicasA(), map.replicasB()),
-        topology.drainingNodeIds(),
-        topology.removedNodeIds());
+        topology.drainingNodeIds(), topology.removedNodeIds(), topology.shardWeights());
   }
 
   /** Repeating a removal succeeds, so that an interrupted command can still update cluster.json. */
@@ -58,8 +57,7 @@ public final class NodeCommands {
     }
     return new Topology(
         topology.map(),
-        topology.drainingNodeIds().stream().filter(id -> id != nodeId).toList(),
-        topology.removedNodeIds());
+        topology.drainingNodeIds().stream().filter(id -> id != nodeId).toList(), topology.removedNodeIds(), topology.shardWeights());
   }
 
   private static Topology drainNode(Topology topology, int nodeId, List<Integer> removedNodeIds) {
@@ -70,7 +68,7 @@ public final class NodeCommands {
                 () -> new CommandRefusedException("node " + nodeId + " is not in the cluster"));
     Topology drained =
         new Topology(
-            topology.map(), appendDistinct(topology.drainingNodeIds(), nodeId), removedNodeIds);
+            topology.map(), appendDistinct(topology.drainingNodeIds(), nodeId), removedNodeIds, topology.shardWeights());
     int requiredCount =
         node.role() == NodeInfo.Role.STORE ? topology.map().getReplicas(node.site(), 0).size() : 1;
     if (drained.getServingNodeIds(node.role(), node.site()).size() < requiredCount) {

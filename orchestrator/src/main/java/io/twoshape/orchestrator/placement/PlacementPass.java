@@ -81,19 +81,20 @@ final class PlacementPass {
   }
 
   /** Makes a less loaded replica the preferred leader wherever that narrows the difference. */
-  void balanceLeaders() {
-    Map<Integer, Integer> leaderCounts = new HashMap<>();
-    placement.forEach(replicas -> leaderCounts.merge(replicas.getFirst(), 1, Integer::sum));
+  void balanceLeaders(Map<Integer, Integer> shardWeights) {
+    Map<Integer, Integer> ledWeights = new HashMap<>();
+    for (int shard = 0; shard < placement.size(); shard++) {
+      ledWeights.merge(placement.get(shard).getFirst(), shardWeights.getOrDefault(shard, 1), Integer::sum);
+    }
     for (int shard : listHealthyShards()) {
       List<Integer> replicas = placement.get(shard);
+      int weight = shardWeights.getOrDefault(shard, 1);
       int leader = replicas.getFirst();
-      int successor =
-          Collections.min(
-              replicas, Comparator.comparingInt(id -> leaderCounts.getOrDefault(id, 0)));
-      if (leaderCounts.getOrDefault(leader, 0) - leaderCounts.getOrDefault(successor, 0) > 1) {
+      int successor = Collections.min(replicas, Comparator.comparingInt(id -> ledWeights.getOrDefault(id, 0)));
+      if (ledWeights.getOrDefault(leader, 0) - ledWeights.getOrDefault(successor, 0) > weight) {
         Collections.swap(replicas, 0, replicas.indexOf(successor));
-        leaderCounts.merge(leader, -1, Integer::sum);
-        leaderCounts.merge(successor, 1, Integer::sum);
+        ledWeights.merge(leader, -weight, Integer::sum);
+        ledWeights.merge(successor, weight, Integer::sum);
       }
     }
   }

@@ -49,9 +49,10 @@ public final class PlacementPlanner {
         topology.drainingNodeIds().stream()
             .filter(id -> topology.removedNodeIds().contains(id) && countRemainingReplicas(id) == 0)
             .toList();
-    List<List<Integer>> replicasA = planSite(Site.A);
-    List<List<Integer>> replicasB = planSite(Site.B);
-    if (departedIds.isEmpty()
+    // The standby uses the primary's weights, so it is balanced before a cutover.
+Map<Integer, Integer> weights = ShardWeights.computeWeights(topology, nodes, state.getEpoch().primarySite());
+List<List<Integer>> replicasA = planSite(Site.A, weights); List<List<Integer>> replicasB = planSite(Site.B, weights);
+if (departedIds.isEmpty() && weights.equals(topology.shardWeights())
         && replicasA.equals(map.replicasA())
         && replicasB.equals(map.replicasB())) {
       return Optional.empty();
@@ -61,8 +62,7 @@ public final class PlacementPlanner {
     return Optional.of(
         new Topology(
             new ClusterMap(map.version() + 1, remaining, replicasA, replicasB),
-            topology.drainingNodeIds().stream().filter(id -> !departedIds.contains(id)).toList(),
-            topology.removedNodeIds()));
+            topology.drainingNodeIds().stream().filter(id -> !departedIds.contains(id)).toList(), topology.removedNodeIds(), weights));
   }
 
   /** Describes for the history how {@code next} differs from the current map. */
@@ -112,7 +112,7 @@ public final class PlacementPlanner {
         .count();
   }
 
-  private List<List<Integer>> planSite(Site site) {
+  private List<List<Integer>> planSite(Site site, Map<Integer, Integer> shardWeights) {
     Topology topology = state.getTopology();
     List<Integer> servingIds = topology.getServingNodeIds(NodeInfo.Role.STORE, site);
     List<Integer> liveIds = servingIds.stream().filter(nodes::isLive).toList();
@@ -143,7 +143,7 @@ public final class PlacementPlanner {
     if (!pass.hasIncomingReplicas()) {
       balancingSites.remove(site);
     }
-    pass.balanceLeaders();
+    pass.balanceLeaders(shardWeights);
     return pass.getPlacement();
   }
 }

@@ -53,6 +53,9 @@ public final class ControlLink {
     List<ShapeUsage> getShapeUsage();
 
     TrafficTotals getTraffic();
+
+/** Returns the recent request rate of a shard that this node leads. */
+long sampleRequestsPerSecond(int shard);
   }
 
   private final NodeInfo self;

@@ -79,7 +79,7 @@ public sealed interface ControlMessage {
   record MapChange(MapDelta delta) implements ControlMessage {}
 
   /** One shard, as its leader sees it. */
-  record ShardReport(ShardStatus status, NodeDriver.ReplicaSet replicas) {}
+  record ShardReport(ShardStatus status, NodeDriver.ReplicaSet replicas, long requestsPerSecond) {}
 
   /**
    * The periodic part of a report.

@@ -137,8 +137,9 @@ final class LinkedCluster {
           .toList();
     }
 
-    @Override
-    public TrafficTotals getTraffic() {
+    @Override public long sampleRequestsPerSecond(int shard) { return 0; }
+
+@Override public TrafficTotals getTraffic() {
       return new TrafficTotals(
           List.of(new TrafficTotals.ShapeTraffic("orders", "v1", 2, 1, 0)),
           LatencyCounts.EMPTY,
