@@ -1,10 +1,10 @@
 package io.twoshape.orchestrator;
-import io.twoshape.core.driver.NodeDriver;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.NodeDriver;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandRequest;
@@ -67,7 +67,8 @@ class PlacementTest {
     assertThat(store.map.version()).isEqualTo(1);
   }
 
-  @Test void silenceOfHalfASiteReplacesNothing() {
+  @Test
+  void silenceOfHalfASiteReplacesNothing() {
     silenceNodes(21, 22);
     cluster.runForSeconds(10);
 
@@ -176,6 +177,13 @@ class PlacementTest {
         .toList();
   }
 
-private List<Long> countShardsLedWithShardZero() {
- return Stream.of(store.map.replicasA(), store.map.replicasB()).map(placement -> placement.stream().filter(replicas -> replicas.getFirst().equals(placement.getFirst().getFirst())).count()).toList(); }
+  private List<Long> countShardsLedWithShardZero() {
+    return Stream.of(store.map.replicasA(), store.map.replicasB())
+        .map(
+            placement ->
+                placement.stream()
+                    .filter(replicas -> replicas.getFirst().equals(placement.getFirst().getFirst()))
+                    .count())
+        .toList();
+  }
 }

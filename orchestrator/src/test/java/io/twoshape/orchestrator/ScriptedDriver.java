@@ -140,9 +140,13 @@ final class ScriptedDriver implements ShardDriver, NodeDriver {
 
   @Override
   public Duration getRequestDelay(int nodeId) {
-    return store.requestDelay; }
+    return store.requestDelay;
+  }
 
-@Override public long getRequestsPerSecond(Site site, int shard) { return store.requestRates.applyAsLong(shard); }
+  @Override
+  public long getRequestsPerSecond(Site site, int shard) {
+    return store.requestRates.applyAsLong(shard);
+  }
 
   @Override
   public List<NodeDriver.Recovery> getRecoveries(int nodeId) {

@@ -1,5 +1,4 @@
 package io.twoshape.orchestrator;
-import java.util.function.IntToLongFunction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -57,7 +57,8 @@ final class ScriptedStore {
   final Map<Integer, Long> deathNanosByNode = new HashMap<>();
   final List<Runnable> stepListeners = new ArrayList<>();
   ClusterMap map;
-  IntToLongFunction requestRates = _ -> 0; long controlTerm;
+  IntToLongFunction requestRates = _ -> 0;
+  long controlTerm;
   boolean linkCut;
   boolean reversePathBlocked;
   boolean workHeld;

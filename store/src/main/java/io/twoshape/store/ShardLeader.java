@@ -1,5 +1,4 @@
 package io.twoshape.store;
-import io.twoshape.store.serving.Call;
 
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.driver.ShardStatus;
@@ -14,6 +13,7 @@ import io.twoshape.store.replication.StreamEnd;
 import io.twoshape.store.replication.StreamMessage;
 import io.twoshape.store.replication.StreamReceiver;
 import io.twoshape.store.replication.StreamSender;
+import io.twoshape.store.serving.Call;
 import io.twoshape.store.serving.HeldRequests;
 import io.twoshape.store.serving.RequestGate;
 import io.twoshape.store.shard.LeaderLog;
@@ -36,7 +36,8 @@ final class ShardLeader {
   private final LeaderLog log;
   private final RequestGate requests;
   private final WorkCoordinator work;
-  private StreamEnd stream; private RequestRateMeter requestRate;
+  private StreamEnd stream;
+  private RequestRateMeter requestRate;
 
   ShardLeader(
       ShardContext shard,
@@ -52,7 +53,8 @@ final class ShardLeader {
     this.log = new LeaderLog(shard);
     this.requests = new RequestGate(shard, log, heldRequests);
     this.work = new WorkCoordinator(shard, log, worker);
-    this.stream = createStreamEnd(NodeInfo.NO_NODE); this.requestRate = new RequestRateMeter(shard.node().loop().nanoTime());
+    this.stream = createStreamEnd(NodeInfo.NO_NODE);
+    this.requestRate = new RequestRateMeter(shard.node().loop().nanoTime());
     LOG.info("leading shard {} in term {}", shard.index(), shard.group().getTerm());
   }
 
@@ -60,9 +62,14 @@ final class ShardLeader {
     return log;
   }
 
-  void handleCall(Call call) { requestRate.countRequest(); requests.handle(call); }
+  void handleCall(Call call) {
+    requestRate.countRequest();
+    requests.handle(call);
+  }
 
-long sampleRequestsPerSecond() { return requestRate.sampleRequestsPerSecond(shard.node().loop().nanoTime()); }
+  long sampleRequestsPerSecond() {
+    return requestRate.sampleRequestsPerSecond(shard.node().loop().nanoTime());
+  }
 
   WorkCoordinator getWork() {
     return work;
@@ -105,8 +112,8 @@ long sampleRequestsPerSecond() { return requestRate.sampleRequestsPerSecond(shar
     if (isCommittedPrimary() != (stream instanceof StreamSender)) {
       stream.close();
       stream = createStreamEnd(stream.getPeerId());
-// The rate of a standby says nothing about its load as primary.
-requestRate = new RequestRateMeter(shard.node().loop().nanoTime());
+      // The rate of a standby says nothing about its load as primary.
+      requestRate = new RequestRateMeter(shard.node().loop().nanoTime());
     }
     switch (stream) {
       case StreamSender sender -> sender.pump();

@@ -1,5 +1,4 @@
 package io.twoshape.store;
-import java.util.Objects;
 
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
@@ -27,6 +26,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -131,9 +131,13 @@ public final class StoreNode implements ControlLink.Node, NodeContext.Control {
 
   @Override
   public List<ShardStatus> getLeaderStatuses() {
-    return replicas.listLeaders().stream().map(ShardLeader::getStatus).toList(); }
+    return replicas.listLeaders().stream().map(ShardLeader::getStatus).toList();
+  }
 
-@Override public long sampleRequestsPerSecond(int shard) { return Objects.requireNonNull(replicas.findLeader(shard)).sampleRequestsPerSecond(); }
+  @Override
+  public long sampleRequestsPerSecond(int shard) {
+    return Objects.requireNonNull(replicas.findLeader(shard)).sampleRequestsPerSecond();
+  }
 
   @Override
   public List<GroupStatus> getGroupStatuses() {

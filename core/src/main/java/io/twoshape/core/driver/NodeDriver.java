@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Places replicas and observes nodes. Observations exist only during a {@link ShardDriver} term.
  */
 public interface NodeDriver {
- long RATE_UNKNOWN = -1;
+  long RATE_UNKNOWN = -1;
 
   /**
    * A shard's replicas at one site, as its leader sees them.
@@ -51,7 +51,7 @@ public interface NodeDriver {
   @Nullable ReplicaSet getReplicaSet(Site site, int shard);
 
   /** Returns the shard's recent request rate, or {@link #RATE_UNKNOWN}. */
-long getRequestsPerSecond(Site site, int shard);
+  long getRequestsPerSecond(Site site, int shard);
 
-List<Recovery> getRecoveries(int nodeId);
+  List<Recovery> getRecoveries(int nodeId);
 }

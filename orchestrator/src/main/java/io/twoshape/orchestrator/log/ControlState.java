@@ -1,5 +1,4 @@
 package io.twoshape.orchestrator.log;
-import java.util.Map;
 
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.epoch.Epoch;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The committed control state. Only {@link ControlLog} changes it. */

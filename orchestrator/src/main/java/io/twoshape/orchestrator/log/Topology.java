@@ -1,11 +1,11 @@
 package io.twoshape.orchestrator.log;
-import java.util.Map;
 
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.codec.Tag;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -16,7 +16,11 @@ import java.util.Optional;
  * @param shardWeights for each hot shard, how many shards it counts for when leaders are balanced
  */
 @Tag(8)
-public record Topology(ClusterMap map, List<Integer> drainingNodeIds, List<Integer> removedNodeIds, Map<Integer, Integer> shardWeights)
+public record Topology(
+    ClusterMap map,
+    List<Integer> drainingNodeIds,
+    List<Integer> removedNodeIds,
+    Map<Integer, Integer> shardWeights)
     implements Change {
   public Optional<NodeInfo> findNode(int nodeId) {
     return map.nodes().stream().filter(node -> node.id() == nodeId).findFirst();

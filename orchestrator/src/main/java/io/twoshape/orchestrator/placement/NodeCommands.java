@@ -38,7 +38,9 @@ public final class NodeCommands {
     return new Topology(
         new ClusterMap(
             map.version() + 1, appendDistinct(map.nodes(), node), map.replicasA(), map.replicasB()),
-        topology.drainingNodeIds(), topology.removedNodeIds(), topology.shardWeights());
+        topology.drainingNodeIds(),
+        topology.removedNodeIds(),
+        topology.shardWeights());
   }
 
   /** Repeating a removal succeeds, so that an interrupted command can still update cluster.json. */
@@ -57,7 +59,9 @@ public final class NodeCommands {
     }
     return new Topology(
         topology.map(),
-        topology.drainingNodeIds().stream().filter(id -> id != nodeId).toList(), topology.removedNodeIds(), topology.shardWeights());
+        topology.drainingNodeIds().stream().filter(id -> id != nodeId).toList(),
+        topology.removedNodeIds(),
+        topology.shardWeights());
   }
 
   private static Topology drainNode(Topology topology, int nodeId, List<Integer> removedNodeIds) {
@@ -68,7 +72,10 @@ public final class NodeCommands {
                 () -> new CommandRefusedException("node " + nodeId + " is not in the cluster"));
     Topology drained =
         new Topology(
-            topology.map(), appendDistinct(topology.drainingNodeIds(), nodeId), removedNodeIds, topology.shardWeights());
+            topology.map(),
+            appendDistinct(topology.drainingNodeIds(), nodeId),
+            removedNodeIds,
+            topology.shardWeights());
     int requiredCount =
         node.role() == NodeInfo.Role.STORE ? topology.map().getReplicas(node.site(), 0).size() : 1;
     if (drained.getServingNodeIds(node.role(), node.site()).size() < requiredCount) {

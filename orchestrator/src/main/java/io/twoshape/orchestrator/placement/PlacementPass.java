@@ -84,13 +84,15 @@ final class PlacementPass {
   void balanceLeaders(Map<Integer, Integer> shardWeights) {
     Map<Integer, Integer> ledWeights = new HashMap<>();
     for (int shard = 0; shard < placement.size(); shard++) {
-      ledWeights.merge(placement.get(shard).getFirst(), shardWeights.getOrDefault(shard, 1), Integer::sum);
+      ledWeights.merge(
+          placement.get(shard).getFirst(), shardWeights.getOrDefault(shard, 1), Integer::sum);
     }
     for (int shard : listHealthyShards()) {
       List<Integer> replicas = placement.get(shard);
       int weight = shardWeights.getOrDefault(shard, 1);
       int leader = replicas.getFirst();
-      int successor = Collections.min(replicas, Comparator.comparingInt(id -> ledWeights.getOrDefault(id, 0)));
+      int successor =
+          Collections.min(replicas, Comparator.comparingInt(id -> ledWeights.getOrDefault(id, 0)));
       if (ledWeights.getOrDefault(leader, 0) - ledWeights.getOrDefault(successor, 0) > weight) {
         Collections.swap(replicas, 0, replicas.indexOf(successor));
         ledWeights.merge(leader, -weight, Integer::sum);

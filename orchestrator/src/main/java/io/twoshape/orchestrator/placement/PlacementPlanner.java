@@ -50,9 +50,12 @@ public final class PlacementPlanner {
             .filter(id -> topology.removedNodeIds().contains(id) && countRemainingReplicas(id) == 0)
             .toList();
     // The standby uses the primary's weights, so it is balanced before a cutover.
-Map<Integer, Integer> weights = ShardWeights.computeWeights(topology, nodes, state.getEpoch().primarySite());
-List<List<Integer>> replicasA = planSite(Site.A, weights); List<List<Integer>> replicasB = planSite(Site.B, weights);
-if (departedIds.isEmpty() && weights.equals(topology.shardWeights())
+    Map<Integer, Integer> weights =
+        ShardWeights.computeWeights(topology, nodes, state.getEpoch().primarySite());
+    List<List<Integer>> replicasA = planSite(Site.A, weights);
+    List<List<Integer>> replicasB = planSite(Site.B, weights);
+    if (departedIds.isEmpty()
+        && weights.equals(topology.shardWeights())
         && replicasA.equals(map.replicasA())
         && replicasB.equals(map.replicasB())) {
       return Optional.empty();
@@ -62,7 +65,9 @@ if (departedIds.isEmpty() && weights.equals(topology.shardWeights())
     return Optional.of(
         new Topology(
             new ClusterMap(map.version() + 1, remaining, replicasA, replicasB),
-            topology.drainingNodeIds().stream().filter(id -> !departedIds.contains(id)).toList(), topology.removedNodeIds(), weights));
+            topology.drainingNodeIds().stream().filter(id -> !departedIds.contains(id)).toList(),
+            topology.removedNodeIds(),
+            weights));
   }
 
   /** Describes for the history how {@code next} differs from the current map. */

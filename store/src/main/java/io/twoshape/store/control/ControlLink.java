@@ -54,8 +54,8 @@ public final class ControlLink {
 
     TrafficTotals getTraffic();
 
-/** Returns the recent request rate of a shard that this node leads. */
-long sampleRequestsPerSecond(int shard);
+    /** Returns the recent request rate of a shard that this node leads. */
+    long sampleRequestsPerSecond(int shard);
   }
 
   private final NodeInfo self;

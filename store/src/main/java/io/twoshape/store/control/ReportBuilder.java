@@ -67,7 +67,8 @@ final class ReportBuilder {
             new ShardReport(
                 status,
                 new NodeDriver.ReplicaSet(
-                    members.voters(), members.learners(), group.healthyMembers()), node.sampleRequestsPerSecond(status.shard())));
+                    members.voters(), members.learners(), group.healthyMembers()),
+                node.sampleRequestsPerSecond(status.shard())));
       }
     }
     return reports;

@@ -103,9 +103,16 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
     return getReports().findRecentReport(site, shard).map(ShardReport::replicas).orElse(null);
   }
 
-  @Override public long getRequestsPerSecond(Site site, int shard) { return getReports().findRecentReport(site, shard).map(ShardReport::requestsPerSecond).orElse(RATE_UNKNOWN); }
+  @Override
+  public long getRequestsPerSecond(Site site, int shard) {
+    return getReports()
+        .findRecentReport(site, shard)
+        .map(ShardReport::requestsPerSecond)
+        .orElse(RATE_UNKNOWN);
+  }
 
-@Override public void refreshStatuses(Runnable onRefreshed) {
+  @Override
+  public void refreshStatuses(Runnable onRefreshed) {
     loop.collectGarbageIfDue(() -> {});
     getReports()
         .awaitRefresh(getTerm().orders().requestRefresh(), map.getShardCount(), onRefreshed);

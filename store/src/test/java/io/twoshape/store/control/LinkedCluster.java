@@ -137,9 +137,13 @@ final class LinkedCluster {
           .toList();
     }
 
-    @Override public long sampleRequestsPerSecond(int shard) { return 0; }
+    @Override
+    public long sampleRequestsPerSecond(int shard) {
+      return 0;
+    }
 
-@Override public TrafficTotals getTraffic() {
+    @Override
+    public TrafficTotals getTraffic() {
       return new TrafficTotals(
           List.of(new TrafficTotals.ShapeTraffic("orders", "v1", 2, 1, 0)),
           LatencyCounts.EMPTY,
