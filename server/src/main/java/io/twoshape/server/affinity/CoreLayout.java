@@ -8,6 +8,8 @@ import io.twoshape.server.disk.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,8 +30,8 @@ import org.slf4j.LoggerFactory;
  * Turn it on where the cluster has its cores to itself. See journal/background-pacing.md.
  *
  * @param loopCores the core of each store node's event loop, by node
- * @param sharedCores for the other threads that requests wait for
- * @param backgroundCores for rewrites, verification and site copies
+ * @param sharedCores for the nodes' other threads
+ * @param backgroundCores the shared cores that rewrites, verification and site copies may use
  * @param clientCores left to the clients of a local cluster
  */
 public record CoreLayout(
@@ -65,25 +67,27 @@ public record CoreLayout(
     return layout;
   }
 
-  /** Returns empty if {@code cores} are too few. */
+  /** Returns empty if {@code allowedCores} are too few. */
   static Optional<CoreLayout> divideCores(
-      List<Integer> cores, List<NodeInfo> storeNodes, boolean hasClients) {
+      List<Integer> allowedCores, List<NodeInfo> storeNodes, boolean hasClients) {
+    // Device interrupts often go to the first or the last core, so both are shared ones.
+    List<Integer> cores = new ArrayList<>(allowedCores);
+    Collections.rotate(cores, -1);
     int loopEnd = storeNodes.size();
-    int backgroundEnd =
-        cores.size() - (hasClients ? Math.round(cores.size() * CLIENT_FRACTION) : 0);
-    int sharedEnd = backgroundEnd - cores.size() / CORES_PER_BACKGROUND_CORE;
-    if (sharedEnd <= loopEnd) {
+    int clientEnd = loopEnd + (hasClients ? Math.round(cores.size() * CLIENT_FRACTION) : 0);
+    int backgroundEnd = clientEnd + cores.size() / CORES_PER_BACKGROUND_CORE;
+    if (backgroundEnd >= cores.size()) {
       return Optional.empty();
     }
     Map<NodeInfo, Integer> loopCores = new LinkedHashMap<>();
     storeNodes.forEach(node -> loopCores.put(node, cores.get(loopCores.size())));
-    List<Integer> sharedCores = cores.subList(loopEnd, sharedEnd);
+    List<Integer> sharedCores = cores.subList(clientEnd, cores.size());
     return Optional.of(
         new CoreLayout(
             loopCores,
             sharedCores,
-            sharedEnd == backgroundEnd ? sharedCores : cores.subList(sharedEnd, backgroundEnd),
-            cores.subList(backgroundEnd, cores.size())));
+            clientEnd == backgroundEnd ? sharedCores : cores.subList(clientEnd, backgroundEnd),
+            cores.subList(loopEnd, clientEnd)));
   }
 
   /**
@@ -120,7 +124,6 @@ public record CoreLayout(
           case CLIENT_IO -> Stream.of(sharedCores, otherSiteCores);
           case COLLECTOR -> Stream.of(ownCores, sharedCores, otherSiteCores);
           case BACKGROUND -> Stream.of(backgroundCores);
-          case COMPILER -> Stream.of(backgroundCores, sharedCores);
           case OTHER -> Stream.of(sharedCores);
         };
     return groups.flatMap(List::stream).collect(Collectors.toCollection(TreeSet::new));

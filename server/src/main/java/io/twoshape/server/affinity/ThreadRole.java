@@ -10,7 +10,6 @@ enum ThreadRole {
   /** Runs while the node's other threads are stopped. */
   COLLECTOR("GC Thread|VM Thread"),
   BACKGROUND("node-background|node-copy"),
-  COMPILER("C[12] Compiler"),
   OTHER("");
 
   private final Pattern namePrefix;

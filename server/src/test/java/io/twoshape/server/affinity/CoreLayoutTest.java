@@ -48,8 +48,8 @@ final class CoreLayoutTest {
     NodeInfo node = NODES.getFirst();
     CoreLayout layout =
         CoreLayout.divideCores(listCores(8, 12), List.of(node), false).orElseThrow();
-    assertThat(layout.selectCores(node, ThreadRole.EVENT_LOOP)).containsExactly(8);
-    assertThat(layout.selectCores(node, ThreadRole.BACKGROUND)).containsExactly(9, 10, 11);
+    assertThat(layout.selectCores(node, ThreadRole.EVENT_LOOP)).containsExactly(9);
+    assertThat(layout.selectCores(node, ThreadRole.BACKGROUND)).containsExactly(8, 10, 11);
   }
 
   @Test

@@ -12,11 +12,12 @@ public final class CopyRateLimiter {
    * About what one thread's rewrites yield for the shards that a node leads, after compression, so
    * the copies last as long as the rewrites do.
    */
-  private static final double BYTES_PER_THREAD_SECOND = 25e6;
+  private static final double BYTES_PER_THREAD_SECOND = 24e6;
 
   private final LongSupplier clock;
   private final LatencyGovernor governor;
   private long nextChunkNanos;
+  private long intervalNanos;
 
   public CopyRateLimiter(LongSupplier clock, LatencyGovernor governor) {
     this.clock = clock;
@@ -33,7 +34,16 @@ public final class CopyRateLimiter {
     long nowNanos = clock.getAsLong();
     long delayNanos = Math.max(0, nextChunkNanos - nowNanos);
     double seconds = byteCount / (BYTES_PER_THREAD_SECOND * governor.getThreadShare());
-    nextChunkNanos = nowNanos + delayNanos + (long) (seconds * 1e9);
+    intervalNanos = (long) (seconds * 1e9);
+    nextChunkNanos = nowNanos + delayNanos + intervalNanos;
     return Duration.ofNanos(delayNanos);
+  }
+
+  /**
+   * Returns whether copies reach at least half of a limited rate, so CPU time is scarcer than the
+   * link.
+   */
+  public boolean isBottleneck() {
+    return clock.getAsLong() - nextChunkNanos < intervalNanos;
   }
 }

@@ -5,15 +5,14 @@ import java.util.function.LongSupplier;
 
 /**
  * The fraction of the time that each of a node's background steps runs. A step sleeps after every
- * short slice, so its load on the cores and the disk is even, and a thread that wakes on its core
- * waits for one slice at most.
+ * short slice, so its load on the cores and the disk is even.
  */
 public final class DutyCycle {
-  /** A sleep and its wake-up cost a few percent of this. */
-  private static final long SLICE_NANOS = 500_000;
+  /** A sleep and its wake-up cost about 1% of this. */
+  private static final long SLICE_NANOS = 4_000_000;
 
   /** Bounds the sleep that follows a stall, such as a garbage collection. */
-  private static final long SLEEP_NANOS_MAX = 10_000_000;
+  private static final long SLEEP_NANOS_MAX = 20_000_000;
 
   private static final int ROWS_PER_CLOCK_READ = 32;
 

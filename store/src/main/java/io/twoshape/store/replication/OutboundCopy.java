@@ -4,6 +4,7 @@ import io.twoshape.core.driver.WorkOrder;
 import io.twoshape.raft.FileTransfer;
 import io.twoshape.store.shard.NodeContext;
 import io.twoshape.store.shard.ShardContext;
+import io.twoshape.store.storage.CopyCompression;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -80,7 +81,7 @@ final class OutboundCopy {
                   CopyHeader.TRANSFER_KIND,
                   header,
                   new DelayedChunkSource(
-                      shard.state().getStorage().exportCompressedCopy(),
+                      shard.state().getStorage().exportCompressedCopy(this::selectCompression),
                       node.loop(),
                       this::reserveChunk),
                   this::onTransferDone);
@@ -178,6 +179,10 @@ final class OutboundCopy {
     stage = Stage.WAITING;
     delay = newDelay;
     waitingSinceNanos = node.loop().nanoTime();
+  }
+
+  private CopyCompression selectCompression() {
+    return services.copyRate().isBottleneck() ? CopyCompression.FAST : CopyCompression.COMPACT;
   }
 
   private Duration reserveChunk(int byteCount) {

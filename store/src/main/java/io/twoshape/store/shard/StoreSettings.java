@@ -18,20 +18,13 @@ public record StoreSettings(
     int rewriteRowCountMax,
     int backgroundTaskCount,
     double backgroundShareMin) {
-  /** Lets a migration finish on a node that is always busy (journal/background-pacing.md). */
-  private static final double BACKGROUND_SHARE_PER_CORE = 0.22;
-
   public static final StoreSettings DEFAULTS = forHardware(2L << 30, 4, 4);
 
   /** {@code ownCoreCount} is below {@code processorCount} if other nodes share the machine. */
   public static StoreSettings forHardware(long heapBytes, int processorCount, double ownCoreCount) {
     int taskCount = Math.clamp(processorCount - 1, 1, 3);
-    return new StoreSettings(
-        heapBytes / 4,
-        4 << 20,
-        256 << 10,
-        25_000,
-        taskCount,
-        Math.clamp(BACKGROUND_SHARE_PER_CORE * ownCoreCount, BACKGROUND_SHARE_PER_CORE, taskCount));
+    // Lets a migration finish on a node that is always busy (journal/background-pacing.md).
+    double shareMin = Math.clamp(ownCoreCount, 1, 3) / 3;
+    return new StoreSettings(heapBytes / 4, 4 << 20, 256 << 10, 25_000, taskCount, shareMin);
   }
 }

@@ -5,7 +5,8 @@ import io.twoshape.core.codec.ByteSlice;
 
 /** Applies Zstandard to the chunks of one copy. Each result is valid until the next call. */
 public final class ChunkCompressor {
-  private static final int LEVEL = 1;
+  private static final int FAST_LEVEL = -1;
+  private static final int COMPACT_LEVEL = 1;
 
   private byte[] buffer = new byte[0];
 
@@ -13,10 +14,18 @@ public final class ChunkCompressor {
 
   /** Links the native library, which would otherwise compete with requests just after expand. */
   public static void preloadLibrary() {
-    var _ = new ChunkCompressor().compress(ByteSlice.of(new byte[1]));
+    var _ = new ChunkCompressor().compress(ByteSlice.of(new byte[1]), COMPACT_LEVEL);
   }
 
-  CopyChunk.CompressedData compress(ByteSlice content) {
+  CopyChunk createChunk(ByteSlice content, CopyCompression compression) {
+    return switch (compression) {
+      case NONE -> new CopyChunk.Data(content);
+      case FAST -> compress(content, FAST_LEVEL);
+      case COMPACT -> compress(content, COMPACT_LEVEL);
+    };
+  }
+
+  private CopyChunk compress(ByteSlice content, int level) {
     reserveBuffer(Math.toIntExact(Zstd.compressBound(content.getLength())));
     long length =
         Zstd.compressByteArray(
@@ -26,7 +35,7 @@ public final class ChunkCompressor {
             content.getArray(),
             content.getOffset(),
             content.getLength(),
-            LEVEL);
+            level);
     return new CopyChunk.CompressedData(content.getLength(), sliceBuffer(length));
   }
 

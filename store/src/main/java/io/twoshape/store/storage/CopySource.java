@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class CopySource implements ChunkSource {
 
   private final List<TableLayout> layouts;
-  private final boolean compressed;
+  private final Supplier<CopyCompression> nextCompression;
   private final GenerationRegistry registry;
   private final SerialWorker worker;
   private final Deque<Generation> remaining;
@@ -28,10 +29,10 @@ final class CopySource implements ChunkSource {
 
   CopySource(
       List<TableLayout> layouts,
-      boolean compressed,
+      Supplier<CopyCompression> nextCompression,
       GenerationRegistry registry,
       SerialWorker worker) {
-    this.compressed = compressed;
+    this.nextCompression = nextCompression;
     this.layouts = layouts;
     this.registry = registry;
     this.worker = worker;
@@ -40,7 +41,8 @@ final class CopySource implements ChunkSource {
 
   @Override
   public void readNext(Consumer<Optional<byte[]>> onChunk) {
-    worker.run(() -> Optional.ofNullable(readChunk()).map(this::encodeChunk), onChunk);
+    CopyCompression compression = nextCompression.get();
+    worker.run(() -> Optional.ofNullable(readChunk(compression)).map(this::encodeChunk), onChunk);
   }
 
   @Override
@@ -48,7 +50,7 @@ final class CopySource implements ChunkSource {
     worker.close(this::closeExport, () -> registry.release(TableLayout.listGenerations(layouts)));
   }
 
-  private @Nullable CopyChunk readChunk() {
+  private @Nullable CopyChunk readChunk(CopyCompression compression) {
     if (!layoutsSent) {
       layoutsSent = true;
       return new CopyChunk.Layouts(layouts);
@@ -61,7 +63,7 @@ final class CopySource implements ChunkSource {
     }
     ByteSlice content = export.readChunk();
     if (content != null) {
-      return compressed ? compressor.compress(content) : new CopyChunk.Data(content);
+      return compressor.createChunk(content, compression);
     }
     closeExport();
     return new CopyChunk.EndOfGeneration();

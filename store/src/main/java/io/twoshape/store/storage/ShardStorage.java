@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -126,12 +127,15 @@ public final class ShardStorage {
 
   public ChunkSource exportCopy() {
     return new CopySource(
-        listLayouts(), false, registry, new SerialWorker(loop, EventLoop.Pool.STORAGE));
+        listLayouts(),
+        () -> CopyCompression.NONE,
+        registry,
+        new SerialWorker(loop, EventLoop.Pool.STORAGE));
   }
 
   /** As {@link #exportCopy}, trading CPU time for link bandwidth. */
-  public ChunkSource exportCompressedCopy() {
-    return new CopySource(listLayouts(), true, registry, createSiteCopyWorker());
+  public ChunkSource exportCompressedCopy(Supplier<CopyCompression> nextCompression) {
+    return new CopySource(listLayouts(), nextCompression, registry, createSiteCopyWorker());
   }
 
   /**
@@ -177,7 +181,7 @@ public final class ShardStorage {
     List<TableLayout> layouts = manifest.getDurable().stagedCopies().get(position);
     return layouts == null
         ? null
-        : new CopySource(layouts, false, registry, createSiteCopyWorker());
+        : new CopySource(layouts, () -> CopyCompression.NONE, registry, createSiteCopyWorker());
   }
 
   /**

@@ -21,6 +21,15 @@ final class CopyRateLimiterTest {
   }
 
   @Test
+  void isNotTheBottleneckOnASlowLink() {
+    CopyRateLimiter limiter = new CopyRateLimiter(() -> nowNanos, new LatencyGovernor(0.5, 3));
+    limiter.reserveChunk(CHUNK_BYTES);
+    assertThat(limiter.isBottleneck()).isTrue();
+    nowNanos += Duration.ofSeconds(1).toNanos();
+    assertThat(limiter.isBottleneck()).isFalse();
+  }
+
+  @Test
   void delaysNothingAtTheFullThreadShare() {
     CopyRateLimiter limiter = new CopyRateLimiter(() -> nowNanos, new LatencyGovernor(3, 3));
     assertThat(limiter.reserveChunk(CHUNK_BYTES)).isZero();

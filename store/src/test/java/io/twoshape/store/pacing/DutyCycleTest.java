@@ -26,9 +26,9 @@ final class DutyCycleTest {
   void runningStepGetsItsPartOfTheShareInShortSlices(
       double threadShare, int stepCount, double expectedFraction) {
     dutyCycle.divideShare(threadShare, stepCount);
-    processRows(100_000, 1000);
-    assertThat(1e8 / (double) nowNanos).isCloseTo(expectedFraction, within(0.01));
-    assertThat(sleepNanos).allMatch(nanos -> nanos < 5_000_000);
+    processRows(1_000_000, 1000);
+    assertThat(1e9 / (double) nowNanos).isCloseTo(expectedFraction, within(0.01));
+    assertThat(sleepNanos).allMatch(nanos -> nanos < 15_000_000);
   }
 
   @Test
@@ -36,7 +36,7 @@ final class DutyCycleTest {
     dutyCycle.divideShare(0.25, 1);
     nowNanos += 5_000_000_000L;
     processRows(100, 1000);
-    assertThat(sleepNanos).containsExactly(10_000_000L);
+    assertThat(sleepNanos).containsExactly(20_000_000L);
   }
 
   private void processRows(int rowCount, long nanosPerRow) {
