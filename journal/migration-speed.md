@@ -83,4 +83,4 @@ For the first, we changed the background threads' policy every second or two wit
 
 `SCHED_IDLE` wins there, but at full load its threads starved behind saturated event loops. Four collections waited 115-218 ms for a safepoint, and
 standby leaders changed. A version that returned to normal threads when `/proc/stat` showed no spare core was dropped, since that run had idle cores all along.
-The policy is therefore off by default, behind `-Dtwoshape.idlePriority=true`.
+The policy was therefore off by default, and was later removed. [background-pacing](background-pacing.md) continues this entry, and replaces its pacing and its relay.

@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
  * The division of one machine's cores, which each of its processes computes alike.
  *
  * <p>On a nearly saturated machine, Linux queues a waking thread behind another although cores are
- * idle. Pinning avoids that, and lowers request latency during a migration to about a third. It is
- * off by default, because two clusters or containers on one machine would choose the same cores.
+ * idle. Pinning avoids that, and lowers request latency during a migration by a third or more. It
+ * is off by default, because two clusters or containers on one machine would choose the same cores.
  * Turn it on where the cluster has its cores to itself. See journal/background-pacing.md.
  *
  * @param loopCores the core of each store node's event loop, by node
@@ -41,7 +41,8 @@ public record CoreLayout(
     List<Integer> clientCores) {
   private static final Logger LOG = LoggerFactory.getLogger(CoreLayout.class);
   private static final float CLIENT_FRACTION = 1 / 3f;
-  private static final int CORES_PER_BACKGROUND_CORE = 8;
+  private static final int CORES_PER_BACKGROUND_CORE = 5;
+  private static final int BACKGROUND_CORE_COUNT_MIN = 3;
 
   /**
    * Returns the layout of this machine, which is {@code host}, or empty if no thread is to be
@@ -75,18 +76,18 @@ public record CoreLayout(
     Collections.rotate(cores, -1);
     int loopEnd = storeNodes.size();
     int clientEnd = loopEnd + (hasClients ? Math.round(cores.size() * CLIENT_FRACTION) : 0);
-    int backgroundEnd = clientEnd + cores.size() / CORES_PER_BACKGROUND_CORE;
-    if (backgroundEnd >= cores.size()) {
+    int backgroundEnd =
+        clientEnd + Math.max(BACKGROUND_CORE_COUNT_MIN, cores.size() / CORES_PER_BACKGROUND_CORE);
+    if (backgroundEnd > cores.size()) {
       return Optional.empty();
     }
     Map<NodeInfo, Integer> loopCores = new LinkedHashMap<>();
     storeNodes.forEach(node -> loopCores.put(node, cores.get(loopCores.size())));
-    List<Integer> sharedCores = cores.subList(clientEnd, cores.size());
     return Optional.of(
         new CoreLayout(
             loopCores,
-            sharedCores,
-            clientEnd == backgroundEnd ? sharedCores : cores.subList(clientEnd, backgroundEnd),
+            cores.subList(clientEnd, cores.size()),
+            cores.subList(clientEnd, backgroundEnd),
             cores.subList(loopEnd, clientEnd)));
   }
 

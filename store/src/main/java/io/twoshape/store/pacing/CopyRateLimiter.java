@@ -8,11 +8,8 @@ import java.util.function.LongSupplier;
  * chunk as it arrives, so this paces their work too.
  */
 public final class CopyRateLimiter {
-  /**
-   * About what one thread's rewrites yield for the shards that a node leads, after compression, so
-   * the copies last as long as the rewrites do.
-   */
-  private static final double BYTES_PER_THREAD_SECOND = 24e6;
+  /** Makes a busy node's copies last about as long as its rewrites do. */
+  private static final double BYTES_PER_THREAD_SECOND = 16e6;
 
   private final LongSupplier clock;
   private final LatencyGovernor governor;

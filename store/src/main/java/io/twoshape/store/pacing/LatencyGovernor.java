@@ -10,6 +10,10 @@ public final class LatencyGovernor {
   private static final double LATENCY_FACTOR_MAX = 1.5;
 
   private static final double LATENCY_MARGIN_NANOS = 2_000_000;
+
+  /** Latency this many times the limit means that requests queue, and halves the minimum share. */
+  private static final double OVERLOAD_FACTOR = 4;
+
   private static final double INCREASE_MAX = 0.3;
   private static final double DECREASE_FRACTION_MAX = 0.3;
   private static final double BASELINE_WEIGHT = 0.05;
@@ -57,6 +61,9 @@ public final class LatencyGovernor {
         headroom > 0
             ? INCREASE_MAX * headroom * headroom
             : DECREASE_FRACTION_MAX * headroom * threadShare;
-    threadShare = Math.clamp(threadShare + change, threadShareMin, threadCountMax);
+    boolean overloaded = latencyNanos > OVERLOAD_FACTOR * limitNanos;
+    threadShare =
+        Math.clamp(
+            threadShare + change, overloaded ? threadShareMin / 2 : threadShareMin, threadCountMax);
   }
 }

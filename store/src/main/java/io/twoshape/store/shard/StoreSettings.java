@@ -9,7 +9,7 @@ package io.twoshape.store.shard;
  * @param commandBytesMax the size at which a log entry or a replication batch takes no more changes
  * @param rewriteRowCountMax the rows in one backfill or purge step
  * @param backgroundTaskCount the rewrite and verification steps that run at once
- * @param backgroundShareMin the threads' worth of those steps that runs whatever the latency
+ * @param backgroundShareMin the threads' worth of those steps that runs although latency has risen
  */
 public record StoreSettings(
     long retainedChangeBytesMax,
@@ -24,7 +24,7 @@ public record StoreSettings(
   public static StoreSettings forHardware(long heapBytes, int processorCount, double ownCoreCount) {
     int taskCount = Math.clamp(processorCount - 1, 1, 3);
     // Lets a migration finish on a node that is always busy (journal/background-pacing.md).
-    double shareMin = Math.clamp(ownCoreCount, 1, 3) / 3;
+    double shareMin = Math.clamp(ownCoreCount, 1, Math.min(2, taskCount)) / 2;
     return new StoreSettings(heapBytes / 4, 4 << 20, 256 << 10, 25_000, taskCount, shareMin);
   }
 }

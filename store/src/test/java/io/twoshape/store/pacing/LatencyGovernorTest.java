@@ -44,6 +44,14 @@ final class LatencyGovernorTest {
   }
 
   @Test
+  void halvesItsMinimumOnlyWhileOverloaded() {
+    addSamples(10, 20 * BASELINE_NANOS, true);
+    assertThat(governor.getThreadShare()).isEqualTo(0.2);
+    addSamples(1, 3 * BASELINE_NANOS, true);
+    assertThat(governor.getThreadShare()).isEqualTo(0.4);
+  }
+
+  @Test
   void keepsMostOfItsShareAfterOneStall() {
     addSamples(60, BASELINE_NANOS, true);
     addSamples(1, 100 * BASELINE_NANOS, true);
