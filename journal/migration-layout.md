@@ -43,6 +43,7 @@ replica's log, and 429 to the link after Zstandard level 1. For 50 million rows 
 new columns would be about 70 bytes per row, but each replica would then read the row to merge them.
 
 Generations stay. Their costs are a second copy on disk of the shards being rewritten, and translation on read ahead of the cursor.
+Purge later took over the part of separate stores that deletes files: see [purge-by-deletion.md](purge-by-deletion.md).
 
 ## Copy order and pacing: a real cluster under traffic
 

@@ -74,13 +74,57 @@ Recycling conflicts with purge, because a spare file still holds the old column.
 
 ## Smaller decisions
 
-- **`pread`, not `mmap`.** In C, a random read cost 1.1-1.4 µs against 0.4-0.6. But mapped pages count as resident memory, a page fault delays safepoints, and an I/O error is a signal.
+- **`pread`, not `mmap`** ([reversed later](#cheaper-gets)). In C, a random read cost 1.1-1.4 µs against 0.4-0.6. But mapped pages count as resident memory, a page fault delays safepoints, and an I/O error is a signal.
 - **No record cache.** Rows that were written recently are in the memtable, and the page cache holds the rest.
 - **A hash index per section, and a checksum per row.** It takes 5.3 bytes per row, four times a Bloom filter, but a get reads no other row. Indexes are evictable.
 - **Aligned 1 MiB writes, flatter sections and memtable prefetching** went in together: in single runs, gets went from 4.1 to 3.8 µs and puts from 5.2 to 4.6, which is within the noise.
 - **A checksum per section for scans, word-wise key comparison, and skipping replaced memtable entries** also went in together: a scan went from 0.29 to 0.13 µs in one pair of runs.
   Reusing write buffers, in the same commit, removed the node's largest source of garbage during a rewrite.
-- **Not built: storing the old column in a file of its own**, so that purge deletes files. It would save about half of a migration's bytes, but doubles uncached reads until then.
+- **Storing the old column in a file of its own** came later: see [purge-by-deletion.md](purge-by-deletion.md).
+
+## Cheaper gets
+
+With companion files, storage took 38% of a primary node's loop, and `pread` 14%. Most of the rest was cache misses. Commit 4472aac made two changes.
+Each was measured alone, in three pairs of concurrent runs, in µs:
+
+| Change | Operation | Before | After |
+| --- | --- | --- | --- |
+| Map the run files that serve reads | Get | 2.6, 2.1, 3.1 | 1.3, 1.8, 1.5 |
+| | Get with a companion | 3.9, 4.2, 5.8 | 2.9, 2.8, 3.2 |
+| Memtables in 4 MiB heap arrays on huge pages, instead of 64 KiB direct buffers | Put | 0.94, 1.18, 1.11 | 0.98, 0.90, 0.69 |
+| | Get from a memtable | 1.18, 1.60, 1.42 | 1.11, 1.08, 0.85 |
+
+Both together were measured once, with two clusters side by side on 16 cores each: 3 million backfilled rows, 124,000 requests/s, and half of the clients in each shape.
+CPU seconds of the three primary nodes in 18 s:
+
+| | Before | After |
+| --- | --- | --- |
+| Loops: reading run files | 5.7 | 2.9 |
+| Loops: all storage | 15.4 | 10.5 |
+| Loops: everything | 40.6 | 38.2 |
+| Flush and compaction | 4.1 | 3.3 |
+| Peak resident memory, MiB | 2,240 | 2,502 |
+
+Only half of the storage saving shows in the loops' total, and the cause was not traced. Remembering the last table in `ShardStorage.getTable` gained little, 0.51 to 0.44 s.
+
+- Mapped pages count as resident memory. A fixed share of the cap would have come from indexes, which cover 70 times as many rows per byte.
+  So mappings use the heap budget that the JVM has not committed, and are dropped when the heap grows into it.
+- Prefetch threads still use `pread`, because a page fault that waits for the disk delays safepoints.
+- A row cache was not built. Hot rows are written too, so most are in the memtable, and uniform keys would need as much memory as the mapping, plus a copy per miss.
+
+## Pacing flushes
+
+With no migration work, 5% of log fsyncs took over 5 ms at the full load. Checkpoints fall due when the log starts a segment, which happens at about the same time on
+every replica, and each flush then ran at full speed. One run at 60,000 writes/s and 20,000 reads/s on 12 nodes switched between three variants every 5 s, four times each.
+A separate process timed an 8 KiB `fdatasync` every 2 ms:
+
+| Variant | p90, ms | p99, ms | Over 5 ms |
+| --- | --- | --- | --- |
+| Full speed, sync every 2 MiB | 2.2 | 6.7 | 2.04% |
+| 3 times the write rate, sync every 1 MiB (kept) | 1.5 | 3.8 | 0.47% |
+| 1.5 times the write rate, sync every 1 MiB | 1.5 | 3.4 | 0.33% |
+
+The slower rate would leave compaction too little margin. The bytes were not reduced: a flush is due once per log retention, so fewer bytes would take a longer log and a slower restart.
 
 ## Bugs found
 

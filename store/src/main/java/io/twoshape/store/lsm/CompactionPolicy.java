@@ -13,7 +13,7 @@ record CompactionPolicy(long smallRunBytes, long inputBytesMax) {
   /** A run is merged once the newer ones are this many times as large. */
   private static final int TIER_RATIO = 3;
 
-  private static final int RUN_COUNT_MAX = 12;
+  static final int RUN_COUNT_MAX = 12;
 
   /**
    * Returns the runs to merge, which are none or at least two.

@@ -55,7 +55,7 @@ final class Compactor {
     if (inputs.isEmpty()) {
       return;
     }
-    try (RunWriter writer = files.beginRun()) {
+    try (RunWriter writer = shared.flushes().paceWriter(files.beginRun(), this::isBehind)) {
       if (mergeRuns(inputs, writer)) {
         current.replaceRuns(inputs, writer.finishRun());
         files.saveRunList(current);
@@ -64,6 +64,10 @@ final class Compactor {
     } finally {
       reservations.releaseRuns(inputs);
     }
+  }
+
+  private boolean isBehind() {
+    return current.peekVersion().runs.size() >= CompactionPolicy.RUN_COUNT_MAX;
   }
 
   /** Returns false if compactions have been stopped. */

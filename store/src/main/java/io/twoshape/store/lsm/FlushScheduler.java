@@ -4,6 +4,7 @@ import io.twoshape.core.runtime.EventLoop;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
 /**
  * Bounds the memory of a node's memtables, including flushed ones that snapshots keep, by
@@ -15,19 +16,23 @@ final class FlushScheduler {
 
   private final long bytesMax;
   private final Collection<LsmStore> stores;
+  private final EventLoop loop;
   private final TaskQueue queue;
   private final Runnable reclaimTask = this::reclaimLargestStore;
   private final AtomicLong usedBytes = new AtomicLong();
+  private final AtomicLong ingestedBytes = new AtomicLong();
 
   /** Takes a live view of the open stores. */
   FlushScheduler(long bytesMax, Collection<LsmStore> stores, EventLoop loop) {
     this.bytesMax = bytesMax;
     this.stores = stores;
+    this.loop = loop;
     queue = new TaskQueue(loop);
   }
 
   /** Records that the memtable of {@code store} has grown. */
   void addBytes(LsmStore store, long bytes) {
+    ingestedBytes.addAndGet(bytes);
     if (usedBytes.addAndGet(bytes) > bytesMax) {
       // A follower cannot refuse writes, so this is what bounds its memory on a stalled disk.
       reclaimLargestStore();
@@ -39,6 +44,15 @@ final class FlushScheduler {
   /** Records that a memtable has been freed. */
   void removeBytes(long bytes) {
     usedBytes.addAndGet(-bytes);
+  }
+
+  /** Paces {@code writer}, except while {@code urgent} is true or memory is short. */
+  RunWriter paceWriter(RunWriter writer, BooleanSupplier urgent) {
+    return new PacedWriter(
+        writer,
+        loop::sleep,
+        ingestedBytes::get,
+        () -> usedBytes.get() > bytesMax / 2 || urgent.getAsBoolean());
   }
 
   boolean isOverloaded() {

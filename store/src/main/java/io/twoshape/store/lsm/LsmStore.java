@@ -180,7 +180,7 @@ final class LsmStore implements SortedStore {
             frozen.stream()
                 .map(memtable -> memtable.openCursor(Keys.START, memtable.getEndAddress()))
                 .toList());
-    try (RunWriter writer = files.beginRun()) {
+    try (RunWriter writer = shared.flushes().paceWriter(files.beginRun(), () -> false)) {
       writer.copyEntries(cursor);
       current.replaceFrozenMemtables(writer.finishRun());
     }

@@ -27,7 +27,7 @@ final class RunFile {
   record Descriptor(Disk.File file, ReferenceCount references) {}
 
   /** Bounds the data that an fsync of the Raft log can find queued before it. */
-  private static final long UNSYNCED_BYTES_MAX = 2 << 20;
+  private static final long UNSYNCED_BYTES_MAX = 1 << 20;
 
   final ReferenceCount references;
 
