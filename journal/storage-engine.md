@@ -133,3 +133,5 @@ The slower rate would leave compaction too little margin. The bytes were not red
 - Of seven planted bugs it caught six. The seventh, no directory sync at start-up, needs a crash and then a power loss, and now has a test.
 - The audit ran a node out of direct memory: a paused verification kept one flushed memtable per shard, outside the budget. Shrinking the budget by that amount (25e4019)
   still allowed a 48th of it per shard. Such memtables now count until they are freed, and are spilled to temporary runs.
+- The audit found by reading that closing a store unloaded its main files only. A companion stayed open and mapped, which kept a deleted file's blocks and its share of the
+  mapping budget. The simulated disk has no mappings to leak, so `CompanionFilesTest` now checks the process's real ones.

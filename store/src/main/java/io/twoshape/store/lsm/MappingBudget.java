@@ -8,6 +8,9 @@ import java.util.function.LongSupplier;
 
 /** Bounds the run files that a node maps, because mapped pages count as its resident memory. */
 final class MappingBudget {
+  /** Linux allows a process 65,530 mappings by default. */
+  private static final int FILE_COUNT_MAX = 4096;
+
   private final LongSupplier bytesMax;
   private final TaskQueue queue;
   private final Runnable unmapTask = this::unmapFiles;
@@ -23,6 +26,7 @@ final class MappingBudget {
   synchronized boolean tryReserve(MappedReader reader, long bytes) {
     boolean reserved =
         usedBytes + bytes <= bytesMax.getAsLong()
+            && bytesByReader.size() < FILE_COUNT_MAX
             && bytesByReader.putIfAbsent(reader, bytes) == null;
     usedBytes += reserved ? bytes : 0;
     return reserved;

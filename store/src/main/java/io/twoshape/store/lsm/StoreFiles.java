@@ -144,7 +144,7 @@ final class StoreFiles {
   }
 
   void unloadFiles() {
-    getDurableRuns().forEach(run -> run.getFile().unload());
+    listFiles(getDurableRuns()).forEach(RunFile::unload);
   }
 
   private List<Run> truncateFile(Run run, byte[] lastKey) {
