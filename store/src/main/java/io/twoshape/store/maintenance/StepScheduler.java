@@ -77,9 +77,7 @@ public final class StepScheduler {
       }
     }
     dutyCycle.divideShare(governor.getThreadShare(), runningCount);
-    if (runningCount > 0) {
-      governor.recordWork();
-    }
+    governor.setStepsRunning(runningCount > 0);
   }
 
   private void onStepDone() {

@@ -9,7 +9,10 @@ import java.util.function.LongSupplier;
  */
 public final class CopyRateLimiter {
   /** Makes a busy node's copies last about as long as its rewrites do. */
-  private static final double BYTES_PER_THREAD_SECOND = 16e6;
+  private static final double SHARED_BYTES_PER_THREAD_SECOND = 16e6;
+
+  /** About what one thread exports and compresses. */
+  private static final double EXCLUSIVE_BYTES_PER_THREAD_SECOND = 80e6;
 
   private final LongSupplier clock;
   private final LatencyGovernor governor;
@@ -30,7 +33,11 @@ public final class CopyRateLimiter {
     }
     long nowNanos = clock.getAsLong();
     long delayNanos = Math.max(0, nextChunkNanos - nowNanos);
-    double seconds = byteCount / (BYTES_PER_THREAD_SECOND * governor.getThreadShare());
+    double bytesPerThreadSecond =
+        governor.hasRunningSteps()
+            ? SHARED_BYTES_PER_THREAD_SECOND
+            : EXCLUSIVE_BYTES_PER_THREAD_SECOND;
+    double seconds = byteCount / (bytesPerThreadSecond * governor.getThreadShare());
     intervalNanos = (long) (seconds * 1e9);
     nextChunkNanos = nowNanos + delayNanos + intervalNanos;
     return Duration.ofNanos(delayNanos);

@@ -25,6 +25,7 @@ public final class LatencyGovernor {
   private final int threadCountMax;
   private double threadShare;
   private double baselineNanos;
+  private boolean stepsRunning;
   private long idleSampleCount = SETTLING_SAMPLE_COUNT;
 
   public LatencyGovernor(double threadShareMin, int threadCountMax) {
@@ -37,12 +38,26 @@ public final class LatencyGovernor {
     return threadShare;
   }
 
-  public boolean isLimiting() {
+  boolean isLimiting() {
     return threadShare < threadCountMax;
   }
 
+  boolean hasRunningSteps() {
+    return stepsRunning;
+  }
+
+  /**
+   * Records whether a rewrite or a verification runs. Otherwise site copies get the whole share.
+   */
+  public void setStepsRunning(boolean running) {
+    stepsRunning = running;
+    if (running) {
+      recordWork();
+    }
+  }
+
   /** Records that background work runs in the current sample's interval. */
-  public void recordWork() {
+  void recordWork() {
     idleSampleCount = 0;
   }
 

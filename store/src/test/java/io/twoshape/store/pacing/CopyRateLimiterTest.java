@@ -30,6 +30,17 @@ final class CopyRateLimiterTest {
   }
 
   @Test
+  void leavesMostOfTheShareToRunningSteps() {
+    LatencyGovernor governor = new LatencyGovernor(0.5, 3);
+    CopyRateLimiter limiter = new CopyRateLimiter(() -> nowNanos, governor);
+    limiter.reserveChunk(CHUNK_BYTES);
+    governor.setStepsRunning(true);
+    Duration exclusiveInterval = limiter.reserveChunk(CHUNK_BYTES);
+    Duration sharedInterval = limiter.reserveChunk(CHUNK_BYTES).minus(exclusiveInterval);
+    assertThat(sharedInterval).isGreaterThan(exclusiveInterval.multipliedBy(2));
+  }
+
+  @Test
   void delaysNothingAtTheFullThreadShare() {
     CopyRateLimiter limiter = new CopyRateLimiter(() -> nowNanos, new LatencyGovernor(3, 3));
     assertThat(limiter.reserveChunk(CHUNK_BYTES)).isZero();
