@@ -196,5 +196,4 @@ The store nodes used 10.7 cores, so a busy loop was the first guess. A node's pr
 - At db71c56, one of three `rollback-faults` runs had a switch pause of 1,135 ms.
 - On six 2-core machines at da7cf5e, a switch among partitions and power losses paused a write for 2,828 ms.
 - A 4 s partition between the sites began at a switch's decision, and paused writes for 7.1 s. No site may write until the decision arrives, which explains 4 s.
-  TCP's retransmission backoff fits the rest, but was not traced.
-- With 102 processes, expand takes 3.9 to 5.7 s, and delays writes by 2.4 s even at a quarter of the load. All JVMs then load the plan's classes, which is the likely cause.
+  [Two causes](partition-recovery.md) of up to 1.8 s more were found and fixed on one machine. That does not account for all of it.

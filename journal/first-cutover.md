@@ -131,3 +131,24 @@ With the flags, and half of the requests writes, the target site's optimizing co
 With compiled code, the load generator still sent 90 to 170 ms late in the second of expand, in each of four runs. Every client learns every standby leader then, and opened all those
 connections at once. Each first connection now waits a random time of up to 3 s. In the next run, the send delay in that second was 42 ms and the slowest write 119 ms, against
 250 to 420 ms. Later runs at 70% of the load, with I/O threads and the cores saturated by backfill, still had send delays of 130 to 170 ms there.
+
+## Expand without a rehearsal
+
+With 102 processes the rehearsal is off, and expand took 3.9 to 5.7 s. A class-load trace of 18 processes on 3 cores showed why. Of 2.99 s, the control leader waited 2.5 s
+for the nodes to prepare the plan: about 0.5 s for the YAML parser, 0.8 s for the lexicon and 0.8 s for the gazetteer. After the epoch, linking Zstandard loaded 450 more classes on each node.
+
+Every node now loads these once it is ready. With the plan preloaded, that wait was 0.11 s and expand took 0.44 s. The Zstandard preload was not timed alone.
+
+102 processes, 1 million rows and 6,200 requests/s, one run per row. Other changes landed between the builds.
+
+| Cores | Build | Wait for the plan | Expand command | Write p99 in the next 5 s | Dual-shape, 5 s later |
+| --- | --- | --- | --- | --- | --- |
+| 32 | Before | not recorded | 1.66 s | 297 ms | 0.11 s |
+| 32 | Preload | not recorded | 0.84 s | 791 ms | 2.03 s |
+| 14 | Preload | 1.15 s | 3.85 s | 2,408 ms | 0.92 s |
+| 14 | Preload, background work paused | 0.50 s | 1.16 s | 528 ms | 0.83 s |
+| 14 | Preload, copies held until expand is active | 0.39 s | 5.77 s | 1,860 ms | 0.46 s |
+
+So on 14 cores the preload does not shorten the command. The nodes use 11.4 of them before expand, and 96 site copies then overload the machine, the control leader and the generator included.
+Holding the copies until expand is active gained nothing, and was dropped. `migrate pause` before `migrate start` keeps the copies out of the epoch change.
+The second row already had a write p99 of 80 ms before expand, against 7 ms in the first, and that is not explained.

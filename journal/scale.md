@@ -147,8 +147,8 @@ All replicas of a set had the same size, and two of the three led a shard. A reh
 - **A restarted leader.** It took its shard back at the standby, and lost it as that site opened after the lag drill, 33 s after the restart. The shard changed its leader three times in
   2.5 s, and writes took up to 2.1 s. The likely cause is its rehearsal, which had started 5 s earlier and ran for 49 s on its 2 cores.
   `IdleCoreGate`, which this run lacked, now postpones a rehearsal on a busy machine.
-- **Handshakes at expand.** Spreading 198 connections over 3 s is too fast for a 1-core app server: its send delay reached 3.7 s. The spread should grow with the number of leaders.
+- **Handshakes at expand.** Spreading 198 connections over 3 s is too fast for a 1-core app server: its send delay reached 3.7 s. The spread is now 75 ms per leader, which only a simulated test has run.
 - **The report's pause for each switch is imprecise with many generators.** Each counts time from its own start, and 400 of them poll for that start every 400 ms. The checker uses
   wall clocks and is not affected.
 
-The other three are not fixed, and the run was not repeated.
+The run was not repeated.

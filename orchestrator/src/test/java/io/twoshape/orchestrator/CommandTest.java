@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.runtime.Disk;
+import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandRequest;
 import io.twoshape.orchestrator.api.CommandResult;
@@ -95,6 +96,23 @@ class CommandTest {
     cluster.runForSeconds(1);
     assertThat(captureState()).isEqualTo(before);
     assertThat(leader.getGroupStatus().commitIndex()).isEqualTo(commitIndex);
+  }
+
+  @Test
+  void planQueuedBehindAnotherIsAlsoCompiledOffTheLoop() {
+    settleAt(Phase.BASELINE);
+    ControlCluster.Member leader = cluster.getLeader();
+    List<CommandResult> results = new ArrayList<>();
+    leader.node.previewCommand(ControlCluster.createPlan(1, null), results::add);
+    leader.node.previewCommand(ControlCluster.createPlan(1, Site.B), results::add);
+    leader.process.getLoop().holdPool(EventLoop.Pool.BACKGROUND);
+    cluster.runForSeconds(1);
+    assertThat(results).hasSize(1);
+
+    leader.process.getLoop().releasePool(EventLoop.Pool.BACKGROUND);
+
+    cluster.runForSeconds(1);
+    assertThat(results).hasSize(2).hasOnlyElementsOfType(CommandResult.DryRun.class);
   }
 
   @Test

@@ -1,0 +1,36 @@
+# Recovery from a partition
+
+## Problem
+
+On six virtual machines, a 4 s partition between the sites at a switch's decision paused writes for 7.1 s. The emulated link cannot show this,
+because it drops messages above TCP.
+
+## Reproduction
+
+Each site ran in a network namespace, with TLS, an emulated 30 ms round trip, 10 clients and 900 requests/s. A script detached one site from the bridge
+between them when the control leader logged the handover. Pauses ended at about 3.5 s or 4.5 s, whatever the length of the cut.
+
+- **One SYN per second.** A silent connection is closed after about 2.4 s. Each new attempt then waited 1 s for its only SYN, which gives those two times.
+- **A half-recovered connection.** After a 1.7 s cut, the command returned at 2.4 s but a write took 3.5 s. That is the time of TCP's fourth retransmission.
+  Any input satisfied the liveness monitor, even if the connection's own output was still in backoff. This was inferred from the times, not seen in a capture.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| A connect timeout of 200 ms | Not built: a link with a longer round trip could never connect. |
+| Overlapping attempts every 200 ms, of which the first result decides | Chosen. An unreachable node gets five SYNs a second per route. |
+| `TCP_USER_TIMEOUT` of 2 s, the liveness timeout | Chosen. It needs the epoll transport. |
+| The same at 1 s | Not built: an overloaded network would drop connections, and add TLS handshakes to its load. |
+
+One run of each build. The two changes were not timed apart.
+
+| Cut | Write pause before | After |
+| --- | --- | --- |
+| 1.7 s | 3.48 s | 2.61 s |
+| 2.5 s | 3.45 s | 2.78 s |
+| 3.4 s | 4.55, 4.62 s | 3.71, 3.73 s |
+| 4 s | 4.58, 4.48, 4.49 s | 4.46, 4.54, 4.21 s |
+
+The time lost after the link heals fell from 0.5-1.8 s to 0.2-0.9 s. A 4 s cut happened to end shortly before an attempt, so it gained least.
+The 3.1 s of the virtual machines did not appear here, and that run was not repeated. The namespaces had static neighbor entries and idle cores.
