@@ -59,6 +59,37 @@ So 500,000 rows/s needs more nodes and more than one disk, or a bulk load that b
 HTTP writes were limited by the test's 256 connections, each waiting for its own commit: 40,000 to 47,000/s, against 58,000 to
 67,000/s with 1,024 connections. The gateway's four threads used under two cores in an earlier profile, so its code was left alone.
 
+## Third attempt
+
+Each node's loop was 94% busy at 345,000 rows/s, with a flat profile: memtable puts 17%, array copies 16%, building records 12%, and the table of
+uncommitted rows about 8%. The three nodes also wrote 2.8 kB per row to the one disk, which allows about 430,000 rows/s. So the two limits are close, and
+relieving the loop alone gains little. The goal is still missed.
+
+Three alternating runs against b3d348d. The generated rows are new and compete with the nodes' rehearsal; the file replaces them.
+
+| | Before | After |
+| --- | --- | --- |
+| `--generate` | 9.6, 9.2, 8.7 s | 9.6, 9.3, 8.9 s |
+| Its second million rows | 2.8, 2.9, 2.7 s | 2.5, 2.6, 2.5 s |
+| Its disk writes | 5,201, 5,552, 5,733 MiB | 4,786, 4,405, 4,714 MiB |
+| JSON Lines | 10.1, 10.2, 9.7 s | 9.7, 9.5, 9.3 s |
+
+`--generate` did not gain: about 4 s of it are start-up and cold code. A file spends about 3 s in validation. The changes were timed only together,
+so their separate effects come from single profiles:
+
+| Change | Effect |
+| --- | --- |
+| A batch loads its memtable slots together | Slot lookups fell from 9.7% of the loop to 3.9% |
+| The leader encodes log entries in a reused buffer | 6.8% to 4.0% |
+| Uncommitted rows are indexed by the first lookup | 6.1% to 5.2% for their removal, so no real gain: most batches overlap another of their shard. Kept, because a standby's leader now indexes nothing |
+| The log prewrites no segment while its batches average 256 KiB | The disk writes above |
+| Another thread reads and decodes the file ahead | The serial part of a pass fell from 2.3 s to 1.2 s |
+| Not kept: a parallel sort of the key hashes | 10 s of CPU time in cold code, and no faster |
+| Not kept: an unconditional put skips the read of the previous record | That read was 27% of the loop when replacing rows, before run files were mapped. But the exact row count needs it. Never timed |
+
+Not built: keeping the parsed rows between the two passes, since the second pass waits for the nodes anyway. Reaching 500,000 rows/s on one disk needs a load that
+writes each row once per replica, bypassing the log.
+
 ## Translation per row
 
 `benchmarks/Translation.java` measures 1.16 to 1.35 µs per record for backfill, 1.15 to 1.31 for

@@ -55,7 +55,32 @@ before, and 1.33, 1.35 and 1.30 after.
 | Sleeping between polls instead of waiting on the sockets | 2.6 to 2.4 cores. Every busy loop now does it ([transport-threading.md](transport-threading.md)). |
 | Netty's pooled allocator without its recycler | No gain: 33 against 30. |
 | Unix-domain sockets, in a microbenchmark with 1,200 connections | 8 µs of system time per round trip against 19 for TCP. Not used, because no deployment would have that gain. |
-| Compiling without `PerMethodTrapLimit=0` | About 12% less user time, because that option also disables intrinsics. It stays, so that the first switch deoptimizes nothing. |
+| Compiling without `PerMethodTrapLimit=0` | About 12% less user time, because that option also disables intrinsics. The limit is now 2: see below. |
+
+### Smaller objects
+
+At the full load, with the generator behind schedule, its CPU time was 50% kernel, about 22% Netty and the transport, 11% router, 6% history, 3% drawing requests and
+2.5% codecs. No Java method had 2%. The heap limit of half the machine's memory had silently disabled compressed pointers.
+
+Three generators then ran side by side against one cluster, so that they shared the noise. Each sent 72,000 requests/s from 93 clients, with a 1.2 GB young generation.
+The three samples are from one run.
+
+| Options | CPU per request | Time between collections | Pause |
+| --- | --- | --- | --- |
+| Before | 30.6, 29.9, 29.3 µs | 7.0 s | 8.5, 10.1, 12.4 ms |
+| Compressed pointers and compact headers: chosen | 29.8, 28.4, 27.6 µs | 8.2 s | 5.7, 6.2, 5.7 ms |
+| And the default trap limits | 29.9, 28.4, 27.9 µs | | |
+
+Merging the router's per-shard objects was not built: the cache misses that it could save are under 4%. The kernel's acknowledgement inside `recv` costs another 6%.
+
+A collection stops all 400 app servers at once, so the generator now runs one that is nearly due before it requests a switch. By arithmetic, one in three runs of 21 switches
+had a collection inside a switch. The gain was not measured, and a switch that waits at its gates gets none.
+
+### Deoptimization in the first switch
+
+A deoptimization log of three switches shows that the trap limit of 2 does not protect the first. Branches that only a seal or a remote primary takes
+(`Call.computeStamp`, `ClusterView.isSealRecent`, `ShardView.getLocator`, `RequestRecorder.recordLatency`) discard the compiled send and reply paths: 21 events
+on the load threads, against none in the next two switches. A real application pays this too. Its share of the pause was not measured, and it is not fixed.
 
 ## The collector
 

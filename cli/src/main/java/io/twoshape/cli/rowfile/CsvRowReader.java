@@ -54,7 +54,7 @@ final class CsvRowReader implements RowReader {
 
   CsvRowReader(String fileName, InputStream input, Shape shape) {
     this.fileName = fileName;
-    BufferedReader text = new BufferedReader(TextFiles.createReader(input));
+    BufferedReader text = new BufferedReader(new ReadAheadReader(TextFiles.createReader(input)));
     String separator = findSeparator(text);
     FieldModifier modifier = separator.endsWith(" ") ? REMOVE_PADDING : FieldModifiers.NOP;
     records =
@@ -84,8 +84,8 @@ final class CsvRowReader implements RowReader {
       return null;
     }
     int length = 0;
-    for (String cell : record.getFields()) {
-      length += cell.length();
+    for (int i = 0; i < record.getFieldCount(); i++) {
+      length += record.getField(i).length();
     }
     return new RawRow(
         fileName, record.getStartingLineNumber(), length, () -> decodeRow(record.getFields()));
@@ -115,7 +115,8 @@ final class CsvRowReader implements RowReader {
     try {
       while (records.hasNext()) {
         CsvRecord record = records.next();
-        if (!record.getFields().stream().allMatch(String::isBlank)) {
+        if (!record.getField(0).isBlank()
+            || !record.getFields().stream().allMatch(String::isBlank)) {
           return record;
         }
       }

@@ -28,7 +28,9 @@ public final class JsonLinesReader implements RowReader {
   public JsonLinesReader(String fileName, InputStream input, @Nullable Shape shape) {
     this.fileName = fileName;
     this.shape = shape;
-    lines = new BufferedReader(new LineLengthLimiter(TextFiles.createReader(input)), 1 << 16);
+    lines =
+        new BufferedReader(
+            new LineLengthLimiter(new ReadAheadReader(TextFiles.createReader(input))), 1 << 16);
   }
 
   @Override

@@ -15,6 +15,12 @@ final class WriteAheadLog {
   /** A node that has written less than this fraction of a segment needs no spare file. */
   private static final int IDLE_SEGMENT_DIVISOR = 16;
 
+  /**
+   * Batches of this size amortize the file system's journal commit, and prewriting would take the
+   * disk bandwidth that limits them (journal/bulk-commands.md).
+   */
+  private static final int BULK_BATCH_BYTES_MIN = 256 << 10;
+
   /** Each fsync costs kernel CPU time, so a fast disk is not synced as often as it could be. */
   private static final Duration SYNC_INTERVAL = Duration.ofMillis(1);
 
@@ -27,6 +33,7 @@ final class WriteAheadLog {
   private final PacedTask syncTask;
   private Segment segment;
   private int segmentLength;
+  private int segmentBatchCount;
   private boolean segmentPrewritten;
   private boolean segmentClosed = true;
   private Batch filling = new Batch();
@@ -134,15 +141,17 @@ final class WriteAheadLog {
         || segmentLength >= segmentBytes
         || (busy && !segmentPrewritten && spareFiles.hasReadyFile())) {
       startSegment();
-    } else if (busy) {
+    } else if (busy && segmentLength / segmentBatchCount < BULK_BATCH_BYTES_MIN) {
       spareFiles.prepareFile();
     }
+    segmentBatchCount++;
   }
 
   private void startSegment() {
     segment = new Segment(segment.sequence() + 1, loop.getRandom().nextInt(), segmentLength);
     segmentStore.addSegment(segment);
     segmentLength = 0;
+    segmentBatchCount = 0;
     segmentClosed = false;
     filling.spareName = spareFiles.takeFile();
     segmentPrewritten = filling.spareName != null;

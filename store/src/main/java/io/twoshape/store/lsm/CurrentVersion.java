@@ -1,5 +1,6 @@
 package io.twoshape.store.lsm;
 
+import io.twoshape.store.storage.SortedStore;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -46,6 +47,10 @@ final class CurrentVersion {
   /** Returns the growth of the memtable in bytes. */
   synchronized long putEntry(byte[] key, long hash, byte @Nullable [] value) {
     return peekVersion().memtables.getFirst().putEntry(key, hash, value);
+  }
+
+  synchronized long putEntries(List<SortedStore.Write> writes, long[] hashes) {
+    return peekVersion().memtables.getFirst().putEntries(writes, hashes);
   }
 
   /** Directs later writes to a new memtable, and returns the others. */

@@ -50,7 +50,21 @@ final class LsmStore implements SortedStore {
   @Override
   public void write(byte[] key, byte @Nullable [] value) {
     EntryFormat.requireKeyLength(key.length);
-    long addedBytes = current.putEntry(key, files.computeHash(key), value);
+    reportGrowth(current.putEntry(key, files.computeHash(key), value));
+  }
+
+  @Override
+  public void writeAll(List<Write> writes) {
+    long[] hashes = new long[writes.size()];
+    for (int index = 0; index < hashes.length; index++) {
+      byte[] key = writes.get(index).key();
+      EntryFormat.requireKeyLength(key.length);
+      hashes[index] = files.computeHash(key);
+    }
+    reportGrowth(current.putEntries(writes, hashes));
+  }
+
+  private void reportGrowth(long addedBytes) {
     if (addedBytes > 0) {
       shared.flushes().addBytes(this, addedBytes);
     }

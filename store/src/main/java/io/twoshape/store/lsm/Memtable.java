@@ -1,6 +1,8 @@
 package io.twoshape.store.lsm;
 
+import io.twoshape.store.storage.SortedStore;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,10 @@ final class Memtable {
 
   private int keyCount;
   private long sizeBytes;
+
+  /** Keeps the compiler from removing the loads of a prefetch. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchSum;
 
   /** {@code onFreed} receives the final {@link #getSizeBytes}. */
   Memtable(SlabPool pool, LongConsumer onFreed) {
@@ -52,6 +58,18 @@ final class Memtable {
     long previousBytes = sizeBytes;
     sizeBytes = log.getCapacityBytes() + (long) slots.length * Long.BYTES;
     return sizeBytes - previousBytes;
+  }
+
+  /** As {@link #putEntry}. It loads all slots first, so that their cache misses overlap. */
+  synchronized long putEntries(List<SortedStore.Write> writes, long[] hashes) {
+    for (long hash : hashes) {
+      prefetchSum += slots[Keys.computeSlotIndex(hash, slots.length)];
+    }
+    long addedBytes = 0;
+    for (int index = 0; index < hashes.length; index++) {
+      addedBytes += putEntry(writes.get(index).key(), hashes[index], writes.get(index).value());
+    }
+    return addedBytes;
   }
 
   synchronized int getKeyCount() {

@@ -1,5 +1,7 @@
 package io.twoshape.store.shard;
 
+import io.twoshape.core.codec.ByteWriter;
+import io.twoshape.core.codec.Codec;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.store.state.Catalog;
 import io.twoshape.store.state.Change;
@@ -8,9 +10,7 @@ import io.twoshape.store.state.ShardState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,16 +21,15 @@ public final class LeaderLog {
   /** An uncommitted change. */
   public record Entry(long position, Change change, byte[] encoded, Runnable onCommit) {}
 
-  private record RowKey(int tableId, String key) {}
-
-  private record PendingRow(long position, Change.RowChange row) {}
+  /** A new buffer would be copied at each doubling. */
+  private static final ThreadLocal<ByteWriter> OUTPUT = ThreadLocal.withInitial(ByteWriter::new);
 
   private static final long PENDING_BYTES_MAX = 8 << 20;
 
   private final ShardContext shard;
   private final ShardState state;
   private final Deque<Entry> pendingEntries = new ArrayDeque<>();
-  private final Map<RowKey, PendingRow> pendingRows = new HashMap<>();
+  private final PendingRows pendingRows = new PendingRows();
   private final List<byte[]> unproposed = new ArrayList<>();
   private Catalog pendingCatalog;
   private long pendingBytes;
@@ -82,8 +81,8 @@ public final class LeaderLog {
 
   /** Returns the row's record after every appended change. */
   public byte @Nullable [] getRecord(int tableId, String key) {
-    PendingRow pending = pendingRows.get(new RowKey(tableId, key));
-    return pending != null ? pending.row.record() : state.getStorage().getTable(tableId).get(key);
+    Change.RowChange pending = pendingRows.findRow(tableId, key);
+    return pending != null ? pending.record() : state.getStorage().getTable(tableId).get(key);
   }
 
   public void append(Change change) {
@@ -92,7 +91,7 @@ public final class LeaderLog {
 
   /** Appends a change. {@code onCommit} never runs if leadership is lost first. */
   public void append(Change change, Runnable onCommit) {
-    addEntry(new Entry(getPosition() + 1, change, Change.CODEC.encode(change), onCommit));
+    addEntry(new Entry(getPosition() + 1, change, encodeValue(Change.CODEC, change), onCommit));
   }
 
   /** Appends a change from the replication stream. */
@@ -130,11 +129,7 @@ public final class LeaderLog {
     Entry entry = pendingEntries.removeFirst();
     pendingBytes -= entry.encoded.length;
     if (entry.change instanceof Change.Write write) {
-      for (Change.RowChange row : write.rows()) {
-        pendingRows.computeIfPresent(
-            new RowKey(write.tableId(), row.key()),
-            (_, pending) -> pending.position == entry.position ? null : pending);
-      }
+      pendingRows.removeOldestWrite(write);
     }
     return entry;
   }
@@ -143,14 +138,18 @@ public final class LeaderLog {
     open = false;
   }
 
+  private static <T> byte[] encodeValue(Codec<T> codec, T value) {
+    ByteWriter output = OUTPUT.get();
+    output.clear();
+    codec.write(output, value);
+    return output.toByteArray();
+  }
+
   private void addEntry(Entry entry) {
     pendingEntries.add(entry);
     pendingBytes += entry.encoded.length;
     if (entry.change instanceof Change.Write write) {
-      for (Change.RowChange row : write.rows()) {
-        pendingRows.put(
-            new RowKey(write.tableId(), row.key()), new PendingRow(entry.position, row));
-      }
+      pendingRows.addWrite(write);
     } else if (entry.change instanceof Change.InstallEpoch install) {
       pendingCatalog = shard.node().catalogs().getCatalog(install.epoch());
     }
@@ -169,7 +168,8 @@ public final class LeaderLog {
       shard
           .group()
           .propose(
-              Command.CODEC.encode(
+              encodeValue(
+                  Command.CODEC,
                   new Command.Changes(
                       getPosition() - unproposed.size() + 1, trimThrough, unproposed)));
       unproposed.clear();

@@ -4,6 +4,9 @@ import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.schema.Table;
 import io.twoshape.store.storage.ShardStorage;
+import io.twoshape.store.storage.SortedStore;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 
 /** The committed state of one shard replica: the result of its changes up to a position. */
 public final class ShardState {
@@ -105,8 +108,19 @@ public final class ShardState {
   private void applyWrite(Change.Write write) {
     rowCount += write.rowCountDelta();
     sessions.addReceipt(write.receipt());
-    for (Change.RowChange row : write.rows()) {
-      storage.getTable(write.tableId()).write(row.key(), row.record());
+    List<Change.RowChange> rows = write.rows();
+    if (rows.size() == 1) {
+      storage.getTable(write.tableId()).write(rows.getFirst().key(), rows.getFirst().record());
+    } else if (rows.size() > 1) {
+      storage
+          .getTable(write.tableId())
+          .writeAll(
+              rows.stream()
+                  .map(
+                      row ->
+                          new SortedStore.Write(
+                              row.key().getBytes(StandardCharsets.UTF_8), row.record()))
+                  .toList());
     }
   }
 

@@ -2,6 +2,7 @@ package io.twoshape.store.storage;
 
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.plan.record.RecordSplitter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +58,14 @@ public interface SortedStore extends AutoCloseable {
 
   /** Stores {@code value}, or deletes the entry if it is null. The store may retain both arrays. */
   void write(byte[] key, byte @Nullable [] value);
+
+  /** The arguments of one {@link #write}. */
+  record Write(byte[] key, byte @Nullable [] value) {}
+
+  /** As {@link #write} for each of {@code writes}, in order. */
+  default void writeAll(List<Write> writes) {
+    writes.forEach(next -> write(next.key, next.value));
+  }
 
   /** Deletes every entry after {@code afterKey}. */
   void deleteAfter(byte[] afterKey);

@@ -80,7 +80,19 @@ public final class TableStorage {
 
   /** Stores {@code record}, or deletes the row if it is null. */
   public void write(String key, byte @Nullable [] record) {
-    byte[] keyBytes = key.getBytes(StandardCharsets.UTF_8);
+    writeRecord(key.getBytes(StandardCharsets.UTF_8), record);
+  }
+
+  /** As {@link #write} for each of {@code writes}, whose keys are UTF-8. */
+  public void writeAll(List<SortedStore.Write> writes) {
+    if (hasPendingRewrite()) {
+      writes.forEach(write -> writeRecord(write.key(), write.value()));
+    } else {
+      getStore(false).writeAll(writes);
+    }
+  }
+
+  private void writeRecord(byte[] keyBytes, byte @Nullable [] record) {
     boolean moved = isMoved(keyBytes);
     getStore(moved).write(keyBytes, record);
     if (!moved && runningStep != null) {

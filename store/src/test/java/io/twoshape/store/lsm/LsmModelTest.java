@@ -24,6 +24,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -172,16 +173,23 @@ final class LsmModelTest {
             snapshots.add(new OpenSnapshot(store.openSnapshot(), new TreeMap<>(expected)));
         case 10, 11, 12, 13 -> checkSnapshots();
         case 14, 15, 16, 17, 18 -> runSomeBackgroundTasks();
+        case 19, 20, 21 -> store.writeAll(Stream.generate(this::drawWrite).limit(8).toList());
         default -> IntStream.range(0, random.nextInt(8)).forEach(_ -> writeEntry());
       }
     }
 
     private void writeEntry() {
+      SortedStore.Write write = drawWrite();
+      store.write(write.key(), write.value());
+    }
+
+    /** Also applies the write to the model. */
+    private SortedStore.Write drawWrite() {
       String key = drawKey();
       String value = random.nextInt(4) == 0 ? null : drawValue();
       expected.compute(key, (_, _) -> value);
       recordState();
-      writeValue(store, key, value);
+      return new SortedStore.Write(encodeText(key), value == null ? null : encodeText(value));
     }
 
     private void flushStore() {

@@ -1,0 +1,53 @@
+package io.twoshape.store.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.rpc.message.Result;
+import io.twoshape.rpc.message.SessionId;
+import io.twoshape.store.state.Change;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class PendingRowsTest {
+  private static final int TABLE_ID = 1;
+
+  @Property(tries = 100, seed = "1")
+  void findsTheNewestUncommittedChange(@ForAll long seed) {
+    RandomGenerator random = new SplittableRandom(seed);
+    PendingRows rows = new PendingRows();
+    Deque<Change.Write> uncommitted = new ArrayDeque<>();
+    for (int step = 0; step < 200; step++) {
+      String key = "key-" + random.nextInt(3);
+      int action = random.nextInt(3);
+      if (action == 0) {
+        uncommitted.add(createWrite(key, random.nextBoolean() ? null : new byte[0]));
+        rows.addWrite(uncommitted.getLast());
+      } else if (action == 1 && !uncommitted.isEmpty()) {
+        rows.removeOldestWrite(uncommitted.removeFirst());
+      } else {
+        Change.RowChange expected =
+            uncommitted.reversed().stream()
+                .map(write -> write.rows().getFirst())
+                .filter(row -> row.key().equals(key))
+                .findFirst()
+                .orElse(null);
+        assertThat(rows.findRow(TABLE_ID, key)).isSameAs(expected);
+        assertThat(rows.findRow(TABLE_ID + 1, key)).isNull();
+      }
+    }
+  }
+
+  private static Change.Write createWrite(String key, byte[] record) {
+    return new Change.Write(
+        new Change.Receipt(new SessionId(1, 1), 1, 1, 0, new Result.Written(1, 1, Site.A)),
+        TABLE_ID,
+        List.of(new Change.RowChange(key, record)),
+        0);
+  }
+}
