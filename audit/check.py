@@ -8,7 +8,7 @@ import sys
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from cluster import NO_REPLY
+from cluster import MEMORY_MIB, NO_REPLY
 from rows import check_row
 
 PAUSE_SECONDS_MAX = 2
@@ -37,7 +37,8 @@ class Checker:
         by_type = group_by(records, "type")
         self.attempts, self.commands = by_type["attempt"], by_type["command"]
         self.faults, self.scans = by_type["fault"], by_type["scan"]
-        self.file_searches = by_type["v1_files"]
+        self.file_searches, self.memory_samples = by_type["v1_files"], by_type["memory"]
+        self.final_status = by_type["row_count"][0]
         self.epochs = {epoch["number"]: epoch for epoch in by_type["epochs"][0]["epochs"]}
         self.discard_epoch = next(previous["epoch"] + 1 for previous, command
                                   in zip(self.commands, self.commands[1:])
@@ -148,7 +149,8 @@ class Checker:
                 yield "wrong_status", attempt
 
     def check_pauses(self):
-        """Skips writes during link faults, and those sent to a node that had a fault."""
+        """Skips writes during cuts between nodes, and those sent to a node that had a fault."""
+        faults = [fault for fault in self.faults if fault["name"] != "cut_clients"]
         switches = [command for command in self.commands if command["is_switch"]]
         for write in self.find_answers(FINAL_STATUSES):
             if not any(is_overlapping(write, switch) for switch in switches):
@@ -156,7 +158,7 @@ class Checker:
             node_ids = [attempt["node_id"] for attempt in self.attempts_by_write[write["write_id"]]
                         if attempt["end"] <= write["end"]]
             if not any(is_overlapping(write, fault) and fault.get("node_id") in (None, *node_ids)
-                       for fault in self.faults):
+                       for fault in faults):
                 self.switch_write_seconds.append(write["end"] - write["start"])
                 if self.switch_write_seconds[-1] > PAUSE_SECONDS_MAX:
                     yield "long_pause", write
@@ -168,14 +170,31 @@ class Checker:
 
     def check_purge(self):
         """The search before contract must find files, or the one after it proves nothing."""
-        for search in self.file_searches:
-            if bool(search["paths"]) == search["is_purged"]:
-                yield "wrong_v1_files", search
+        before, after = self.file_searches
+        if not any("/rows/" in path for path in before["paths"]):
+            yield "wrong_v1_files", before
+        # A node that is down when the purge ends keeps its Raft log: a stated limit of P1.
+        resume = next(command for command in self.commands if command["name"] == "resume")
+        kept_logs = [f"/node-{fault['node_id']}/log/" for fault in self.faults
+                     if "node_id" in fault and fault["end"] > resume["start"]]
+        if paths := [path for path in after["paths"] if not any(log in path for log in kept_logs)]:
+            yield "wrong_v1_files", {**after, "paths": paths}
+
+    def check_row_count(self):
+        expected = len(self.scans[-1]["keys"])
+        if self.final_status["row_count"] != expected:
+            yield "wrong_row_count", {**self.final_status, "expected": expected}
+
+    def check_memory(self):
+        for samples in group_by(self.memory_samples, "node_id").values():
+            largest = max(samples, key=lambda sample: sample["peak_mib"])
+            if largest["peak_mib"] > MEMORY_MIB:
+                yield "memory_exceeded", largest
 
     def find_violations(self):
         return [*self.check_rows(), *self.check_retries(), *self.check_epochs(),
                 *self.check_statuses(), *self.check_pauses(), *self.check_scans(),
-                *self.check_purge()]
+                *self.check_purge(), *self.check_row_count(), *self.check_memory()]
 
     def summarize_coverage(self):
         seals = [number for number, epoch in self.epochs.items() if epoch["sealed"]]
@@ -188,6 +207,14 @@ class Checker:
             "writes sent more than once": sum(
                 len(attempts) > 1 for attempts in self.attempts_by_write.values()),
             "faults": Counter(fault["name"] for fault in self.faults),
+            "unpurged stores at each kill during the purge": [
+                fault["unpurged_store_count"] for fault in self.faults
+                if fault["name"] == "kill_during_purge"],
+            "files with a v1 address before and after the purge": [
+                len(search["paths"]) for search in self.file_searches],
+            "peak memory of a node, MiB": max(sample["peak_mib"] for sample in self.memory_samples),
+            "most row files mapped by a node": max(
+                sample["mapped_file_count"] for sample in self.memory_samples),
             "switches": Counter("aborted" if self.epochs[number - 1]["primary_site"]
                                 == self.epochs[number + 1]["primary_site"] else "completed"
                                 for number in seals),

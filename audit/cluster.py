@@ -4,6 +4,7 @@ import http.client
 import json
 import os
 import random
+import re
 import subprocess
 import time
 import uuid
@@ -11,6 +12,7 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 ROUND_TRIP_MICROS = 20_000
+MEMORY_MIB = 512
 NO_REPLY = 0
 
 
@@ -26,13 +28,13 @@ def send_request(connection, token, method, path, body=None, headers=None):
         return NO_REPLY, {}, None
 
 
-def wait_until(condition, description, timeout_seconds=120):
+def wait_until(condition, description, timeout_seconds=120, interval_seconds=0.02):
     """Returns the first truthy result of condition()."""
     deadline = time.monotonic() + timeout_seconds
     while not (result := condition()):
         if time.monotonic() > deadline:
             raise TimeoutError(f"{description}: not reached in {timeout_seconds} s")
-        time.sleep(0.02)
+        time.sleep(interval_seconds)
     return result
 
 
@@ -44,8 +46,8 @@ class Cluster:
 
     def start_cluster(self, shard_count, jvm_options):
         self.run_cli("cluster", "start", "--shards", shard_count, "--nodes-per-site", 4,
-                     "--link-rtt", f"{ROUND_TRIP_MICROS // 1000}ms", "--set", "memory_mib=512",
-                     "--set", f"jvm_options={jvm_options}")
+                     "--link-rtt", f"{ROUND_TRIP_MICROS // 1000}ms",
+                     "--set", f"memory_mib={MEMORY_MIB}", "--set", f"jvm_options={jvm_options}")
         self.nodes = self.read_nodes()
         self.app_token = (self.directory / "app.token").read_text().strip()
         self.operator_token = (self.directory / "operator.token").read_text().strip()
@@ -64,15 +66,39 @@ class Cluster:
         return [node["id"] for node in self.nodes.values()
                 if role in (None, node["role"]) and site in (None, node["site"])]
 
-    def search_row_files(self, pattern):
-        """Returns the paths of all store nodes' row files whose content matches pattern."""
-        paths = []
-        for node_id in self.find_node_ids("store"):
-            for path in Path(self.nodes[node_id]["data_directory"], "rows").iterdir():
+    def search_files(self, pattern):
+        """Returns the matching files of all nodes, including deleted ones that are still open."""
+        candidates = [Path(parent, name) for parent, _, names in os.walk(self.directory)
+                      for name in names]
+        for node in self.read_nodes().values():
+            for link in Path(f"/proc/{node['pid']}/fd").iterdir():
                 with suppress(FileNotFoundError):
-                    if pattern.search(path.read_bytes()):
-                        paths.append(str(path))
+                    target = link.readlink()
+                    if target.is_relative_to(self.directory) and target.name.endswith("(deleted)"):
+                        candidates.append(link)
+        paths = []
+        for path in candidates:
+            with suppress(OSError):  # The node has deleted or closed the file meanwhile.
+                if path.is_file() and pattern.search(path.read_bytes()):
+                    paths.append(str(path.resolve()))
         return paths
+
+    def list_split_stores(self, node_id):
+        """Returns the names of the node's stores that have a companion file."""
+        return {name.split(".")[0]
+                for name in os.listdir(Path(self.nodes[node_id]["data_directory"], "rows"))
+                if name.endswith(".companion.run")}
+
+    def measure_memory(self, node_id):
+        """Returns the node's peak resident memory and mapped row files, or None if it is down."""
+        process_directory = Path(f"/proc/{self.read_nodes()[node_id]['pid']}")
+        try:
+            peak = re.search(r"VmHWM:\s*(\d+) kB", (process_directory / "status").read_text())
+            mappings = (process_directory / "maps").read_text()
+        except OSError:
+            return None
+        return peak and {"peak_mib": int(peak[1]) // 1024,
+                         "mapped_file_count": mappings.count(".run\n")}
 
     def send_signal(self, node_id, signal_number):
         os.kill(self.read_nodes()[node_id]["pid"], signal_number)

@@ -7,8 +7,11 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster import ROUND_TRIP_MICROS
+from cluster import ROUND_TRIP_MICROS, wait_until
 from workload import HOT_KEYS, Client
+
+# In a cut, these ids stand for a site's clients, which include its nodes' HTTP gateways.
+CLIENT_IDS = (-1, -2)
 
 
 class FaultInjector:
@@ -16,6 +19,8 @@ class FaultInjector:
         self.cluster = cluster
         self.recorder = recorder
         self.sealed = threading.Event()
+        self.cuts_by_node = {node_id: {} for node_id in cluster.find_node_ids()}
+        self.cut_locks = {node_id: threading.Lock() for node_id in cluster.find_node_ids()}
 
     def poll_seal(self):
         if self.cluster.call_control_leader("GET", "/v1/status").get("sealed"):
@@ -74,11 +79,25 @@ class FaultInjector:
         self.wait_for_trigger()
         self.kill_node(node_id, restore_backup)
 
-    def set_cuts(self, node_id, cuts):
-        """Cuts are (source ids, target ids) pairs. The timeout exceeds any freeze."""
-        body = {"round_trip_micros": ROUND_TRIP_MICROS, "cuts": [
-            {"from_node_ids": source, "to_node_ids": target} for source, target in cuts]}
-        return self.cluster.call_node(node_id, "PUT", "/v1/link-conditions", body, 30)[0]
+    def kill_during_purge(self, node_id, split_stores):
+        """Kills the node as soon as one of split_stores has lost its companion files."""
+        wait_until(lambda: split_stores - self.cluster.list_split_stores(node_id),
+                   f"purge on node {node_id}", interval_seconds=0.001)
+        start, remaining_stores = time.monotonic(), []
+        self.kill_node(node_id,
+                       lambda: remaining_stores.extend(self.cluster.list_split_stores(node_id)))
+        self.cluster.wait_until_ready(node_id)
+        self.recorder.append_record("fault", start, name="kill_during_purge", node_id=node_id,
+                                    unpurged_store_count=len(remaining_stores))
+
+    def set_cuts(self, node_id, fault_name, cuts):
+        """Replaces one fault's (source ids, target ids) pairs. The timeout exceeds any freeze."""
+        with self.cut_locks[node_id]:
+            self.cuts_by_node[node_id][fault_name] = cuts
+            body = {"round_trip_micros": ROUND_TRIP_MICROS, "cuts": [
+                {"from_node_ids": source, "to_node_ids": target}
+                for pairs in self.cuts_by_node[node_id].values() for source, target in pairs]}
+            return self.cluster.call_node(node_id, "PUT", "/v1/link-conditions", body, 30)[0]
 
     def read_from_deposed_leader(self, node_id):
         """Resumes an isolated, frozen node with queued reads that follow its successors' writes."""
@@ -97,12 +116,12 @@ class FaultInjector:
 
         futures = []
         with ThreadPoolExecutor(len(HOT_KEYS)) as executor:
-            list(executor.map(lambda peer_id: self.set_cuts(peer_id, [(peer_ids, [node_id])]),
-                              peer_ids))
+            cuts = [(peer_ids, [node_id])]
+            list(executor.map(lambda peer_id: self.set_cuts(peer_id, "depose", cuts), peer_ids))
             self.freeze_node(node_id, queue_reads)
             time.sleep(0.5)
             for peer_id in peer_ids:
-                self.set_cuts(peer_id, [])
+                self.set_cuts(peer_id, "depose", [])
             for future in futures:
                 future.result()
 
@@ -114,13 +133,25 @@ class FaultInjector:
         name, sides = random.choice([
             ("cut_sites", [self.cluster.find_node_ids(site=site) for site in "ab"]),
             ("isolate_node", [[isolated_id], sorted(set(node_ids) - {isolated_id})])])
+        self.cut_links(name, sides, random.uniform(0.3, 2.5))
+
+    def cut_clients(self):
+        """Outlasts the pause limit, so only relaying completes a write in time."""
+        self.wait_for_trigger()
+        site_ids = self.cluster.find_node_ids("store", random.choice("ab"))
+        sides = [random.sample(CLIENT_IDS, random.randint(1, 2)),
+                 random.choice([site_ids, [random.choice(site_ids)]])]
+        self.cut_links("cut_clients", sides, random.uniform(2.5, 4))
+
+    def cut_links(self, name, sides, duration_seconds):
+        """Drops the messages between the two sides, in one direction or both."""
+        node_ids = self.cluster.find_node_ids()
         cuts = random.sample([sides, sides[::-1]], random.randint(1, 2))
-        duration_seconds = random.uniform(0.3, 2.5)
 
         def cut_and_heal(node_id):
-            status = self.set_cuts(node_id, cuts)
+            status = self.set_cuts(node_id, name, cuts)
             time.sleep(duration_seconds)
-            self.set_cuts(node_id, [])
+            self.set_cuts(node_id, name, [])
             return status
 
         start = time.monotonic()

@@ -8,6 +8,7 @@ from collections import Counter
 from pathlib import Path
 
 from check import Checker, read_history
+from cluster import MEMORY_MIB
 
 KEY, UNRETRIED_KEY = "hot-3", "unretried-0"
 
@@ -65,8 +66,16 @@ class Planter:
 
     def plant_unpurged_file(self):
         before_purge, after_purge = self.checker.file_searches
-        after_purge["paths"] = before_purge["paths"][:1]
+        after_purge["paths"] = [path for path in before_purge["paths"] if "/rows/" in path][:1]
         return "wrong_v1_files"
+
+    def plant_overcounted_row(self):
+        self.checker.final_status["row_count"] += 1
+        return "wrong_row_count"
+
+    def plant_excess_memory(self):
+        self.checker.memory_samples[0].update(node_id=0, peak_mib=MEMORY_MIB + 1)
+        return "memory_exceeded"
 
     def plant_disagreeing_shapes(self):
         self.find_attempt(method="GET", shape="v2", status=200)["reply"]["row"]["city"] = "Salem"

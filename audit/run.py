@@ -3,6 +3,7 @@
 
 import argparse
 import multiprocessing
+import random
 import sys
 import threading
 import time
@@ -95,10 +96,32 @@ class Audit:
     def record_v1_files(self, is_purged):
         """After the purge, this waits for the replicas that had a fault during it."""
         start = time.monotonic()
-        while ((paths := self.cluster.search_row_files(V1_ADDRESS)) and is_purged
+        while ((paths := self.cluster.search_files(V1_ADDRESS)) and is_purged
                and time.monotonic() < start + PURGE_TIMEOUT_SECONDS):
             time.sleep(1)
-        self.recorder.append_record("v1_files", start, is_purged=is_purged, paths=paths)
+        self.recorder.append_record("v1_files", start, paths=paths)
+
+    def record_memory(self):
+        for node_id in self.cluster.find_node_ids("store"):
+            if memory := self.cluster.measure_memory(node_id):
+                self.recorder.append_record("memory", time.monotonic(), node_id=node_id, **memory)
+        time.sleep(1)
+
+    def record_row_count(self):
+        """No write may be running. The scan's initial delay lets every leader report."""
+        self.bulk_clients[0].scan_table()
+        self.recorder.append_record("row_count", time.monotonic(),
+                                    row_count=self.cluster.get_status()["work"]["estimated_row_count"])
+
+    def resume_purge_with_kills(self):
+        node_ids = [random.choice(list(filter(self.cluster.list_split_stores,
+                                              self.cluster.find_node_ids("store", site))))
+                    for site in "ab"]
+        with ThreadPoolExecutor(len(node_ids)) as executor:
+            kills = executor.map(self.faults.kill_during_purge, node_ids,
+                                 [self.cluster.list_split_stores(node_id) for node_id in node_ids])
+            self.run_command("resume", delay_seconds=0)
+            list(kills)
 
     def advance_to_read_flip(self):
         plan = ROOT / "examples/split-address.yaml"
@@ -116,11 +139,12 @@ class Audit:
 
     def run_migration(self):
         # One thread per set of Raft groups, so that at most one disk of a group is lost at a time.
-        node_faults = [self.faults.poll_seal,
-                       partial(self.faults.inject_node_fault, "control"),
+        control_faults = [self.faults.poll_seal, partial(self.faults.inject_node_fault, "control")]
+        node_faults = [*control_faults,
                        partial(self.faults.inject_node_fault, "store", "a"),
                        partial(self.faults.inject_node_fault, "store", "b")]
-        all_faults = [*node_faults, self.faults.inject_link_fault]
+        link_faults = [self.faults.inject_link_fault, self.faults.cut_clients]
+        all_faults = node_faults + link_faults
         drained_id = self.cluster.find_node_ids("store", "a")[0]
         self.run_command("throttle", rows_per_second_max=1200)
         with repeat_in_background(all_faults):
@@ -138,13 +162,19 @@ class Audit:
             self.switch_sites(self.switch_seconds)
         with repeat_in_background(node_faults):
             self.switch_sites(self.switch_seconds)
+        with repeat_in_background([self.faults.poll_seal, self.faults.cut_clients]):
+            self.switch_sites(self.switch_seconds)
         self.faults.restart_site("a")
         self.record_v1_files(is_purged=False)
         with repeat_in_background(all_faults):
             self.run_command("advance", to="site-cutover", is_switch=True)
             self.read_all_rows("v1", "v2")
             self.run_command("verify")
+            self.run_command("pause", delay_seconds=0)
             self.run_command("advance", to="contract", force=True)
+        with repeat_in_background(control_faults + link_faults):
+            self.resume_purge_with_kills()
+        with repeat_in_background(all_faults):
             self.run_command("detach")
         self.record_v1_files(is_purged=True)
         self.faults.kill_site("a")
@@ -161,9 +191,10 @@ class Audit:
         large_row_actions = [create_client(f"large{index}").run_large_row_operation
                              for index in range(LARGE_ROW_CLIENT_COUNT)]
         with (repeat_in_subprocess(small_row_actions), repeat_in_subprocess(large_row_actions),
-              repeat_in_subprocess([create_client("scanner").scan_table])):
+              repeat_in_subprocess([create_client("scanner").scan_table, self.record_memory])):
             self.run_migration()
         self.read_all_rows("v1", "v2")
+        self.record_row_count()
         entries = wait_until(lambda: self.cluster.call_control_leader("GET", "/v1/history"),
                              "control history")
         self.recorder.append_record("epochs", time.monotonic(),
@@ -175,7 +206,7 @@ def main():
     parser.add_argument("output_directory", type=Path, help="must not exist")
     parser.add_argument("--shards", type=int, default=6)
     parser.add_argument("--switch-seconds", type=float, default=30,
-                        help="duration of each of the two series of site switches")
+                        help="duration of each of the three series of site switches")
     parser.add_argument("--jvm-options", default="-XX:ActiveProcessorCount=4",
                         help="for the nodes; the default enables I/O threads on any machine")
     parser.add_argument("--executable", type=Path, default=ROOT / "twoshape")
