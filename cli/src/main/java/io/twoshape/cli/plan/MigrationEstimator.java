@@ -38,11 +38,12 @@ final class MigrationEstimator {
     int nodeCount = map.getNodeIds(NodeInfo.Role.STORE, primary).size();
     double totalBytes = rowCount * (dryRun.getMeanSourceBytes() + dryRun.getMeanAddedBytes());
     double addedBytes = rowCount * dryRun.getMeanAddedBytes() * replicaCount;
-    // Every replica scans its own copy, once each for backfill, verification and purge.
+    // Every replica scans its own copy, once each for backfill and verification. Purge deletes
+    // files.
     double passSeconds = (double) rowCount * replicaCount / nodeCount / nodeRowsPerSecond;
     output.printf(
         Locale.ROOT,
-        "  Time  %s each for backfill, verification and purge, assuming %,d rows/s on each of %d nodes%n",
+        "  Time  %s each for backfill and verification, assuming %,d rows/s on each of %d nodes%n",
         formatSeconds(passSeconds),
         nodeRowsPerSecond,
         nodeCount);
