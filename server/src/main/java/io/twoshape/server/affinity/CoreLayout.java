@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * The division of one machine's cores, which each of its processes computes alike.
  *
  * <p>On a nearly saturated machine, Linux queues a waking thread behind another although cores are
- * idle. Pinning avoids that, and lowers request latency during a migration by a third or more. It
+ * idle. Pinning avoids that, and lowers request latency during a migration by a quarter or more. It
  * is off by default, because two clusters or containers on one machine would choose the same cores.
  * Turn it on where the cluster has its cores to itself. See journal/background-pacing.md.
  *
