@@ -30,7 +30,7 @@ public final class RehearsalTrigger {
   private static final int CONTROL_REQUEST_COUNT = 100;
 
   private static final LinkConditions EMULATED_LINK =
-      new LinkConditions(1000, 1_000_000_000, 0, List.of());
+      new LinkConditions(10_000, 1_000_000_000, 0, List.of());
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
   /** A node that joins a running cluster first needs its cores to take back its shards. */

@@ -23,7 +23,9 @@ final class RehearsalWorkload {
   /** The idle time between bursts leaves a share of the core to the node. */
   private static final Duration BURST_DELAY = Duration.ofMillis(1);
 
-  private static final int WRITE_PERCENT = 50;
+  
+
+private static final int WRITE_PERCENT = 50;
 
   private final EventLoop loop;
   private final RandomGenerator random;
@@ -31,18 +33,18 @@ final class RehearsalWorkload {
   private final RehearsalTable table;
   private int outstandingCount;
   private int keyCount;
-  private int unservedCount;
+  private int unservedCount; private int stepRequestCount; private long lastSealNumber;
 
   RehearsalWorkload(EventLoop loop, List<RequestRouter> routers, RehearsalTable table) {
     this.loop = loop;
     this.random = loop.getRandom();
     this.routers = routers;
-    this.table = table;
+    this.table = table; loop.scheduleRepeating(BURST_DELAY, this::sendBurstIfSealed);
   }
 
   /** Sends bursts until {@code requestCount} more requests have ended without a refusal. */
   void startRequests(int requestCount) {
-    unservedCount = requestCount;
+    stepRequestCount = requestCount; unservedCount = requestCount;
     sendBurst();
   }
 
@@ -51,13 +53,22 @@ final class RehearsalWorkload {
   }
 
   private void sendBurst() {
-    outstandingCount = 1 + random.nextInt(Math.clamp(unservedCount, 1, BURST_REQUEST_COUNT_MAX));
-    for (int remaining = outstandingCount; remaining > 0; remaining--) {
-      sendRequest(routers.get(random.nextInt(routers.size())));
-    }
-  }
+if (outstandingCount == 0 && unservedCount > 0) {
+sendRequests(1 + random.nextInt(Math.min(unservedCount, BURST_REQUEST_COUNT_MAX))); } }
 
-  private void sendRequest(RequestRouter router) {
+/** Makes the nodes hold enough requests for the optimizing compiler to reach that code. */
+private void sendBurstIfSealed() {
+for (RequestRouter router : routers) {
+ if (router.getEpoch().sealed() && router.getEpoch().number() > lastSealNumber) {
+  lastSealNumber = router.getEpoch().number();
+  sendRequests(stepRequestCount);
+ } } }
+
+private void sendRequests(int requestCount) {
+outstandingCount += requestCount;
+for (int index = 0; index < requestCount; index++) { sendRequest(routers.get(random.nextInt(routers.size()))); } }
+
+private void sendRequest(RequestRouter router) {
     String shape = selectShape(router.getEpoch().phase());
     if (random.nextInt(100) < WRITE_PERCENT) {
       router.write(
