@@ -1,4 +1,5 @@
 package io.twoshape.client.routing;
+import java.util.concurrent.TimeUnit;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.EpochSummary;
@@ -31,7 +32,7 @@ final class Call extends IntrusiveList.Element<Call> {
   final CallOptions options;
   RetryState retryState = RetryState.NEVER_DEFERRED;
   private final Consumer<Outcome> onOutcome;
-  private long deadlineNanos;
+  private long deadlineNanos; private long firstSentNanos;
   private @Nullable Attempt latestAttempt;
   private int attemptCount;
   private int redirectCount;
@@ -87,19 +88,20 @@ final class Call extends IntrusiveList.Element<Call> {
   }
 
   void addAttempt(Attempt attempt) {
-    latestAttempt = attempt;
+    if (latestAttempt == null) { firstSentNanos = attempt.sentNanos; }
+ latestAttempt = attempt;
     attemptCount++;
   }
 
-  ClientMessage.Request createRequest(long callId, int shard, long epoch) {
-    return new ClientMessage.Request(
-        callId, shard, epoch, table, shape, payload.createOperation(), options.callerName());
+  ClientMessage.Request createRequest(Attempt attempt, int shard) {
+int ageMillis = (int) TimeUnit.NANOSECONDS.toMillis(attempt.sentNanos - firstSentNanos);
+return new ClientMessage.Request(attempt.callId(), shard, attempt.epoch, table, shape, payload.createOperation(), options.callerName(), ageMillis);
   }
 
   /** Builds a read at epoch 0, which no replica holds. */
   ClientMessage.Request createProbe(long callId, int shard) {
     return new ClientMessage.Request(
-        callId, shard, 0, table, shape, payload.createProbe(), options.callerName());
+        callId, shard, 0, table, shape, payload.createProbe(), options.callerName(), 0);
   }
 
   /**

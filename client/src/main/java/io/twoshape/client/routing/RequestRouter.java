@@ -115,7 +115,7 @@ public final class RequestRouter {
             nodeId,
             nodeId,
             callId ->
-                new ClientMessage.Request(callId, shard, epoch, table, shape, operation, null),
+                new ClientMessage.Request(callId, shard, epoch, table, shape, operation, null, 0),
             reply -> onReply.accept(Optional.of(reply)));
     loop.schedule(
         timeout,

@@ -154,7 +154,7 @@ final class ShardRouter {
           new Attempt(messenger.allocateCallId(), this, call, leader, stamp, nowNanos);
       call.addAttempt(attempt);
       detector.monitorAttempt(attempt);
-      messenger.sendAttempt(attempt, call.createRequest(attempt.callId(), shard, stamp));
+      messenger.sendAttempt(attempt, call.createRequest(attempt, shard));
     }
   }
 

@@ -42,7 +42,7 @@ class WireFuzzTest {
               new byte[32]),
           new TransportMessage.Reject(ErrorCode.FORBIDDEN, "reason"),
           new TransportMessage.Heartbeat(),
-          new ClientMessage.Request(1, 2, 3, "orders", null, new Operation.Get("key"), "caller"),
+          new ClientMessage.Request(1, 2, 3, "orders", null, new Operation.Get("key"), "caller", 7),
           new ClientMessage.Request(
               1,
               2,
@@ -54,7 +54,7 @@ class WireFuzzTest {
                   6,
                   6,
                   List.of(new Mutation(Mutation.Kind.PATCH, "key", ROW, -1))),
-              null),
+              null, 7),
           new ClientMessage.Reply(
               1,
               Epoch.INITIAL.summarize(),

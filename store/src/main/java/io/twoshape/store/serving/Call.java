@@ -1,4 +1,5 @@
 package io.twoshape.store.serving;
+import java.util.concurrent.TimeUnit;
 
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
@@ -30,7 +31,10 @@ public record Call(
     return request.operation() instanceof Operation.Write;
   }
 
-  int estimateHeapBytes() {
+  /** Returns when the first attempt would have arrived here. */
+long estimateFirstArrivalNanos() { return arrivalNanos - TimeUnit.MILLISECONDS.toNanos(request.ageMillis()); }
+
+int estimateHeapBytes() {
     int bytes =
         OVERHEAD_BYTES
             + estimateBytes(request.table())

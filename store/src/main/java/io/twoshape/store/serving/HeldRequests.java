@@ -59,7 +59,7 @@ public final class HeldRequests {
       loop.execute(this::runBatch);
     }
     // Reads are grouped by client, so that one system call carries several replies.
-    long rank = write ? entry.call.arrivalNanos() : entry.call.client().id();
+    long rank = write ? entry.call.estimateFirstArrivalNanos() : entry.call.client().id();
     (write ? releasedWrites : releasedReads).add(new Release(entry, handler, rank, releaseCount++));
   }
 

@@ -41,15 +41,15 @@ class HeldRequestsTest {
   }
 
   @Test
-  void writesResumeInOrderOfArrivalAndThenOfRelease() {
-    long[] arrivalNanos = {30, 10, 20, 10, 10};
-    List<Integer> resumedIndexes = new ArrayList<>();
-    Call write = createWrite(10);
-    for (int index = 0; index < arrivalNanos.length; index++) {
+  void writesResumeInOrderOfFirstAttemptAndThenOfRelease() {
+long[] arrivalMillis = {30, 10, 20, 40, 10}; int[] ageMillis = {0, 0, 0, 30, 0};
+List<Integer> resumedIndexes = new ArrayList<>();
+Operation write = createWrite(10).request().operation();
+    for (int index = 0; index < arrivalMillis.length; index++) {
       int releaseIndex = index;
       requests.releaseCall(
           requests.tryReserve(
-              new Call(write.client(), write.request(), arrivalNanos[index], write.replier())),
+              createCall(write, arrivalMillis[index], ageMillis[index])),
           _ -> resumedIndexes.add(releaseIndex));
     }
     assertThat(requests.isResumingWrites()).isTrue();
@@ -83,11 +83,10 @@ class HeldRequestsTest {
     return createCall(new Operation.Write(new SessionId(1, 1), 1, 0, List.of(put)));
   }
 
-  private static Call createCall(Operation operation) {
-    return new Call(
-        new Peer(-1, Peer.Role.APP, "app"),
-        new ClientMessage.Request(1, 0, 1, "orders", "v1", operation, null),
-        0,
+  private static Call createCall(Operation operation) { return createCall(operation, 0, 0); }
+
+private static Call createCall(Operation operation, long arrivalMillis, int ageMillis) {
+return new Call(new Peer(-1, Peer.Role.APP, "app"), new ClientMessage.Request(1, 0, 1, "orders", "v1", operation, null, ageMillis), Duration.ofMillis(arrivalMillis).toNanos(),
         (_, _) -> {});
   }
 }
