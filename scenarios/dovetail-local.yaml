@@ -4,7 +4,7 @@ name: dovetail-local
 cluster:
   shards: 64
   nodes_per_site: 6
-  settings: {memory_mib: 4096, pin_threads: true}
+  settings: {memory_mib: 4096}
 link: {round_trip: 30ms, replication_mbit_per_second: 2000}
 rows: {count: 10_000_000, bytes_min: 200, bytes_max: 400}
 clients: {count: 400}
