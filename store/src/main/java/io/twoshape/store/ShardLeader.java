@@ -37,6 +37,10 @@ final class ShardLeader {
   private final RequestGate requests;
   private final WorkCoordinator work;
   private StreamEnd stream;
+
+/** A copy of the stream's, so that a new stream class does not deoptimize the reply path. */
+private int peerId = NodeInfo.NO_NODE;
+
   private RequestRateMeter requestRate;
 
   ShardLeader(
@@ -53,7 +57,7 @@ final class ShardLeader {
     this.log = new LeaderLog(shard);
     this.requests = new RequestGate(shard, log, heldRequests);
     this.work = new WorkCoordinator(shard, log, worker);
-    this.stream = createStreamEnd(NodeInfo.NO_NODE);
+    this.stream = createStreamEnd();
     this.requestRate = new RequestRateMeter(shard.node().loop().nanoTime());
     LOG.info("leading shard {} in term {}", shard.index(), shard.group().getTerm());
   }
@@ -76,7 +80,7 @@ final class ShardLeader {
   }
 
   int getOtherSiteLeaderId() {
-    return shard.node().control().getEpoch().replicating() ? stream.getPeerId() : NodeInfo.NO_NODE;
+    return shard.node().control().getEpoch().replicating() ? peerId : NodeInfo.NO_NODE;
   }
 
   /**
@@ -111,7 +115,7 @@ final class ShardLeader {
   void onEpochCommitted() {
     if (isCommittedPrimary() != (stream instanceof StreamSender)) {
       stream.close();
-      stream = createStreamEnd(stream.getPeerId());
+      stream = createStreamEnd();
       // The rate of a standby says nothing about its load as primary.
       requestRate = new RequestRateMeter(shard.node().loop().nanoTime());
     }
@@ -128,7 +132,7 @@ final class ShardLeader {
     if (stream instanceof StreamSender && message instanceof StreamMessage.Batch batch) {
       log.handOverIfDecided(batch.primarySince());
     }
-    stream.onMessage(senderId, message);
+    stream.onMessage(senderId, message); peerId = stream.getPeerId();
   }
 
   @Nullable ChunkSink acceptCopy(ShardImage image) {
@@ -167,7 +171,7 @@ final class ShardLeader {
     return shard.state().getEpoch().primarySite() == shard.node().getSite();
   }
 
-  private StreamEnd createStreamEnd(int peerId) {
+  private StreamEnd createStreamEnd() {
     return isCommittedPrimary()
         ? new StreamSender(shard, log, retained, replication, peerId)
         : new StreamReceiver(shard, log, replication, receivedCopy, peerId);

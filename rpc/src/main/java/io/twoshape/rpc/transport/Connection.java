@@ -52,7 +52,15 @@ final class Connection extends ByteToMessageDecoder {
     void onClosed(Connection connection, Remote remote);
   }
 
-  private final Channel channel;
+  private enum InputState {
+HANDLING,
+/** Input waits for the listener's quota. */
+DEFERRED,
+/** Input waits until another thread has registered the channel. */
+MOVING
+}
+
+private final Channel channel;
   private final Handshake handshake;
   private final LivenessMonitor liveness = new LivenessMonitor();
   private ConnectionGroup group;
@@ -61,7 +69,7 @@ final class Connection extends ByteToMessageDecoder {
   private int payloadBytesMax = HANDSHAKE_FRAME_BYTES_MAX;
   private int handshakeTickCount;
   private boolean closed;
-  private boolean inputDeferred;
+  private InputState inputState = InputState.HANDLING;
 
   Connection(ConnectionGroup group, Channel channel, Handshake handshake) {
     this.group = group;
@@ -102,8 +110,7 @@ final class Connection extends ByteToMessageDecoder {
 
   /** Moves a connection that has just been authenticated to {@code target} and its thread. */
   void moveTo(ConnectionGroup target) {
-    inputDeferred = true;
-    writer = null;
+    inputState = InputState.MOVING; writer = null;
     channel.config().setAutoRead(false);
     channel
         .deregister()
@@ -175,15 +182,15 @@ final class Connection extends ByteToMessageDecoder {
   @Override
   protected void decode(ChannelHandlerContext handlerContext, ByteBuf input, List<Object> output) {
     liveness.onBytesReceived();
-    if (!inputDeferred && group.listener.acceptsInput()) {
+    if (inputState == InputState.HANDLING && group.listener.acceptsInput()) {
       handleFrames(input);
       return;
     }
     if (input.readableBytes() > DEFERRED_BYTES_MAX) {
       channel.config().setAutoRead(false);
     }
-    if (!inputDeferred) {
-      inputDeferred = true;
+    if (inputState == InputState.HANDLING) {
+      inputState = InputState.DEFERRED;
       group.listener.deferInput(this::resumeInput);
     }
   }
@@ -195,7 +202,7 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   private void resumeInput() {
-    inputDeferred = false;
+    inputState = InputState.HANDLING;
     channel.config().setAutoRead(true);
     handleFrames(internalBuffer());
   }
@@ -203,7 +210,7 @@ final class Connection extends ByteToMessageDecoder {
   private void handleFrames(ByteBuf input) {
     try {
       while (!closed && input.isReadable()) {
-        if (inputDeferred) {
+        if (inputState != InputState.HANDLING) {
           return;
         }
         Frame frame = FrameCodec.getForThread().readFrame(input, payloadBytesMax);
