@@ -38,8 +38,8 @@ final class ShardLeader {
   private final WorkCoordinator work;
   private StreamEnd stream;
 
-/** A copy of the stream's, so that a new stream class does not deoptimize the reply path. */
-private int peerId = NodeInfo.NO_NODE;
+  /** A copy of the stream's, so that a new stream class does not deoptimize the reply path. */
+  private int peerId = NodeInfo.NO_NODE;
 
   private RequestRateMeter requestRate;
 
@@ -132,7 +132,8 @@ private int peerId = NodeInfo.NO_NODE;
     if (stream instanceof StreamSender && message instanceof StreamMessage.Batch batch) {
       log.handOverIfDecided(batch.primarySince());
     }
-    stream.onMessage(senderId, message); peerId = stream.getPeerId();
+    stream.onMessage(senderId, message);
+    peerId = stream.getPeerId();
   }
 
   @Nullable ChunkSink acceptCopy(ShardImage image) {

@@ -1,11 +1,11 @@
 package io.twoshape.client.routing;
-import java.util.concurrent.TimeUnit;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.rpc.message.ClientMessage;
 import io.twoshape.rpc.message.Result;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +32,8 @@ final class Call extends IntrusiveList.Element<Call> {
   final CallOptions options;
   RetryState retryState = RetryState.NEVER_DEFERRED;
   private final Consumer<Outcome> onOutcome;
-  private long deadlineNanos; private long firstSentNanos;
+  private long deadlineNanos;
+  private long firstSentNanos;
   private @Nullable Attempt latestAttempt;
   private int attemptCount;
   private int redirectCount;
@@ -88,14 +89,24 @@ final class Call extends IntrusiveList.Element<Call> {
   }
 
   void addAttempt(Attempt attempt) {
-    if (latestAttempt == null) { firstSentNanos = attempt.sentNanos; }
- latestAttempt = attempt;
+    if (latestAttempt == null) {
+      firstSentNanos = attempt.sentNanos;
+    }
+    latestAttempt = attempt;
     attemptCount++;
   }
 
   ClientMessage.Request createRequest(Attempt attempt, int shard) {
-int ageMillis = (int) TimeUnit.NANOSECONDS.toMillis(attempt.sentNanos - firstSentNanos);
-return new ClientMessage.Request(attempt.callId(), shard, attempt.epoch, table, shape, payload.createOperation(), options.callerName(), ageMillis);
+    int ageMillis = (int) TimeUnit.NANOSECONDS.toMillis(attempt.sentNanos - firstSentNanos);
+    return new ClientMessage.Request(
+        attempt.callId(),
+        shard,
+        attempt.epoch,
+        table,
+        shape,
+        payload.createOperation(),
+        options.callerName(),
+        ageMillis);
   }
 
   /** Builds a read at epoch 0, which no replica holds. */

@@ -21,7 +21,7 @@ public sealed interface ClientMessage {
    *
    * @param shape null, in a read, for the table's default read shape
    * @param callerName the client on whose behalf a gateway sends this; null for the sender itself
- * @param ageMillis the time since the first attempt. Held writes resume oldest first.
+   * @param ageMillis the time since the first attempt. Held writes resume oldest first.
    */
   @Tag(1)
   record Request(
@@ -31,7 +31,9 @@ public sealed interface ClientMessage {
       String table,
       @Nullable String shape,
       Operation operation,
-      @Nullable String callerName, int ageMillis) implements ClientMessage {}
+      @Nullable String callerName,
+      int ageMillis)
+      implements ClientMessage {}
 
   /**
    * The answer to one attempt.

@@ -53,14 +53,14 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   private enum InputState {
-HANDLING,
-/** Input waits for the listener's quota. */
-DEFERRED,
-/** Input waits until another thread has registered the channel. */
-MOVING
-}
+    HANDLING,
+    /** Input waits for the listener's quota. */
+    DEFERRED,
+    /** Input waits until another thread has registered the channel. */
+    MOVING
+  }
 
-private final Channel channel;
+  private final Channel channel;
   private final Handshake handshake;
   private final LivenessMonitor liveness = new LivenessMonitor();
   private ConnectionGroup group;
@@ -110,7 +110,8 @@ private final Channel channel;
 
   /** Moves a connection that has just been authenticated to {@code target} and its thread. */
   void moveTo(ConnectionGroup target) {
-    inputState = InputState.MOVING; writer = null;
+    inputState = InputState.MOVING;
+    writer = null;
     channel.config().setAutoRead(false);
     channel
         .deregister()

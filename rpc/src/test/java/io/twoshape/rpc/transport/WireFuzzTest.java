@@ -54,7 +54,8 @@ class WireFuzzTest {
                   6,
                   6,
                   List.of(new Mutation(Mutation.Kind.PATCH, "key", ROW, -1))),
-              null, 7),
+              null,
+              7),
           new ClientMessage.Reply(
               1,
               Epoch.INITIAL.summarize(),

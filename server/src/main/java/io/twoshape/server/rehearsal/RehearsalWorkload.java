@@ -23,9 +23,7 @@ final class RehearsalWorkload {
   /** The idle time between bursts leaves a share of the core to the node. */
   private static final Duration BURST_DELAY = Duration.ofMillis(1);
 
-  
-
-private static final int WRITE_PERCENT = 50;
+  private static final int WRITE_PERCENT = 50;
 
   private final EventLoop loop;
   private final RandomGenerator random;
@@ -33,18 +31,22 @@ private static final int WRITE_PERCENT = 50;
   private final RehearsalTable table;
   private int outstandingCount;
   private int keyCount;
-  private int unservedCount; private int stepRequestCount; private long lastSealNumber;
+  private int unservedCount;
+  private int stepRequestCount;
+  private long lastSealNumber;
 
   RehearsalWorkload(EventLoop loop, List<RequestRouter> routers, RehearsalTable table) {
     this.loop = loop;
     this.random = loop.getRandom();
     this.routers = routers;
-    this.table = table; loop.scheduleRepeating(BURST_DELAY, this::sendBurstIfSealed);
+    this.table = table;
+    loop.scheduleRepeating(BURST_DELAY, this::sendBurstIfSealed);
   }
 
   /** Sends bursts until {@code requestCount} more requests have ended without a refusal. */
   void startRequests(int requestCount) {
-    stepRequestCount = requestCount; unservedCount = requestCount;
+    stepRequestCount = requestCount;
+    unservedCount = requestCount;
     sendBurst();
   }
 
@@ -53,22 +55,29 @@ private static final int WRITE_PERCENT = 50;
   }
 
   private void sendBurst() {
-if (outstandingCount == 0 && unservedCount > 0) {
-sendRequests(1 + random.nextInt(Math.min(unservedCount, BURST_REQUEST_COUNT_MAX))); } }
+    if (outstandingCount == 0 && unservedCount > 0) {
+      sendRequests(1 + random.nextInt(Math.min(unservedCount, BURST_REQUEST_COUNT_MAX)));
+    }
+  }
 
-/** Makes the nodes hold enough requests for the optimizing compiler to reach that code. */
-private void sendBurstIfSealed() {
-for (RequestRouter router : routers) {
- if (router.getEpoch().sealed() && router.getEpoch().number() > lastSealNumber) {
-  lastSealNumber = router.getEpoch().number();
-  sendRequests(stepRequestCount);
- } } }
+  /** Makes the nodes hold enough requests for the optimizing compiler to reach that code. */
+  private void sendBurstIfSealed() {
+    for (RequestRouter router : routers) {
+      if (router.getEpoch().sealed() && router.getEpoch().number() > lastSealNumber) {
+        lastSealNumber = router.getEpoch().number();
+        sendRequests(stepRequestCount);
+      }
+    }
+  }
 
-private void sendRequests(int requestCount) {
-outstandingCount += requestCount;
-for (int index = 0; index < requestCount; index++) { sendRequest(routers.get(random.nextInt(routers.size()))); } }
+  private void sendRequests(int requestCount) {
+    outstandingCount += requestCount;
+    for (int index = 0; index < requestCount; index++) {
+      sendRequest(routers.get(random.nextInt(routers.size())));
+    }
+  }
 
-private void sendRequest(RequestRouter router) {
+  private void sendRequest(RequestRouter router) {
     String shape = selectShape(router.getEpoch().phase());
     if (random.nextInt(100) < WRITE_PERCENT) {
       router.write(

@@ -1,5 +1,4 @@
 package io.twoshape.store.serving;
-import java.util.concurrent.TimeUnit;
 
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
@@ -7,6 +6,7 @@ import io.twoshape.core.runtime.Peer;
 import io.twoshape.rpc.message.ClientMessage;
 import io.twoshape.rpc.message.Operation;
 import io.twoshape.rpc.message.Result;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +32,11 @@ public record Call(
   }
 
   /** Returns when the first attempt would have arrived here. */
-long estimateFirstArrivalNanos() { return arrivalNanos - TimeUnit.MILLISECONDS.toNanos(request.ageMillis()); }
+  long estimateFirstArrivalNanos() {
+    return arrivalNanos - TimeUnit.MILLISECONDS.toNanos(request.ageMillis());
+  }
 
-int estimateHeapBytes() {
+  int estimateHeapBytes() {
     int bytes =
         OVERHEAD_BYTES
             + estimateBytes(request.table())

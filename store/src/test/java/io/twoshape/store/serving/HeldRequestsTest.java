@@ -42,14 +42,14 @@ class HeldRequestsTest {
 
   @Test
   void writesResumeInOrderOfFirstAttemptAndThenOfRelease() {
-long[] arrivalMillis = {30, 10, 20, 40, 10}; int[] ageMillis = {0, 0, 0, 30, 0};
-List<Integer> resumedIndexes = new ArrayList<>();
-Operation write = createWrite(10).request().operation();
+    long[] arrivalMillis = {30, 10, 20, 40, 10};
+    int[] ageMillis = {0, 0, 0, 30, 0};
+    List<Integer> resumedIndexes = new ArrayList<>();
+    Operation write = createWrite(10).request().operation();
     for (int index = 0; index < arrivalMillis.length; index++) {
       int releaseIndex = index;
       requests.releaseCall(
-          requests.tryReserve(
-              createCall(write, arrivalMillis[index], ageMillis[index])),
+          requests.tryReserve(createCall(write, arrivalMillis[index], ageMillis[index])),
           _ -> resumedIndexes.add(releaseIndex));
     }
     assertThat(requests.isResumingWrites()).isTrue();
@@ -83,10 +83,15 @@ Operation write = createWrite(10).request().operation();
     return createCall(new Operation.Write(new SessionId(1, 1), 1, 0, List.of(put)));
   }
 
-  private static Call createCall(Operation operation) { return createCall(operation, 0, 0); }
+  private static Call createCall(Operation operation) {
+    return createCall(operation, 0, 0);
+  }
 
-private static Call createCall(Operation operation, long arrivalMillis, int ageMillis) {
-return new Call(new Peer(-1, Peer.Role.APP, "app"), new ClientMessage.Request(1, 0, 1, "orders", "v1", operation, null, ageMillis), Duration.ofMillis(arrivalMillis).toNanos(),
+  private static Call createCall(Operation operation, long arrivalMillis, int ageMillis) {
+    return new Call(
+        new Peer(-1, Peer.Role.APP, "app"),
+        new ClientMessage.Request(1, 0, 1, "orders", "v1", operation, null, ageMillis),
+        Duration.ofMillis(arrivalMillis).toNanos(),
         (_, _) -> {});
   }
 }
