@@ -44,25 +44,37 @@ class PlacementTest {
   @Test
   void leaderOfAHotShardLeadsNoOtherAtEitherSiteUntilTheLoadIsEven() {
     store.requestRates = shard -> shard == 0 ? 30_000 : 5_000;
-    cluster.runForSeconds(3);
+    cluster.runForSeconds(10);
     assertThat(countShardsLedWithShardZero()).containsExactly(1L, 1L);
 
     long mapVersion = store.map.version();
     store.requestRates = shard -> shard == 0 ? 26_000 : 5_000;
-    cluster.runForSeconds(3);
+    cluster.runForSeconds(10);
     store.requestRates = _ -> NodeDriver.RATE_UNKNOWN;
-    cluster.runForSeconds(3);
+    cluster.runForSeconds(10);
     assertThat(store.map.version()).isEqualTo(mapVersion);
 
     store.requestRates = _ -> 5_000;
-    cluster.runForSeconds(3);
+    cluster.runForSeconds(10);
     assertThat(countShardsLedWithShardZero()).containsExactly(2L, 2L);
   }
 
   @Test
   void skewUnderLightLoadMovesNoLeader() {
     store.requestRates = shard -> shard == 0 ? 1_500 : 0;
-    cluster.runForSeconds(3);
+    cluster.runForSeconds(10);
+
+    assertThat(store.map.version()).isEqualTo(1);
+  }
+
+  @Test
+  void shortBurstsMoveNoLeader() {
+    for (int burst = 0; burst < 3; burst++) {
+      store.requestRates = shard -> shard == 0 ? 30_000 : 5_000;
+      cluster.runForSeconds(6);
+      store.requestRates = _ -> 5_000;
+      cluster.runForSeconds(1);
+    }
 
     assertThat(store.map.version()).isEqualTo(1);
   }

@@ -25,6 +25,7 @@ public final class PlacementPlanner {
   private final RaftGroup controlGroup;
   private final EventLoop loop;
   private final Duration deadNodeTimeout;
+  private final ShardWeights shardWeights;
   private final Map<Site, Long> reachableSinceNanos = new EnumMap<>(Site.class);
   private final Set<Site> balancingSites = EnumSet.noneOf(Site.class);
 
@@ -39,6 +40,7 @@ public final class PlacementPlanner {
     this.controlGroup = controlGroup;
     this.loop = loop;
     this.deadNodeTimeout = deadNodeTimeout;
+    shardWeights = new ShardWeights(state, nodes);
   }
 
   /** Returns the topology after one round of repair, drain and balance, if it differs. */
@@ -50,8 +52,7 @@ public final class PlacementPlanner {
             .filter(id -> topology.removedNodeIds().contains(id) && countRemainingReplicas(id) == 0)
             .toList();
     // The standby uses the primary's weights, so it is balanced before a cutover.
-    Map<Integer, Integer> weights =
-        ShardWeights.computeWeights(topology, nodes, state.getEpoch().primarySite());
+    Map<Integer, Integer> weights = shardWeights.computeWeights(loop.nanoTime());
     List<List<Integer>> replicasA = planSite(Site.A, weights);
     List<List<Integer>> replicasB = planSite(Site.B, weights);
     if (departedIds.isEmpty()
@@ -117,7 +118,7 @@ public final class PlacementPlanner {
         .count();
   }
 
-  private List<List<Integer>> planSite(Site site, Map<Integer, Integer> shardWeights) {
+  private List<List<Integer>> planSite(Site site, Map<Integer, Integer> weights) {
     Topology topology = state.getTopology();
     List<Integer> servingIds = topology.getServingNodeIds(NodeInfo.Role.STORE, site);
     List<Integer> liveIds = servingIds.stream().filter(nodes::isLive).toList();
@@ -148,7 +149,7 @@ public final class PlacementPlanner {
     if (!pass.hasIncomingReplicas()) {
       balancingSites.remove(site);
     }
-    pass.balanceLeaders(shardWeights);
+    pass.balanceLeaders(weights);
     return pass.getPlacement();
   }
 }

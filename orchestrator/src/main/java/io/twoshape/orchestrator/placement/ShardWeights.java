@@ -1,9 +1,10 @@
 package io.twoshape.orchestrator.placement;
 
-import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.NodeDriver;
-import io.twoshape.orchestrator.log.Topology;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.orchestrator.log.ControlState;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -16,27 +17,44 @@ final class ShardWeights {
   /** Above one half, so that a rate between two weights does not move leaders back and forth. */
   private static final double HYSTERESIS = 0.7;
 
-  private ShardWeights() {}
+  /** Longer than two measurements, so that a stall and its backlog change no weight. */
+  private static final long DEVIATION_NANOS_MIN = 7_000_000_000L;
 
-  /** Returns the weights above 1, or the current ones while a rate is unknown. */
-  static Map<Integer, Integer> computeWeights(Topology topology, NodeDriver nodes, Site primary) {
+  private final ControlState state;
+  private final NodeDriver nodes;
+  private final Map<Integer, Long> deviationStartNanosByShard = new HashMap<>();
+
+  ShardWeights(ControlState state, NodeDriver nodes) {
+    this.state = state;
+    this.nodes = nodes;
+  }
+
+  /**
+   * Returns the weights above 1. They stay as they are while a rate is unknown, and during
+   * backfill, where a transfer would restart a site copy.
+   */
+  Map<Integer, Integer> computeWeights(long nowNanos) {
+    Map<Integer, Integer> weights = new TreeMap<>(state.getTopology().shardWeights());
     long[] rates =
-        IntStream.range(0, topology.map().getShardCount())
-            .mapToLong(shard -> nodes.getRequestsPerSecond(primary, shard))
+        IntStream.range(0, state.getMap().getShardCount())
+            .mapToLong(shard -> nodes.getRequestsPerSecond(state.getEpoch().primarySite(), shard))
             .toArray();
-    if (Arrays.stream(rates).anyMatch(rate -> rate == NodeDriver.RATE_UNKNOWN)) {
-      return topology.shardWeights();
+    if (state.getEpoch().phase() == Phase.BACKFILL
+        || Arrays.stream(rates).anyMatch(rate -> rate == NodeDriver.RATE_UNKNOWN)) {
+      deviationStartNanosByShard.clear();
+      return weights;
     }
     double unit = Math.max(UNIT_REQUESTS_PER_SECOND_MIN, Arrays.stream(rates).average().orElse(0));
-    Map<Integer, Integer> weights = new TreeMap<>();
     for (int shard = 0; shard < rates.length; shard++) {
-      int current = topology.shardWeights().getOrDefault(shard, 1);
-      double measured = rates[shard] / unit;
-      int weight = Math.abs(measured - current) > HYSTERESIS ? (int) Math.round(measured) : current;
-      if (weight > 1) {
-        weights.put(shard, weight);
+      double measured = Math.max(1, rates[shard] / unit);
+      if (Math.abs(measured - weights.getOrDefault(shard, 1)) <= HYSTERESIS) {
+        deviationStartNanosByShard.remove(shard);
+      } else if (nowNanos - deviationStartNanosByShard.computeIfAbsent(shard, _ -> nowNanos)
+          >= DEVIATION_NANOS_MIN) {
+        weights.put(shard, (int) Math.round(measured));
       }
     }
+    weights.values().removeIf(weight -> weight == 1);
     return weights;
   }
 }

@@ -45,7 +45,6 @@ final class NodeCommandLine {
                 "-XX:CompilerThreadPriority=10",
                 "-XX:ErrorFile=" + directory.getLogFile(nodeId) + ".crash",
                 "-Dio.netty.leakDetection.level=disabled",
-                // The thread name tells a rehearsal's lines from the node's own.
                 "-Dorg.slf4j.simpleLogger.showThreadName=true",
                 "-Dorg.slf4j.simpleLogger.defaultLogLevel=info"));
     long colocatedCount = config.countColocatedNodes(node);
