@@ -65,6 +65,8 @@ The large gains came from the [storage engine](storage-engine.md) and from [I/O 
   An annotation processor would have needed another module and build step.
 - **Rows stay encoded.** A read copies stored bytes into a `Row`'s wire form, and a receiver decodes on first use. This was not timed alone.
 
+A third came later. **A session's usual answer is now in primitive fields**, and its recency in a counter instead of a linked list. Storing an answer fell from 6.8% of a leader's samples to 2.3%, in profiles from two machines.
+
 JVM options, with 5 million rows at the full load on a quiet machine, at 607f6fe. Each line is one run, in this order:
 
 | Options | Store cores before the migration | Write p99 per second, before | In backfill | Migration |

@@ -70,3 +70,36 @@ For large clusters, a seal is pushed only to nodes that lead a shard, and they a
 control nodes for the epoch. On 594 store nodes, the repeats alone would have been about 16,000 messages a second at the control leader. This was not measured on separate machines.
 
 **Wrong guess:** that `FlushPacer` delayed the seal, which took 15 to 20 ms to commit. With client sockets on I/O threads it took 4 ms, so the bypass was dropped before it ran.
+
+## At the full load
+
+These runs have the whole `dovetail-local` cluster and load on an otherwise idle 32-core virtual machine, with 2 to 4 million rows. Its host took up to 16% of the CPU time,
+and each line is one run, so differences under about 10 ms mean nothing. Before them, the median pause was 120 ms.
+
+| Each on top of the previous | Switches | First | Median | Worst |
+| --- | --- | --- | --- | --- |
+| Held writes resume in order of arrival, 64 at a time, and new reads wait behind them | 8 | 138 ms | 116 ms | 138 ms |
+| [Leaders balanced by load](leader-balance.md), and mapped run files; the same build twice | 32; 20 | 109; 148 ms | 99; 108 ms | 156; 148 ms |
+| With `pin_threads` (not the default) | 20 | 121 ms | 99 ms | 142 ms |
+| Unpinned. Writes resume in order of their first attempt, and the rehearsal holds 3,000 requests per switch | 10 | 158 ms | 100 ms | 185 ms |
+
+**One batch of all held writes was a wrong conclusion.** Short batches had lost because they ran shard by shard. The oldest write sets the pause, and a younger one has slack
+as long as the node evaluates writes faster than they arrived. Arrival is not age either: toward the clients' site, a write that was refused across the link arrives up to 30 ms after
+younger ones. One such write was sent at 12 ms, arrived at 54, and was evaluated at 93, 29 ms after its node had opened. Requests now carry their age.
+
+The rehearsal used to hold about 100 requests per switch, too few for the optimizing compiler. The second switch, in which site A opens for the first time, took 142-156 ms in three
+runs before that change and 97 ms in the one after it.
+
+A typical switch, in ms after the seal is proposed: the source's leaders have it at 3-5 and have committed it at 6-9; the target has committed it at 24-29; the decision is proposed at 45,
+commits at 47 and reaches the target at 63; the handover has committed everywhere at 72; the slowest write is answered at 90.
+
+What remains above 100 ms:
+
+- **The first switch.** It discards compiled code on the request path: about 20 methods in the generator, and 10 to 37 traps in a node, some of them caused by the tracing itself. One was the class of a shard's stream,
+  which is now off that path (not timed). The slowest write is sent 130 to 340 ms after the seal, into the backlog that follows.
+- **Backlog at the target.** Its loops are 70-75% busy without a switch, so any stall drains three times as slowly as it grew. The write of 185 ms waited 158 ms in one node, for which we found no cause.
+
+Varied inside one run of 32 switches, with no difference: batches of 16 writes, and a delay of 10 or 20 ms before the held reads.
+
+Rejected on paper: deciding at the target site would save one round trip, but the source could then not abort a cutover whose link is cut. Replicating held writes tentatively before the
+decision would save about 8 ms, and put undecided rows into logs and checkpoints.

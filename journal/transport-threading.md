@@ -77,6 +77,16 @@ Not kept:
 - **io_uring** through Netty, with a buffer ring: 3.34 against 3.35 cores for the nodes of a third of the cluster, both saturated. The cost is in TCP, not in system calls.
 - **Unix-domain sockets** between processes of one machine: 9 against 14 µs in the C program. Only a one-machine benchmark would gain, so it was not built.
 - **A 0.3 ms scheduler slice** for the loops, set from outside with `sched_setattr`: less run-queue wait, and no difference in pause or p99 beyond the noise.
+- **Other congestion controls** in the C program, with 2,400 connections: 14-16 µs per request at the server with BBR, CUBIC and Reno alike.
+- **Sending plaintext frames past Netty's pipeline** might save a tenth of the I/O threads' time. Plaintext is allowed only on loopback, so it was not built.
+- **Shorter poll intervals**, switched every 3 s inside one run at the full load. Write p50 fell from 5-6 to 4 ms, and no second's read p99 fell below 6 ms:
+
+| Longest poll interval | Cores of the nodes' loops and I/O threads | Generator cores |
+| --- | --- | --- |
+| 600 µs (kept) | 9.9 | 7.9 |
+| 300 µs | 11.7 | 9.0 |
+| 150 µs | 12.2 | 9.1 |
+| 75 µs | 12.6 | 9.3 |
 
 ## Link emulation
 
