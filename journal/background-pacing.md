@@ -9,7 +9,7 @@ On separate machines, the node that led the hottest key ended its copies up to 4
 The host's speed drifts by more than most of the effects below. So the options were switched every 3 s **inside one run**, twice each,
 and cells give the range of the per-second write p50 / p99 in ms. Each table is one run.
 
-## The disk was the wrong guess
+## The disk was not the main cause
 
 A C program ran twelve logs of 12 MB/s beside twelve bulk writers, for 1.8 s per row.
 
@@ -97,3 +97,9 @@ Not built: relaying run files unchanged, which would send replaced rows and inde
 It took the mean latency and had three levels. It now takes each 100 ms interval's p99, and its increase fades toward the limit. At the full load it stays near its minimum,
 so the minimum sets the migration time. That follows from the node's share of the cores. Minimums of 0.22 and 0.33 threads per core were too slow, on one machine and on 2-core machines.
 It is now half a thread per core, up to one thread. The two feedback signals were not compared by themselves.
+
+## Result
+
+On an otherwise idle machine, one unpinned run at 4f85857 backfilled, copied and verified 4 million rows in 21 s at the full load, with a write p50 / p99 of 13-20 / 30-55 ms.
+For 7 s of it, that machine's disk was saturated: log fsyncs took 54 ms at p90, and write p50 was 60-165 ms. The cause of that interval was not traced.
+The goal for the p99 is missed. `dovetail-local` runs unpinned, since that is the default.
