@@ -55,3 +55,9 @@ Two clusters of 3 million rows ran side by side, each with six store nodes on 16
 
 `switchFinishesWithoutRepairAfterPowerLoss` failed with `OUTCOME_UNKNOWN` once the additional files had shifted the random stream. The 8 KiB session table had evicted its idle client,
 and that is the specified answer. The test now writes from a client that has the old routes but no session yet.
+
+## A fast purge made a known gap likely
+
+A node erased its Raft log only if it was running when the purge ended. With a purge of a few seconds, one restart is enough to miss that, and the old addresses then stayed in the log
+until new writes replaced them. Each replica now also starts the erasure when its own state passes the end of a purge, by log or by snapshot.
+`nodeThatWasDownDuringThePurgeErasesItsLog` fails without that.

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.rpc.message.Result;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.invariant.StoredRowChecks;
 import io.twoshape.simulator.workload.Shipments;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -21,6 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Purges in which every replica deletes companion files, so none is delayed by another's rewrite.
  */
 class CompanionPurgeScheduleTest extends ScriptedCluster {
+  private static final String OLD_ADDRESS = "2 Elm St, Portland, OR 97201";
+
   @BeforeEach
   void advanceToCutover() {
     cluster.getNodes().forEach(SimNode::allowDrops);
@@ -55,7 +59,7 @@ class CompanionPurgeScheduleTest extends ScriptedCluster {
   @ParameterizedTest
   @ValueSource(ints = {0, 2, 4, 6, 9, 12, 16, 20, 25, 30})
   void purgeSurvivesAPowerLossAtADiskOperation(int operationCount) {
-    writeRow(createPut(findKey(0), "address", "2 Elm St, Portland, OR 97201"));
+    writeRow(createPut(findKey(0), "address", OLD_ADDRESS));
     Result.Found expectedRow = readRow("v2", findKey(0));
     Runnable releaseSteps = holdPool(Site.B, EventLoop.Pool.BACKGROUND);
     advanceTo(Phase.CONTRACT);
@@ -71,6 +75,34 @@ class CompanionPurgeScheduleTest extends ScriptedCluster {
     finishPurge();
 
     assertThat(readRow("v2", findKey(0))).isEqualTo(expectedRow);
+  }
+
+  @Test
+  void nodeThatWasDownDuringThePurgeErasesItsLog() {
+    writeRow(createPut(findKey(0), "address", OLD_ADDRESS));
+    runMillis(1000);
+    SimNode node = getStoreNodes(Site.B).getLast();
+    node.losePower();
+    assertThat(listFilesWithOldAddress(node)).isNotEmpty();
+    harness.finishMigrations(1);
+
+    cluster.restartNode(node);
+    runMillis(10_000);
+
+    assertThat(listFilesWithOldAddress(node)).isEmpty();
+  }
+
+  private static List<String> listFilesWithOldAddress(SimNode node) {
+    Disk disk = node.getDisk();
+    return disk.listFiles().stream()
+        .filter(
+            name -> {
+              try (Disk.File file = disk.open(name)) {
+                return new String(file.read(0, (int) file.size()), StandardCharsets.ISO_8859_1)
+                    .contains(OLD_ADDRESS);
+              }
+            })
+        .toList();
   }
 
   private void finishPurge() {

@@ -2,6 +2,7 @@ package io.twoshape.store;
 
 import io.twoshape.core.codec.Codec;
 import io.twoshape.core.codec.Codecs;
+import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.runtime.ChunkSink;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.raft.Membership;
@@ -72,7 +73,7 @@ public final class ShardReplica implements StateMachine {
 
   @Override
   public void apply(long index, byte[] encodedCommand) {
-    long previousEpoch = state.getEpoch().number();
+    Epoch previousEpoch = state.getEpoch();
     Command command = Command.CODEC.decode(encodedCommand);
     switch (command) {
       case Command.Changes changes -> applyChanges(changes);
@@ -82,8 +83,10 @@ public final class ShardReplica implements StateMachine {
       }
       case Command.InstallCopy install -> activateCopy(install.image());
     }
+    eraseLogIfPurged(previousEpoch);
     if (leader != null
-        && (state.getEpoch().number() != previousEpoch || command instanceof Command.InstallCopy)) {
+        && (state.getEpoch().number() != previousEpoch.number()
+            || command instanceof Command.InstallCopy)) {
       leader.onEpochCommitted();
     }
   }
@@ -193,9 +196,19 @@ public final class ShardReplica implements StateMachine {
   }
 
   private void restoreImage(ShardImage image) {
+    Epoch previousEpoch = state.getEpoch();
     state.restoreImage(image);
     retained.reset(image.position());
     worker.onRestored();
+    eraseLogIfPurged(previousEpoch);
+  }
+
+  /** A node that was down at the end of a purge learns of it only through its replicas. */
+  private void eraseLogIfPurged(Epoch previous) {
+    if (state.getEpoch().number() != previous.number()
+        && state.getEpoch().hasPurgedColumnOf(previous)) {
+      shard.node().raft().eraseLogHistory();
+    }
   }
 
   private @Nullable Checkpoint loadCheckpoint() {

@@ -98,8 +98,8 @@ public final class StoreNode implements ControlLink.Node, NodeContext.Control {
 
   @Override
   public void onEpoch(Epoch committed) {
-    if (countPurgingTables(committed) < countPurgingTables(epoch)) {
-      // The purged columns are gone from the rows, but earlier log entries still hold them.
+    if (committed.hasPurgedColumnOf(epoch)) {
+      // Earlier log entries hold the purged columns, even if their replicas have moved away.
       raft.eraseLogHistory();
     }
     epoch = committed;
@@ -198,10 +198,6 @@ public final class StoreNode implements ControlLink.Node, NodeContext.Control {
       }
     }
     return Optional.empty();
-  }
-
-  private static long countPurgingTables(Epoch epoch) {
-    return epoch.tables().stream().filter(table -> !table.finishMigration().equals(table)).count();
   }
 
   private void tick() {

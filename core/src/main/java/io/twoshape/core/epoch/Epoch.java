@@ -60,4 +60,15 @@ public record Epoch(
   public EpochSummary summarize() {
     return new EpochSummary(number, phase, primarySite, sealed);
   }
+
+  /** Returns whether a column of {@code earlier} is in no shape of this epoch. */
+  public boolean hasPurgedColumnOf(Epoch earlier) {
+    return earlier.tables.stream()
+        .anyMatch(
+            previous -> {
+              Table current = findTable(previous.name());
+              return current != null
+                  && !current.listStoredColumnIds().containsAll(previous.listStoredColumnIds());
+            });
+  }
 }

@@ -3,6 +3,7 @@ package io.twoshape.core.schema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +65,14 @@ public record Table(
       }
     }
     return null;
+  }
+
+  /** Returns the ids of the columns of both shapes, whether or not they are readable. */
+  public List<Integer> listStoredColumnIds() {
+    return (migration == null ? Stream.of(shape) : Stream.of(shape, migration.target()))
+        .flatMap(stored -> stored.columns().stream())
+        .map(Column::id)
+        .toList();
   }
 
   /** Returns this table with its migration at {@code stage}. */
