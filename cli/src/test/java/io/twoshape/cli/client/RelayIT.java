@@ -1,5 +1,6 @@
 package io.twoshape.cli.client;
 
+import static io.twoshape.cli.support.HttpCaller.ROWS_PATH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.cli.Installation;
@@ -10,6 +11,7 @@ import io.twoshape.client.WriteResult;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.row.Row;
+import io.twoshape.core.runtime.Peer;
 import io.twoshape.rpc.transport.LinkConditions;
 import java.nio.file.Path;
 import java.util.List;
@@ -43,15 +45,7 @@ class RelayIT {
                   cluster.getStoreIds(Site.A).stream().skip(1),
                   cluster.getStoreIds(Site.B).stream())
               .toList();
-      cluster
-          .nodes()
-          .setLinkConditions(
-              new LinkConditions(
-                  0,
-                  0,
-                  0,
-                  LinkConditions.Cut.between(
-                      List.of(LinkConditions.getClientsId(Site.A)), unreachableIds)));
+      cutClientLinks(cluster, unreachableIds);
 
       insertRows(shipments, Site.A);
       cluster.runCommand(0, "migrate advance --to site-cutover");
@@ -66,6 +60,30 @@ class RelayIT {
           .extracting(ShapeUsage::clientName)
           .containsOnly(CLIENT_NAME);
     }
+  }
+
+  @Test
+  void gatewayServesItsFirstRequestWithoutALinkToItsOwnNode() {
+    try (TestCluster cluster = TestCluster.start(directory)) {
+      int nodeId = cluster.getStoreIds(Site.A).getFirst();
+      cutClientLinks(cluster, List.of(nodeId));
+
+      cluster
+          .createCaller(nodeId, Peer.Role.APP)
+          .sendGet(ROWS_PATH + "/missing")
+          .assertError(404, "NOT_FOUND");
+    }
+  }
+
+  private static void cutClientLinks(TestCluster cluster, List<Integer> nodeIds) {
+    cluster
+        .nodes()
+        .setLinkConditions(
+            new LinkConditions(
+                0,
+                0,
+                0,
+                LinkConditions.Cut.between(List.of(LinkConditions.getClientsId(Site.A)), nodeIds)));
   }
 
   /** An insert that applied twice would throw. */

@@ -15,14 +15,23 @@ import java.util.function.Consumer;
 
 /** Applies emulated link conditions to every network of the process. It is thread-safe. */
 final class LinkEmulation {
-  private final ClusterDirectory directory; private final boolean enabled;
+  private final ClusterDirectory directory;
+  private final boolean enabled;
   private final List<Consumer<LinkConditions>> networks = new ArrayList<>();
   private LinkConditions conditions = LinkConditions.NONE;
 
-LinkEmulation(ClusterDirectory directory) { this.directory = directory; enabled = directory.getConfig().allowsLinkEmulation(); loadConditions(); }
+  LinkEmulation(ClusterDirectory directory) {
+    this.directory = directory;
+    enabled = directory.getConfig().allowsLinkEmulation();
+    loadConditions();
+  }
 
-/** Applies the conditions that the cluster directory records. */
-synchronized void loadConditions() { if (enabled) { setConditions(directory.readLinkConditions()); } }
+  /** Applies the conditions that the cluster directory records. */
+  synchronized void loadConditions() {
+    if (enabled) {
+      setConditions(directory.readLinkConditions());
+    }
+  }
 
   synchronized void addNetwork(EventLoop loop, NettyNetwork network) {
     networks.add(newConditions -> loop.execute(() -> network.setLinkConditions(newConditions)));

@@ -60,8 +60,8 @@ public final class Node {
     Node node = new Node(runtime);
     runtime.loop().execute(runtime.network()::startAccepting);
     node.startHttpServer();
-// A change since the first load could not be delivered over HTTP.
-runtime.links().loadConditions();
+    // A change since the first load could not be delivered over HTTP.
+    runtime.links().loadConditions();
     NodeEntry self = runtime.self();
     new RehearsalTrigger(
             runtime.data().createSubdirectory("rehearsal"),

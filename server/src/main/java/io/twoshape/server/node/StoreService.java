@@ -18,7 +18,6 @@ import io.twoshape.store.StoreNode;
 import io.twoshape.store.lsm.LsmSettings;
 import io.twoshape.store.lsm.LsmStores;
 import io.twoshape.store.shard.StoreSettings;
-import java.util.List;
 import java.util.Optional;
 
 /** The shard replicas and the HTTP row API. */
@@ -86,6 +85,6 @@ final class StoreService implements NodeService {
             runtime.self().site());
     runtime.links().addNetwork(httpLoop, network);
     return new RequestRouter(
-        httpLoop, network, List.of(runtime.self().toNodeInfo()), RouterSettings.DEFAULT);
+        httpLoop, network, runtime.config().getNodeInfos(), RouterSettings.DEFAULT);
   }
 }
