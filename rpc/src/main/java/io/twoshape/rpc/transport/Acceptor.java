@@ -10,8 +10,6 @@ import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.rpc.loop.NettyEventLoop;
 import io.twoshape.rpc.security.NodeCredentials;
 import io.twoshape.rpc.security.TlsIdentity;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
 
@@ -61,8 +59,7 @@ final class Acceptor extends ChannelInitializer<Channel> {
             .bind(address)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
-      throw new UncheckedIOException(
-          errorPrefix + binding.cause().getMessage(), new IOException(binding.cause()));
+      throw new IllegalStateException(errorPrefix + binding.cause().getMessage(), binding.cause());
     }
     return binding.channel();
   }
