@@ -38,6 +38,9 @@ final class ScanRequest {
   private int shardCount;
   private long pageBytes;
 
+  /** The first shard's epoch, which also selected the default shape; 0 until it answers. */
+  private long firstEpoch;
+
   ScanRequest(HttpExchange exchange, RequestRouter router) {
     this.exchange = exchange;
     this.router = router;
@@ -96,6 +99,9 @@ final class ScanRequest {
     }
     // A read flip between two shards must not mix shapes in one reply.
     shape = page.shape();
+    if (firstEpoch == 0) {
+      firstEpoch = outcome.epoch().number();
+    }
     rows.addAll(page.rows());
     pageBytes +=
         page.rows().stream().mapToLong(row -> Row.CODEC.encode(row.columns()).length).sum();
@@ -109,7 +115,7 @@ final class ScanRequest {
         && pageBytes < Limits.REQUEST_BYTES_MAX) {
       scanShard();
     } else {
-      sendPage(outcome.epoch().number(), page.shape());
+      sendPage(firstEpoch, page.shape());
     }
   }
 
