@@ -152,3 +152,50 @@ All replicas of a set had the same size, and two of the three led a shard. A reh
   wall clocks and is not affected.
 
 The run was not repeated.
+
+## Third series: companion files and the paced copy
+
+### A copy that could not finish
+
+The first run of 31 million rows, at e0e2ac6, had 2 cores and `memory_mib: 2048`, like the second series. It was stopped after 19 minutes of migration, unchecked.
+
+1. A follower finished its backfill in 2 minutes, and the saturated leader in 10. The leader slowed from about 40 to 7 MB/s near the end, while its heap after collection rose from 440 to 670 MB.
+   The likely cause is index eviction: the old run, the new run and its companion need 490 MB of indexes, and the budget was 278 MiB.
+2. The copy would have needed 16 minutes. By calculation, the retained changes fill their 209 MiB in 8.
+3. At that time, the heap held 924 MB after collection, and the young generation is fixed at 418 of 1,392 MB. Evacuation failed, and a full collection took 503 ms. Only 585 MB was live.
+4. The node lost the shard and took it back 2 s later. The copy started from zero.
+
+**Not fixed:** a copy does not resume, and the heap has no reserve when both budgets are full. [Capacity](../docs/capacity.md#memory) gives the sizing rule.
+
+**Wrong guess:** that the previous machines would do. The run of 3 million rows just before had copied at 12 MB/s, from which the overflow could have been computed.
+
+| Commit | Cores; `memory_mib` | 3 million rows | 31 million rows | Ratio per row |
+| --- | --- | --- | --- | --- |
+| e0e2ac6 | 2; 2048 | 150 s | Did not finish | |
+| ce6a19d | 3; 4096 | 43 s | 648 s | 1.45 |
+
+The second row also has a higher minimum rate for copies, so the three changes' separate gains are not known. At 31 million rows, backfill takes 1.6 times as long
+per row, the copy 1.2 times and verification twice. The purge takes 2 s, where rewriting took 227 s on 2 cores.
+
+### `dovetail`
+
+Two runs at ce6a19d, with nodes pinned to 4 cores of 6-core machines, migrated in 93 and 91 s. The purge fell from 17-20 s to under 3 s. The nodes' last logged copies
+still ended 27 and 34 s apart.
+
+The first switch of the second run paused writes for 384 ms, and the other 41 for at most 240 ms. Five standby nodes were prefetching rows from disk at that
+moment, so evicted page cache is a candidate. It was not traced.
+
+### The soak
+
+One hour at e0e2ac6 on one 6-core machine had no violation and no failed request. Descriptors, mappings and the log stayed flat. That many nodes per core
+select the serial collector, so the run says nothing about G1.
+
+- **Resident memory was not flat.** A standby node that never restarted grew from 272 to 724 MiB between minutes 9 and 59, with no collection of its old generation. One node did reach the heap limit, and
+  its collection went from 612 to 160 MB.
+- **The live heap is not shown to be flat.** In a 10-minute soak with forced collections, a standby's grew by about 2 MB a minute. Class histograms at minutes 2 and 4 of another run put 8 of 10 MB in
+  `byte[]` and `long[]`, and under 0.3 MB in session objects. That fits memtables and the indexes of a log and of row files that were still growing, but the arrays' owners were not identified.
+- **Latency doubled from minute 30.** The time that the virtual machine waited for its host rose at the same moment, from 1-12% of a core to 25-45%.
+- **New nodes stall writes.** All four windows with writes over 1 s, up to 2.8 s, came 5-9 s after a node was added at the primary. Likewise, a rebuilt replica on 2 cores took its shard back
+  before its rehearsal, and writes took up to 1.6 s. The likely cause is a leader with a cold JVM. Leader transfers do not wait for the warm-up.
+- **One added node never started,** and `bench` did not notice. Its port was in use. `PortAllocator` assumes that ephemeral ports start at 32768, and on these machines they start at 16384.
+  The node's message blamed its disk, which 12457da corrects.
