@@ -173,12 +173,8 @@ class Checker:
         before, after = self.file_searches
         if not any("/rows/" in path for path in before["paths"]):
             yield "wrong_v1_files", before
-        # A node that is down when the purge ends keeps its Raft log: a stated limit of P1.
-        resume = next(command for command in self.commands if command["name"] == "resume")
-        kept_logs = [f"/node-{fault['node_id']}/log/" for fault in self.faults
-                     if "node_id" in fault and fault["end"] > resume["start"]]
-        if paths := [path for path in after["paths"] if not any(log in path for log in kept_logs)]:
-            yield "wrong_v1_files", {**after, "paths": paths}
+        if after["paths"]:
+            yield "wrong_v1_files", after
 
     def check_row_count(self):
         expected = len(self.scans[-1]["keys"])
