@@ -8,7 +8,7 @@ import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
 
@@ -20,6 +20,8 @@ from workload import (COLD_KEYS, HOT_KEYS, LARGE_KEYS, UNRETRIED_KEYS, V1_ADDRES
 
 ROOT = Path(__file__).resolve().parent.parent
 CLIENT_COUNT = 48
+# With all clients in one interpreter, a retry waited up to 0.7 s for its lock.
+CLIENTS_PER_PROCESS = 8
 LARGE_ROW_CLIENT_COUNT = 16
 PURGE_TIMEOUT_SECONDS = 30
 
@@ -190,8 +192,13 @@ class Audit:
                              for index in range(CLIENT_COUNT)]
         large_row_actions = [create_client(f"large{index}").run_large_row_operation
                              for index in range(LARGE_ROW_CLIENT_COUNT)]
-        with (repeat_in_subprocess(small_row_actions), repeat_in_subprocess(large_row_actions),
-              repeat_in_subprocess([create_client("scanner").scan_table, self.record_memory])):
+        with ExitStack() as processes:
+            for start in range(0, CLIENT_COUNT, CLIENTS_PER_PROCESS):
+                processes.enter_context(
+                    repeat_in_subprocess(small_row_actions[start:start + CLIENTS_PER_PROCESS]))
+            processes.enter_context(repeat_in_subprocess(large_row_actions))
+            processes.enter_context(
+                repeat_in_subprocess([create_client("scanner").scan_table, self.record_memory]))
             self.run_migration()
         self.read_all_rows("v1", "v2")
         self.record_row_count()
