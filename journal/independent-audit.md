@@ -19,6 +19,7 @@ misreadings. A model that wrote none of them built [audit/](../audit/README.md) 
 | A 503 was not applied | Yes, for writes without an `Idempotency-Key`. |
 | Each phase's readable, writable and default shapes | Yes. |
 | A scan returns each row once; no row file keeps a purged address | Yes, since the [second audit](#second-audit-after-the-new-storage-engine). |
+| A cut-off client is relayed; no file at all keeps a purged address; the row count is exact; memory stays in its budget | Yes, since the [third audit](#third-audit-after-companion-files-and-relaying). |
 | Unparsed addresses, failed translations, other plan operations, evicted keys | No. |
 
 ## Design
@@ -185,3 +186,72 @@ It also ran against two broken builds:
 | `MigrationIT` pauses the purge; most process tests skip the rehearsal (c0ac235) | The same assertions. `BoundedMemoryIT` keeps the rehearsal. |
 | Four more seeds pass only since f5e7b2f | No hidden bug. Each node had purged, crashed, and was being rebuilt from the log or a snapshot at the final check. |
 | `detachLetsThePurgeEndWithSiteASwitchedOff` silences the site's store nodes (b2ef7bd) | The same assertions. The fixture now models what the gate measures. |
+
+## Third audit: after companion files and relaying
+
+After 5792bd0, purge became a deletion of files, run files were mapped into memory, and clients got relays. A model that wrote none of this
+read the changes and extended the audit.
+
+### New faults and checks
+
+| Added | Shown to fail by | Result |
+| --- | --- | --- |
+| Gateways are cut off from a node or a site for 2.5-4 s; the pause limit still applies | A build that relays nothing | 29 `long_pause` in 2,046 writes, worst 4.8 s. With relaying, on an idler machine: none in 7,665, worst 0.94 s. |
+| A node of each site is killed when its first companion files are gone. The search covers every file, and deleted ones that are open. | A build that never erases the Raft log | `wrong_v1_files` |
+| `wrong_row_count` | A build that does not count deletes | 6,090 for 3,242 rows |
+| `memory_exceeded` | A heap of 450 MiB in a budget of 512 | All 8 store nodes, up to 569 MiB |
+
+The audit reports all 20 planted violations. Its nodes had up to 21 row files mapped, and 3 to 5 stores left to purge at each kill.
+
+### Runs
+
+The host withheld 3-32% of the CPU time during these runs, and other clusters shared the disk. A restart took 6-12 s, against 3.5 s an hour earlier.
+
+| Commit | Cores | Shards | Requests | Faults | Switches (aborted) | Slowest write in a switch | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| ce6a19d | 6, G1 | 6 | 178,735 | 151 | 109 (4) | 2.77 s | 17 `long_pause` |
+| ce6a19d | 6 | 8 | 185,117 | 166 | 121 (4) | 5.23 s | 24 `long_pause` |
+| d0a3355 | 12 | 6 | 199,899 | 163 | 105 (8) | 2.99 s | 7 `long_pause` |
+| d0a3355 | 12 | 8 | 219,791 | 150 | 132 (5) | 1.70 s | One `wrong_status` |
+| 839266d | 12, shared with a second cluster | 6 | 426,541 | 154 | 124 (3) | 2.01 s | One `long_pause` |
+
+No run was clean, and none lost data or returned a wrong row. One more run of d0a3355 was stopped early, unchecked, to free its cores for the last one.
+
+**The long pauses.** Seven in the second run came from the gateway's seed, below. Each of the other 41 overlapped 2 to 6 switch commands, which are 200 ms apart.
+An HTTP caller names its epoch, so a retry that is slower than that gap meets the next seal. No attempt of those took over 2 s, and all but one took at most 1.22 s.
+That one took 1.99 s; its first 1.2 s had no fault, and were not explained.
+Up to 1.5 s of a write passed inside the audit, where a thread waited up to 0.68 s to send an immediate retry. The 48 clients now run in six processes. The limit, the check and the
+faults are unchanged, and a second reader checked that. That doubled the requests of the last run. Its one long pause took six attempts over five switches, the longest 0.92 s,
+while every client was cut off from site A. So such a series can exceed 2 s without the audit's own delay. P5 now says that its bound is for one switch.
+
+### Findings
+
+| Finding | Found by | Fix |
+| --- | --- | --- |
+| Closing a store left its companions open and mapped. After a discard and a contract, 21 deleted files with purged addresses were still open. | Reading, then the new search | 6144fd3 |
+| Nothing bounded the number of mappings, and a failed one stops the node. | Reading | 6144fd3 |
+| A node that was down when the purge ended kept the addresses in its log: 20 and 26 files in the first two runs. It was a stated limit, but a purge now ends 3 s after a node falls silent. | The new search | 096de83; the check now allows no such file |
+| A gateway thread knew only its own node until its first request. Cut off from that node, it never learned a relay: 503 after 10 s, against 0.06 s on a used thread. | `long_pause` | d0a3355 |
+| A scan page over two shards took its default shape from the first and its epoch from the last. Across a rollback of the read flip they disagreed. The rows were correct. | `wrong_status` | 839266d; no test forces this schedule |
+| A node that started during an emulated cut, and was not yet listening when it healed, kept the cut. | `switch-minority-faults` stalled twice, for 8 minutes each, until the conditions were sent again by hand | c554cd2 |
+
+Truncating a mapped file under reads stopped that node with an `InternalError`. All 3,000 later reads were correct, before and after its restart.
+
+**`switch-faults` violated P5 at ce6a19d.** The first of 221 switches paused writes for 2,094 ms, and 46 writes took over 2 s. The decision was proposed 0.57 s after the seal;
+the rest passed while the target opened. That run had 6 cores, too few for the rehearsal, and writes took up to 1.1 s before any fault. To look for a regression, its first
+seven switches ran alternately on 5792bd0 and d0a3355. The worst pauses were 835 and 782 ms, against 832 and 841 ms. So overload is the likely cause, but it is not proven.
+
+A run of 25 switches at d0a3355 violated P5 too, with 11,112 violations and a worst pause of 4.4 s. By mistake it shared its 12 cores with the last audit run, and its median write
+took 12 s before any fault. Alone on those cores, the same seed's first 21 switches paused for at most 546 ms (839266d).
+
+### Review of changed tests
+
+| Change | Verdict |
+| --- | --- |
+| `switchFinishesWithoutRepairAfterPowerLoss` writes from a client without a session | As strict. The fault and the assertion are the same, and an evicted session must get `OUTCOME_UNKNOWN`. |
+| A third of the simulated nodes rewrite instead of deleting companions, in half of the seeds | Stricter: both kinds of purge must give the same rows. |
+| Two simulated faults cut clients off; the final check compares row counts | Stricter |
+| `LsmCorruptionTest` maps no file | It left mapped reads untested. `CompanionFilesTest` now corrupts a mapped file. |
+| `LsmModelTest` turns some single writes into batches; `SessionTableTest` adds refusals | Stricter |
+| `LatencyGovernorTest`, `DutyCycleTest`, `HeldRequestsTest`, `PlacementTest` | They follow the new pacing and ordering. The changed cases inject no fault. |
+| The fault scenarios and the checker's rules | Unchanged |
