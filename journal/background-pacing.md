@@ -103,3 +103,8 @@ It is now half a thread per core, up to one thread. The two feedback signals wer
 On an otherwise idle machine, one unpinned run at 4f85857 backfilled, copied and verified 4 million rows in 21 s at the full load, with a write p50 / p99 of 13-20 / 30-55 ms.
 For 7 s of it, that machine's disk was saturated: log fsyncs took 54 ms at p90, and write p50 was 60-165 ms. The cause of that interval was not traced.
 The goal for the p99 is missed. `dovetail-local` runs unpinned, since that is the default.
+
+## The price in `postgres-match`
+
+With 12 nodes on 12 cores, this governor slowed the migration from 16 s to 22-47 s, and halved the write p99 in backfill. A minimum of 0.8 instead of 0.5 threads was then tried in
+two alternating rounds on a busy machine, without contract: 37 and 31 s against 40 and 36 s, and a worst write p99 of 48 and 33 ms against 19 and 22. That gain did not justify the change.
