@@ -29,3 +29,5 @@ PostgreSQL was also slower in earlier runs: 62-90 s with pauses of 80-119 ms, ag
 
 The first attempt at `dovetail-local`, at a quarter of the load and a few commits earlier, never passed contract. Its two generator threads were
 minutes behind schedule and still sending old-shape requests, so the quiet-period gate was right to stay closed.
+
+A later series of `postgres-match` on another host was worse: 39-49 s per migration, and 507 failed requests in one of three runs.
