@@ -45,6 +45,7 @@ final class SessionTableTest {
         neverRestored.expireSessions(neverRestored.selectOldestSessions(100));
       }
       SessionTable restored = new SessionTable(CODEC.decode(CODEC.encode(table.createImage())));
+      assertThat(restored.estimateBytes()).isEqualTo(table.estimateBytes());
       assertThat(restored.estimateBytes()).isEqualTo(neverRestored.estimateBytes());
       assertThat(restored.createImage()).isEqualTo(neverRestored.createImage());
       table = restored;
