@@ -3,6 +3,7 @@ package io.twoshape.simruntime;
 import io.twoshape.core.runtime.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -208,6 +209,17 @@ public final class SimDisk implements Disk {
         throw new UncheckedIOException(new IOException("file " + name + " is closed"));
       }
       return content;
+    }
+  }
+
+  /** Returns the names of the files that contain {@code text} as Latin-1 bytes. */
+  public List<String> listFilesContaining(String text) {
+    return listFiles().stream().filter(name -> readText(name).contains(text)).toList();
+  }
+
+  private String readText(String name) {
+    try (Disk.File file = open(name)) {
+      return new String(file.read(0, (int) file.size()), StandardCharsets.ISO_8859_1);
     }
   }
 }

@@ -5,13 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
-import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.rpc.message.Result;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.invariant.StoredRowChecks;
 import io.twoshape.simulator.workload.Shipments;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -83,26 +81,13 @@ class CompanionPurgeScheduleTest extends ScriptedCluster {
     runMillis(1000);
     SimNode node = getStoreNodes(Site.B).getLast();
     node.losePower();
-    assertThat(listFilesWithOldAddress(node)).isNotEmpty();
+    assertThat(node.getDisk().listFilesContaining(OLD_ADDRESS)).isNotEmpty();
     harness.finishMigrations(1);
 
     cluster.restartNode(node);
     runMillis(10_000);
 
-    assertThat(listFilesWithOldAddress(node)).isEmpty();
-  }
-
-  private static List<String> listFilesWithOldAddress(SimNode node) {
-    Disk disk = node.getDisk();
-    return disk.listFiles().stream()
-        .filter(
-            name -> {
-              try (Disk.File file = disk.open(name)) {
-                return new String(file.read(0, (int) file.size()), StandardCharsets.ISO_8859_1)
-                    .contains(OLD_ADDRESS);
-              }
-            })
-        .toList();
+    assertThat(node.getDisk().listFilesContaining(OLD_ADDRESS)).isEmpty();
   }
 
   private void finishPurge() {

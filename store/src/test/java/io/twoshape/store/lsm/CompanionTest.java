@@ -97,7 +97,7 @@ final class CompanionTest {
     node.finishBackgroundTasks();
 
     assertThat(scanEntries(snapshot, "")).isEqualTo(Map.of("loaded", RECORD, "written", RECORD));
-    assertThat(node.listFilesContaining(REMOVED_TEXT))
+    assertThat(node.disk.listFilesContaining(REMOVED_TEXT))
         .hasSize(2)
         .allMatch(name -> name.contains("companion"));
     assertThat(node.stores.hasDeletedData("store")).isTrue();
@@ -105,6 +105,6 @@ final class CompanionTest {
     snapshot.close();
     node.finishBackgroundTasks();
     assertThat(node.stores.hasDeletedData("store")).isFalse();
-    assertThat(node.listFilesContaining(REMOVED_TEXT)).isEmpty();
+    assertThat(node.disk.listFilesContaining(REMOVED_TEXT)).isEmpty();
   }
 }

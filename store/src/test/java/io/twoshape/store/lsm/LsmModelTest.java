@@ -139,7 +139,7 @@ final class LsmModelTest {
         assertThat(dropCompanions()).isTrue();
       }
       node.world.runUntil(() -> !node.stores.hasDeletedData(NAME), Duration.ofSeconds(10));
-      assertThat(node.listFilesContaining(SplitValues.REMOVED_TEXT))
+      assertThat(node.disk.listFilesContaining(SplitValues.REMOVED_TEXT))
           .noneMatch(name -> name.startsWith(NAME));
       assertThat(scanEntries(store)).isEqualTo(expected);
     }

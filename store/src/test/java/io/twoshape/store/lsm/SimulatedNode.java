@@ -1,11 +1,9 @@
 package io.twoshape.store.lsm;
 
 import io.twoshape.core.cluster.Site;
-import io.twoshape.core.runtime.Disk;
 import io.twoshape.simruntime.SimDisk;
 import io.twoshape.simruntime.SimProcess;
 import io.twoshape.simruntime.SimWorld;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 
@@ -44,18 +42,8 @@ final class SimulatedNode {
     return disk.listFiles().stream().filter(name -> name.endsWith(".run")).toList();
   }
 
-  List<String> listFilesContaining(String text) {
-    return disk.listFiles().stream().filter(name -> readText(name).contains(text)).toList();
-  }
-
   long measureRunFileBytes() {
     return listRunFiles().stream().mapToLong(name -> disk.open(name).size()).sum();
-  }
-
-  private String readText(String name) {
-    try (Disk.File file = disk.open(name)) {
-      return new String(file.read(0, (int) file.size()), StandardCharsets.ISO_8859_1);
-    }
   }
 
   private void startProcess() {
