@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -57,6 +58,20 @@ class LauncherTest {
                         .port())
             .toList();
     assertThat(ports).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void portsOutsideTheMachinesEphemeralRangeComeFirst() throws IOException {
+    Path rangeFile = Files.writeString(path.resolve("range"), "16390\t61000\n");
+
+    List<Integer> starts =
+        PortAllocator.listBlockStarts(PortAllocator.EphemeralRange.readRange(rangeFile));
+
+    Predicate<Integer> isOutsideRange = start -> start + 15 < 16_390 || start > 61_000;
+    assertThat(starts.stream().takeWhile(isOutsideRange))
+        .contains(10_000, 16_368, 61_008, 65_520)
+        .containsExactlyElementsOf(starts.stream().filter(isOutsideRange).toList());
+    assertThat(starts).contains(16_384, 60_992);
   }
 
   @Test
