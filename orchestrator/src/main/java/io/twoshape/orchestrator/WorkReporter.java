@@ -41,7 +41,7 @@ final class WorkReporter {
             .map(shard -> shard.work().rewrite())
             .filter(rewrite -> rewrite.id() == work.rewriteId())
             .toList();
-    long rowCount = sumCounts(shards, shard -> shard.work().estimatedRowCount());
+    long rowCount = sumCounts(shards, shard -> shard.work().rowCount());
     long byteCount = sumCounts(shards, shard -> shard.work().estimatedBytes());
     Progress rewrite =
         estimateProgress(

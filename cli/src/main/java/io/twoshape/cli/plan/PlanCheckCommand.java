@@ -109,7 +109,7 @@ final class PlanCheckCommand implements Callable<Integer> {
       return sample.rows().size();
     }
     OperatorClient operator = new OperatorClient(ClusterDirectory.open(directory.getPath()));
-    return Math.max(sample.rows().size(), operator.getStatus().work().estimatedRowCount());
+    return Math.max(sample.rows().size(), operator.getStatus().work().rowCount());
   }
 
   /** Lets an operator check a corrected plan before rolling back the running one. */

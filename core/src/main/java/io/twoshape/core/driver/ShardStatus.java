@@ -45,7 +45,7 @@ public record ShardStatus(
    * @param throttleReason why work is slowed or stopped; empty if it is not
    */
   public record Work(
-      long estimatedRowCount,
+      long rowCount,
       long estimatedBytes,
       Rewrite rewrite,
       Verification verification,

@@ -70,6 +70,7 @@ public record Status(
    *
    * @param rowsPerSecondMax the operator's cap; 0 for none
    * @param throttleReason why work is slowed or stopped; empty if it is not
+   * @param rowCount the rows of all tables, in the primary shards that have reported recently
    * @param lostRaceCount backfill rows skipped because a client wrote them first
    * @param unparsedCount rows with unparsed text at the last verification, or {@link #UNKNOWN}
    * @param mismatch what the last verification found; empty if it was clean or none has run
@@ -82,7 +83,7 @@ public record Status(
       boolean paused,
       long rowsPerSecondMax,
       String throttleReason,
-      long estimatedRowCount,
+      long rowCount,
       long estimatedBytes,
       long lostRaceCount,
       long unparsedCount,

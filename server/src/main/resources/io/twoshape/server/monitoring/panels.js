@@ -36,7 +36,7 @@ export function renderSummary(status, sample) {
     ["Primary", formatSite(status.primary_site), describeReplication(status)],
     ["Writes", formatRate("writes"), "per second"],
     ["Reads", formatRate("reads"), "per second"],
-    ["Rows", `~${formatCount(work.estimated_row_count)}`, formatBytes(work.estimated_bytes)],
+    ["Rows", formatCount(work.row_count), `~${formatBytes(work.estimated_bytes)}`],
     ["Site switches", switches.completed_count, `${switches.aborted_count} aborted`],
   ];
   const createFigure = ([name, value, detail]) =>
