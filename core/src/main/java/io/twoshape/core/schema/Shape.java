@@ -18,6 +18,11 @@ public record Shape(String name, List<Column> columns, List<UnparsedConstraint> 
     return null;
   }
 
+  /** Returns the ids of the columns in ascending order. */
+  public List<Integer> listColumnIds() {
+    return columns.stream().map(Column::id).sorted().toList();
+  }
+
   public List<String> getColumnNames() {
     return columns.stream().map(Column::name).toList();
   }

@@ -70,8 +70,7 @@ public record Table(
   /** Returns the ids of the columns of both shapes, whether or not they are readable. */
   public List<Integer> listStoredColumnIds() {
     return (migration == null ? Stream.of(shape) : Stream.of(shape, migration.target()))
-        .flatMap(stored -> stored.columns().stream())
-        .map(Column::id)
+        .flatMap(stored -> stored.listColumnIds().stream())
         .toList();
   }
 

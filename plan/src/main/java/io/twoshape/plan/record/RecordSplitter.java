@@ -3,9 +3,7 @@ package io.twoshape.plan.record;
 import io.twoshape.core.codec.ByteReader;
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.codec.ByteWriter;
-import io.twoshape.core.schema.Column;
 import io.twoshape.core.schema.Migration;
-import io.twoshape.core.schema.Shape;
 import io.twoshape.core.schema.Table;
 import java.util.Arrays;
 import java.util.List;
@@ -35,8 +33,8 @@ public record RecordSplitter(long attempt, List<Role> roles) {
     Migration migration = Objects.requireNonNull(table.migration(), "migration");
     Role[] roles = new Role[table.nextColumnId()];
     Arrays.fill(roles, Role.UNKNOWN);
-    List<Integer> sourceIds = listColumnIds(table.shape());
-    List<Integer> targetIds = listColumnIds(migration.target());
+    List<Integer> sourceIds = table.shape().listColumnIds();
+    List<Integer> targetIds = migration.target().listColumnIds();
     sourceIds.forEach(id -> roles[id] = Role.REMOVED);
     targetIds.forEach(id -> roles[id] = Role.KEPT);
     return new RecordSplitter(
@@ -103,9 +101,5 @@ public record RecordSplitter(long attempt, List<Role> roles) {
     main.writeRaw(
         record.getArray(), keptStart, record.getOffset() + record.getLength() - keptStart);
     return true;
-  }
-
-  private static List<Integer> listColumnIds(Shape shape) {
-    return shape.columns().stream().map(Column::id).sorted().toList();
   }
 }
