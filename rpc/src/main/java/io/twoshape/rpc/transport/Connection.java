@@ -52,14 +52,6 @@ final class Connection extends ByteToMessageDecoder {
     void onClosed(Connection connection, Remote remote);
   }
 
-  private enum InputState {
-    HANDLING,
-    /** Input waits for the listener's quota. */
-    DEFERRED,
-    /** Input waits until another thread has registered the channel. */
-    MOVING
-  }
-
   private final Channel channel;
   private final Handshake handshake;
   private final LivenessMonitor liveness = new LivenessMonitor();
@@ -69,7 +61,11 @@ final class Connection extends ByteToMessageDecoder {
   private int payloadBytesMax = HANDSHAKE_FRAME_BYTES_MAX;
   private int handshakeTickCount;
   private boolean closed;
-  private InputState inputState = InputState.HANDLING;
+
+  /**
+   * Whether input waits for the listener's quota, or for another thread to register the channel.
+   */
+  private boolean inputSuspended;
 
   Connection(ConnectionGroup group, Channel channel, Handshake handshake) {
     this.group = group;
@@ -110,7 +106,7 @@ final class Connection extends ByteToMessageDecoder {
 
   /** Moves a connection that has just been authenticated to {@code target} and its thread. */
   void moveTo(ConnectionGroup target) {
-    inputState = InputState.MOVING;
+    inputSuspended = true;
     writer = null;
     channel.config().setAutoRead(false);
     channel
@@ -183,15 +179,15 @@ final class Connection extends ByteToMessageDecoder {
   @Override
   protected void decode(ChannelHandlerContext handlerContext, ByteBuf input, List<Object> output) {
     liveness.onBytesReceived();
-    if (inputState == InputState.HANDLING && group.listener.acceptsInput()) {
+    if (!inputSuspended && group.listener.acceptsInput()) {
       handleFrames(input);
       return;
     }
     if (input.readableBytes() > DEFERRED_BYTES_MAX) {
       channel.config().setAutoRead(false);
     }
-    if (inputState == InputState.HANDLING) {
-      inputState = InputState.DEFERRED;
+    if (!inputSuspended) {
+      inputSuspended = true;
       group.listener.deferInput(this::resumeInput);
     }
   }
@@ -203,7 +199,7 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   private void resumeInput() {
-    inputState = InputState.HANDLING;
+    inputSuspended = false;
     channel.config().setAutoRead(true);
     handleFrames(internalBuffer());
   }
@@ -211,7 +207,7 @@ final class Connection extends ByteToMessageDecoder {
   private void handleFrames(ByteBuf input) {
     try {
       while (!closed && input.isReadable()) {
-        if (inputState != InputState.HANDLING) {
+        if (inputSuspended) {
           return;
         }
         Frame frame = FrameCodec.getForThread().readFrame(input, payloadBytesMax);
@@ -236,7 +232,6 @@ final class Connection extends ByteToMessageDecoder {
       throw new RefusalException(ErrorCode.UNAUTHENTICATED, "a message preceded the handshake");
     } else {
       liveness.onDataReceived();
-
       group.listener.onFrame(remote, frame);
     }
   }
@@ -261,7 +256,6 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   private void reject(ErrorCode code, String message) {
-
     sendTransportMessage(new TransportMessage.Reject(code, message));
     closeWithReason(code, message);
   }
