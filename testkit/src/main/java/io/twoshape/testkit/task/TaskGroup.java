@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TaskGroup implements AutoCloseable {
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
-  private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
+  private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
 
   /**
    * Runs {@code task} for every value, {@code parallelism} at a time, and stops after a failure.
@@ -40,7 +40,7 @@ public final class TaskGroup implements AutoCloseable {
         () -> {
           try {
             task.run();
-          } catch (RuntimeException e) {
+          } catch (RuntimeException | Error e) {
             failure.compareAndSet(null, e);
           }
         });
@@ -62,9 +62,10 @@ public final class TaskGroup implements AutoCloseable {
   @Override
   public void close() {
     executor.close();
-    RuntimeException cause = failure.get();
-    if (cause != null) {
-      throw cause;
+    switch (failure.get()) {
+      case null -> {}
+      case Error error -> throw error;
+      case Throwable other -> throw (RuntimeException) other;
     }
   }
 }
