@@ -1,6 +1,7 @@
 package io.twoshape.cli.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.twoshape.cli.Installation;
 import io.twoshape.cli.support.AcknowledgedRows;
@@ -10,7 +11,12 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.Status;
+import io.twoshape.rpc.transport.LinkConditions;
+import io.twoshape.server.Json;
+import io.twoshape.server.config.NodeEntry;
 import io.twoshape.server.operator.OperatorClient;
+import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -138,6 +144,31 @@ class NodeFailureIT {
     cluster.runCommand(0, "node trust-disk --id " + storeIds.get(1));
     rows.insertRows(20);
     rows.assertReadable("v1");
+  }
+
+  @Test
+  void aNodeLearnsOfACutThatEndedDuringItsStart() throws Exception {
+    int nodeId = cluster.getStoreIds(Site.A).getFirst();
+    List<Integer> otherIds =
+        cluster.getDirectory().getConfig().nodes().stream()
+            .map(NodeEntry::id)
+            .filter(id -> id != nodeId)
+            .toList();
+    cluster.nodes().killNode(nodeId);
+    // A named pipe suspends the start in its first read of the conditions, before the node listens.
+    Path linkFile = directory.resolve("link.json");
+    Files.delete(linkFile);
+    assertThat(new ProcessBuilder("mkfifo", linkFile.toString()).start().waitFor()).isZero();
+
+    cluster.nodes().startNode(nodeId);
+    try (OutputStream pipe =
+        assertTimeoutPreemptively(TestCluster.TIMEOUT, () -> Files.newOutputStream(linkFile))) {
+      cluster.nodes().setLinkConditions(LinkConditions.NONE);
+      Json.MAPPER.writeValue(
+          pipe, new LinkConditions(0, 0, 0, LinkConditions.Cut.between(List.of(nodeId), otherIds)));
+    }
+
+    cluster.nodes().awaitReady(TestCluster.TIMEOUT);
   }
 
   @Test
