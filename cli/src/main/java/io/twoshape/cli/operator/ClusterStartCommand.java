@@ -118,7 +118,7 @@ final class ClusterStartCommand implements Runnable {
         SchemaFile.load(cluster.getDirectory().getSchemaFile()));
     NodeSettings newSettings = applySettings(config.settings());
     if (linkRoundTrip != null) {
-      cluster.setLinkConditions(createLinkConditions());
+      cluster.setLinkConditions(createLinkConditions()).forEach(System.err::println);
     }
     if (!newSettings.equals(config.settings())) {
       cluster.getDirectory().writeSettings(newSettings);

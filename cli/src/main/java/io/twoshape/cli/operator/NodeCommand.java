@@ -13,11 +13,8 @@ import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.NodeEntry;
 import io.twoshape.server.disk.DataDirectory;
 import io.twoshape.server.launcher.LocalCluster;
-import io.twoshape.server.launcher.NodeMain;
 import io.twoshape.server.launcher.NodeProcesses;
-import io.twoshape.server.launcher.ReadinessProbe;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -51,8 +48,6 @@ public final class NodeCommand {
         description = "Every node of this host in cluster.json.")
     @Nullable String host;
   }
-
-  private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
 
   @Mixin DirectoryOption directory;
 
@@ -182,12 +177,11 @@ public final class NodeCommand {
   }
 
   private void startInBackground(List<Integer> nodeIds) {
-    ClusterDirectory cluster = openDirectory();
-    NodeProcesses processes = new NodeProcesses(cluster, NodeMain.Lifetime.DAEMON);
-    nodeIds.forEach(processes::startNode);
+    LocalCluster cluster = LocalCluster.attach(directory.getPath());
+    nodeIds.forEach(cluster::startNode);
     for (int nodeId : nodeIds) {
-      NodeEntry node = cluster.getConfig().getNode(nodeId);
-      new ReadinessProbe(cluster, processes).awaitListening(node, START_TIMEOUT);
+      cluster.awaitListening(nodeId);
+      NodeEntry node = cluster.getDirectory().getConfig().getNode(nodeId);
       System.out.printf("Node %d runs as process %d at %s.%n", nodeId, node.pid(), node.httpUrl());
     }
   }

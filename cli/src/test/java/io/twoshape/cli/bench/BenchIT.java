@@ -84,6 +84,32 @@ class BenchIT {
   }
 
   @Test
+  void faultsThatDidNotHappenAreInTheReport() throws IOException {
+    Path scenario =
+        writeScenario(
+            """
+        - {wait: 10ms, faults: [{kind: kill, target: source-leader, at: seal}]}
+        - {wait: 10ms, faults: [{kind: add-node, target: source-leader, duration: 10ms}]}
+        """);
+    Path reportFile = directory.resolve("report.json");
+    try (TestCluster cluster = TestCluster.start(directory.resolve("cluster"))) {
+      // Only a node that starts from now on reads this setting.
+      cluster
+          .getDirectory()
+          .writeSettings(TestCluster.SETTINGS.withSetting("jvm_options", "-XX:NoSuchOption"));
+
+      assertThat(cluster.runCommand(1, "bench " + scenario + " --report " + reportFile).output())
+          .contains("Fault warnings");
+      assertThat(cluster.getStatus().nodes()).hasSize(12);
+    }
+
+    JsonNode report = Json.MAPPER.readTree(reportFile.toFile());
+    assertThat(report.required("faults")).isEmpty();
+    assertThat(report.at("/fault_warnings/0").asText()).contains("fault kill was not injected");
+    assertThat(report.required("failure").asText()).contains("node 13 has exited");
+  }
+
+  @Test
   void terminatedRunLeavesNoProcessAndNoWorkDirectory() throws Exception {
     Path scenario =
         writeScenario(

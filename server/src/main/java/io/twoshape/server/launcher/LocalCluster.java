@@ -14,14 +14,17 @@ import io.twoshape.server.config.Topology;
 import io.twoshape.server.disk.FileTrees;
 import io.twoshape.server.operator.NodeHttpClient;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.slf4j.Logger;
@@ -93,6 +96,11 @@ public final class LocalCluster implements AutoCloseable {
     new ReadinessProbe(directory, processes).awaitCluster(timeout);
   }
 
+  /** Waits until the node listens, and fails with the end of its log if it has exited. */
+  public void awaitListening(int nodeId) {
+    new ReadinessProbe(directory, processes).awaitListening(nodeId, START_TIMEOUT);
+  }
+
   public Optional<ProcessHandle> findProcess(int nodeId) {
     return processes.findProcess(nodeId);
   }
@@ -140,9 +148,10 @@ public final class LocalCluster implements AutoCloseable {
     processes.sendSignal(nodeId, Posix.SIGCONT);
     frozenNodeIds.remove(nodeId);
     sendLinkConditions(
-        new NodeHttpClient(directory),
-        directory.getConfig().getNode(nodeId),
-        directory.readLinkConditions());
+            new NodeHttpClient(directory),
+            directory.getConfig().getNode(nodeId),
+            directory.readLinkConditions())
+        .ifPresent(LOG::warn);
   }
 
   /** Kills the node and deletes its data. */
@@ -177,19 +186,26 @@ public final class LocalCluster implements AutoCloseable {
   /**
    * Sets the conditions on every node. A stopped or frozen node gets them when it starts or
    * resumes.
+   *
+   * @return a message for each other node that did not confirm them
    */
-  public synchronized void setLinkConditions(LinkConditions conditions) {
+  public synchronized List<String> setLinkConditions(LinkConditions conditions) {
     ClusterConfig config = directory.getConfig();
     if (!config.allowsLinkEmulation()) {
       throw new ClusterException("this cluster's setting link_emulation is false");
     }
     directory.writeLinkConditions(conditions);
     NodeHttpClient http = new NodeHttpClient(directory);
+    Queue<String> failures = new ConcurrentLinkedQueue<>();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       config.nodes().stream()
           .filter(node -> !frozenNodeIds.contains(node.id()))
-          .forEach(node -> executor.execute(() -> sendLinkConditions(http, node, conditions)));
+          .forEach(
+              node ->
+                  executor.execute(
+                      () -> sendLinkConditions(http, node, conditions).ifPresent(failures::add)));
     }
+    return List.copyOf(failures);
   }
 
   public void stop() {
@@ -202,12 +218,18 @@ public final class LocalCluster implements AutoCloseable {
     stop();
   }
 
-  private static void sendLinkConditions(
+  private Optional<String> sendLinkConditions(
       NodeHttpClient http, NodeEntry node, LinkConditions conditions) {
     try {
       http.sendRequest(node, "PUT", "/v1/link-conditions", conditions, LinkConditions.class);
-    } catch (IOException e) {
-      LOG.debug("node {} did not confirm the link conditions: {}", node.id(), e.toString());
+      return Optional.empty();
+    } catch (IOException | ClusterException e) {
+      // A local node reads the conditions from the cluster directory once it listens.
+      return e instanceof ConnectException && directory.getConfig().local()
+          ? Optional.empty()
+          : Optional.of(
+              "node %d did not confirm the link conditions: %s"
+                  .formatted(node.id(), e.getMessage()));
     }
   }
 

@@ -11,7 +11,7 @@ import java.nio.file.Path;
 /** The entry point of a node process. Its arguments come from {@link NodeCommandLine}. */
 public final class NodeMain {
   /** What ends the process, besides a signal. */
-  public enum Lifetime {
+  enum Lifetime {
     /** It stays in its terminal's or supervisor's session. */
     FOREGROUND,
     /** It outlives its parent and the terminal. */

@@ -26,7 +26,7 @@ public final class NodeProcesses {
   // Holding a Process keeps its standard input open, which a CHILD node watches.
   private final Map<Integer, Process> children = new ConcurrentHashMap<>();
 
-  public NodeProcesses(ClusterDirectory directory, NodeMain.Lifetime lifetime) {
+  NodeProcesses(ClusterDirectory directory, NodeMain.Lifetime lifetime) {
     this.directory = directory;
     this.lifetime = lifetime;
   }
@@ -49,7 +49,7 @@ public final class NodeProcesses {
   }
 
   /** Returns the node's live process. A process that only reuses its pid is never returned. */
-  public Optional<ProcessHandle> findProcess(int nodeId) {
+  Optional<ProcessHandle> findProcess(int nodeId) {
     Process child = children.get(nodeId);
     if (child != null && child.isAlive()) {
       return Optional.of(child.toHandle());
@@ -62,7 +62,7 @@ public final class NodeProcesses {
   }
 
   /** Starts the node unless it is running, without waiting for it to be ready. */
-  public synchronized void startNode(int nodeId) {
+  synchronized void startNode(int nodeId) {
     if (findProcess(nodeId).isPresent()) {
       return;
     }
@@ -79,7 +79,7 @@ public final class NodeProcesses {
   }
 
   /** Sends SIGKILL to the nodes and waits until they have exited. */
-  public void killNodes(List<Integer> nodeIds) {
+  void killNodes(List<Integer> nodeIds) {
     nodeIds.forEach(nodeId -> findProcess(nodeId).ifPresent(ProcessHandle::destroyForcibly));
     Deadline deadline = Deadline.after(EXIT_TIMEOUT);
     for (int nodeId : nodeIds) {
@@ -90,7 +90,7 @@ public final class NodeProcesses {
   }
 
   /** Stops every node on this machine. Nodes are crash-only, so stopping one is killing it. */
-  public synchronized void stopAllNodes() {
+  synchronized void stopAllNodes() {
     killNodes(
         directory.getConfig().nodes().stream()
             .filter(node -> node.pid() != null)

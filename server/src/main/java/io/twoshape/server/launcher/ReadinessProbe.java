@@ -17,21 +17,22 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /** Waits for nodes that were started on this machine, and reports why one has exited. */
-public final class ReadinessProbe {
+final class ReadinessProbe {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   private final ClusterDirectory directory;
   private final NodeProcesses processes;
   private final NodeHttpClient http;
 
-  public ReadinessProbe(ClusterDirectory directory, NodeProcesses processes) {
+  ReadinessProbe(ClusterDirectory directory, NodeProcesses processes) {
     this.directory = directory;
     this.processes = processes;
     http = new NodeHttpClient(directory);
   }
 
   /** Waits until the node listens. It need not have reached its peers. */
-  public void awaitListening(NodeEntry node, Duration timeout) {
+  void awaitListening(int nodeId, Duration timeout) {
+    NodeEntry node = directory.getConfig().getNode(nodeId);
     awaitCondition(List.of(node), Deadline.after(timeout), () -> probeEndpoint(node, "/healthz"));
   }
 

@@ -68,9 +68,14 @@ final class FaultActions {
     directory.addNode(node);
     cluster.startNode(node.id());
     return () -> {
-      runCommand(new Command.RemoveNode(node.id()));
-      cluster.wipeDisk(node.id());
-      directory.removeNode(node.id());
+      try {
+        // The removal also succeeds for a node that has never run.
+        cluster.awaitListening(node.id());
+      } finally {
+        runCommand(new Command.RemoveNode(node.id()));
+        cluster.wipeDisk(node.id());
+        directory.removeNode(node.id());
+      }
     };
   }
 

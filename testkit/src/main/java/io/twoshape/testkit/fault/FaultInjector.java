@@ -87,9 +87,12 @@ public final class FaultInjector {
   private void runFault(ChosenFault chosen, EpochWatch watch) {
     Fault fault = chosen.fault();
     if (!watch.awaitEvent(fault.trigger())) {
-      recorder.reportMessage(
-          "fault %s was not injected: the step ended before a %s was seen"
-              .formatted(formatConstant(chosen.kind()), formatConstant(fault.trigger())));
+      recorder.addFaultWarning(
+          "fault %s was not injected: step '%s' ended before a %s was seen"
+              .formatted(
+                  formatConstant(chosen.kind()),
+                  chosen.stepName(),
+                  formatConstant(fault.trigger())));
       return;
     }
     RunClock.sleepFor(fault.delay());

@@ -5,6 +5,7 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.rpc.transport.LinkConditions;
 import io.twoshape.server.config.NodeEntry;
 import io.twoshape.server.launcher.LocalCluster;
+import io.twoshape.testkit.measure.RunRecorder;
 import io.twoshape.testkit.scenario.Scenario;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,10 +18,12 @@ import java.util.stream.Stream;
 /** Layers temporary conditions over a cluster's emulated link. It is thread-safe. */
 public final class LinkControl {
   private final LocalCluster cluster;
+  private final RunRecorder recorder;
   private final LinkConditions normal;
   private final List<UnaryOperator<LinkConditions>> overrides = new ArrayList<>();
 
-  public LinkControl(LocalCluster cluster) {
+  public LinkControl(LocalCluster cluster, RunRecorder recorder) {
+    this.recorder = recorder;
     this.cluster = cluster;
     normal = cluster.getDirectory().readLinkConditions();
   }
@@ -36,8 +39,12 @@ public final class LinkControl {
         List.of());
   }
 
+  public static Duration convertRoundTrip(LinkConditions conditions) {
+    return Duration.ofNanos(1000 * conditions.roundTripMicros());
+  }
+
   public Duration getNormalRoundTrip() {
-    return Duration.ofNanos(1000 * normal.roundTripMicros());
+    return convertRoundTrip(normal);
   }
 
   /** Sets the delay and the bandwidth, and returns the task that undoes it. */
@@ -92,7 +99,7 @@ public final class LinkControl {
     for (UnaryOperator<LinkConditions> override : overrides) {
       conditions = override.apply(conditions);
     }
-    cluster.setLinkConditions(conditions);
+    cluster.setLinkConditions(conditions).forEach(recorder::addFaultWarning);
   }
 
   private List<Integer> listEndpoints(Site site) {

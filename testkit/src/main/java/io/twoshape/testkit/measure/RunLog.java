@@ -18,6 +18,7 @@ public record RunLog(
     List<StepRecord> steps,
     List<SwitchRecord> switches,
     List<FaultRecord> faults,
+    List<String> faultWarnings,
     List<StatusSample> statusSamples,
     List<NodeResources> nodes,
     long lostRaceCount,

@@ -13,6 +13,7 @@ public final class RunRecorder {
   private final List<RunLog.StepRecord> steps = new ArrayList<>();
   private final List<RunLog.SwitchRecord> switches = new ArrayList<>();
   private final List<RunLog.FaultRecord> faults = new ArrayList<>();
+  private final List<String> faultWarnings = new ArrayList<>();
   private final List<RunLog.StatusSample> statusSamples = new ArrayList<>();
   private final LongSummaryStatistics heldByLagCounts = new LongSummaryStatistics();
   private List<RunLog.NodeResources> nodes = List.of();
@@ -58,6 +59,12 @@ public final class RunRecorder {
                 fault.insideSwitch() ? ", inside the switch" : ""));
   }
 
+  /** Records that a fault, or its repair, did not take effect as the scenario describes. */
+  public synchronized void addFaultWarning(String warning) {
+    faultWarnings.add(warning);
+    reportMessage("warning: " + warning);
+  }
+
   public synchronized void addStatus(Status status) {
     boolean copied =
         status.replicating() && status.work().copy().state() == Status.Progress.State.DONE;
@@ -99,6 +106,7 @@ public final class RunRecorder {
         List.copyOf(steps),
         List.copyOf(switches),
         List.copyOf(faults),
+        List.copyOf(faultWarnings),
         List.copyOf(statusSamples),
         nodes,
         lostRaceCount,

@@ -39,6 +39,7 @@ public record BenchReport(
     List<StepReport> steps,
     List<SwitchReport> switches,
     List<RunLog.FaultRecord> faults,
+    List<String> faultWarnings,
     List<RunLog.NodeResources> nodes) {
   static final int FORMAT_VERSION = 1;
 

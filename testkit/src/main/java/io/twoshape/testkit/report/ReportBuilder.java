@@ -94,6 +94,7 @@ public final class ReportBuilder {
         run.steps().stream().map(this::describeStep).toList(),
         switches,
         run.faults(),
+        run.faultWarnings(),
         run.nodes());
   }
 

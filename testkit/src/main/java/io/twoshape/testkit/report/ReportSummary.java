@@ -166,6 +166,12 @@ public final class ReportSummary {
                   report.faults().size(),
                   report.faults().stream().filter(RunLog.FaultRecord::insideSwitch).count()));
     }
+    if (!report.faultWarnings().isEmpty()) {
+      figures.put(
+          "Fault warnings",
+          "%d; the first: %s"
+              .formatted(report.faultWarnings().size(), report.faultWarnings().getFirst()));
+    }
     if (report.migrationSeconds() > 0) {
       BenchReport.ScaleFailures counts = report.scaleFailures();
       figures.put(

@@ -115,7 +115,7 @@ public final class BenchRun {
   // Only the scenario knows the round trip of a real link.
   private static Duration findRoundTrip(Scenario scenario, LocalCluster cluster) {
     return cluster.getDirectory().getConfig().local()
-        ? new LinkControl(cluster).getNormalRoundTrip()
+        ? LinkControl.convertRoundTrip(cluster.getDirectory().readLinkConditions())
         : scenario.link().roundTrip();
   }
 }

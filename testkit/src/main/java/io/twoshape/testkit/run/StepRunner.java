@@ -56,7 +56,7 @@ final class StepRunner {
             context.probeClient(),
             recorder,
             context.listener());
-    link = new LinkControl(context.cluster());
+    link = new LinkControl(context.cluster(), recorder);
     faults =
         new FaultInjector(
             context.cluster(),

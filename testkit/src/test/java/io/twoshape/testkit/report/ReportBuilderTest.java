@@ -171,6 +171,7 @@ class ReportBuilderTest {
             createStep(StepKind.LAG_DRILL, 25, 40)),
         List.of(new RunLog.SwitchRecord(Site.B, true, 1, new Interval(24, 24.1))),
         List.of(),
+        List.of(),
         List.of(
             createSample(11, false, 5000),
             createSample(20, true, 120),
