@@ -33,7 +33,7 @@ steps:
   # Drills: 21 switches in all, the last one asked for with the standby 20 s behind.
   - {roll_out: 0.8, over: 30s}
   - wait: 1s
-  - {switch: 19, interval: 1s}
+  - {switch: 19, interval: 2500ms}
   - lagged_switch: 20s
 
   # Contract, with 5% of the app servers frozen on an old-shape write.

@@ -5,11 +5,12 @@ import io.twoshape.core.driver.NodeDriver;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.driver.ShardStatus.Replication;
 import io.twoshape.orchestrator.api.Gate;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The per-shard conditions under which a seal can be expected to drain and open in time. */
+/** The conditions under which a seal can be expected to drain and open in time. */
 final class CutoverGates {
   private static final int NO_SHARD = -1;
 
@@ -20,9 +21,20 @@ final class CutoverGates {
 
   private final LeaderContext context;
   private int blockingShard = NO_SHARD;
+  private boolean sealed;
+  private long openedNanos;
 
   CutoverGates(LeaderContext context) {
     this.context = context;
+    // A new leader cannot know when the previous seal ended.
+    openedNanos = context.loop().nanoTime();
+  }
+
+  void onStateChanged() {
+    if (sealed) {
+      openedNanos = context.loop().nanoTime();
+    }
+    sealed = context.getEpoch().sealed();
   }
 
   List<Gate> evaluateGates(boolean allowSaturated) {
@@ -53,7 +65,8 @@ final class CutoverGates {
             : checkShards(
                 "saturation",
                 "no shard leader delays requests by more than " + lagMillisMax + " ms",
-                this::findSaturation));
+                this::findSaturation),
+        createIntervalGate());
   }
 
   /** Returns whether the gates can only open after a new status of {@code shard}. */
@@ -69,6 +82,17 @@ final class CutoverGates {
             lag ->
                 lag != Replication.LAG_UNKNOWN
                     && lag > context.settings().cutoverLagMax().toMillis());
+  }
+
+  /** Otherwise each retry of a delayed write could meet the next seal, without bound. */
+  private Gate createIntervalGate() {
+    Duration interval = context.settings().switchInterval();
+    boolean elapsed = context.loop().nanoTime() - openedNanos >= interval.toNanos();
+    return new Gate(
+        "switch-interval",
+        elapsed,
+        "%s %d ms have passed since the last seal or change of control leader"
+            .formatted(elapsed ? "at least" : "less than", interval.toMillis()));
   }
 
   private Gate checkShards(String name, String openReason, ShardCheck check) {

@@ -44,6 +44,7 @@ final class Orchestrator {
   private final WorkScheduler work;
   private final ControlVoters voters;
   private final PlacementPlanner placement;
+  private final CutoverGates cutoverGates;
   private final Gates gates;
   private final GoalRunner goals;
   private final SealDecider seals;
@@ -67,7 +68,7 @@ final class Orchestrator {
             context.group(),
             context.loop(),
             context.settings().deadNodeTimeout());
-    CutoverGates cutoverGates = new CutoverGates(context);
+    cutoverGates = new CutoverGates(context);
     gates = new Gates(context, epochs, work, voters, cutoverGates);
     goals = new GoalRunner(context, epochs, gates, cutoverGates, this::makeProgress);
     seals = new SealDecider(context, epochs, this::proposeChanges);
@@ -120,6 +121,7 @@ final class Orchestrator {
     epochs.onStateChanged();
     work.onStateChanged();
     seals.onStateChanged();
+    cutoverGates.onStateChanged();
     goals.onStateChanged();
     makeProgress();
   }

@@ -38,6 +38,7 @@ final class ControlCluster {
           ControlSettings.DEFAULTS.quietPeriod(),
           ControlSettings.DEFAULTS.cutoverLagMax(),
           ControlSettings.DEFAULTS.drainTimeout(),
+          ControlSettings.DEFAULTS.switchInterval(),
           Duration.ofSeconds(3));
 
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The scripted store fails any test in which both sites are writable. */
 class CutoverTest {
@@ -60,6 +61,27 @@ class CutoverTest {
                 .distinct())
         .hasSize(1);
     cluster.awaitVoters(4, 5, 6);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsWritesOpenForThePauseBoundBetweenSeals(boolean firstAborts) {
+    cluster.startCommand(SWITCH);
+    if (firstAborts) {
+      runToCrashPoint(CrashPoint.PARTLY_DRAINED);
+    }
+    cluster.waitUntil(() -> cluster.getEpoch().number() > sealNumber);
+    store.releaseShards();
+    if (!firstAborts) {
+      cluster.runCommand(SWITCH);
+      cluster.startCommand(SWITCH_BACK);
+    }
+
+    cluster.world.runFor(PAUSE_MAX.minusMillis(200));
+
+    assertThat(cluster.getEpoch().number()).isEqualTo(sealNumber + 1);
+    cluster.world.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.getEpoch().number()).isEqualTo(sealNumber + 3);
   }
 
   @ParameterizedTest

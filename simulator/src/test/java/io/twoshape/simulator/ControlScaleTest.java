@@ -117,6 +117,7 @@ class ControlScaleTest {
                       defaults.quietPeriod(),
                       defaults.cutoverLagMax(),
                       defaults.drainTimeout(),
+                      defaults.switchInterval(),
                       DEAD_NODE_TIMEOUT)),
               Shipments.TABLES);
       client = world.startClient(Site.A, Peer.Role.APP, "app");

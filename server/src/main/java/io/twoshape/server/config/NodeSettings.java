@@ -19,6 +19,7 @@ import java.util.Map;
  * @param quietPeriodMs how long a shape must be unused before a step refuses it
  * @param cutoverLagMaxMs the replication lag above which a cutover does not start
  * @param drainTimeoutMs how long a cutover may pause writes before it is aborted
+ * @param switchIntervalMs how long writes stay open between two cutovers, at least
  * @param electionTimeoutMs how long a follower waits for a silent leader
  * @param deadNodeTimeoutMs how long a store node is silent before its replicas are rebuilt
  * @param linkEmulation whether the operator token may delay and cut links, for drills; a local
@@ -32,6 +33,7 @@ public record NodeSettings(
     long quietPeriodMs,
     long cutoverLagMaxMs,
     long drainTimeoutMs,
+    long switchIntervalMs,
     long electionTimeoutMs,
     long deadNodeTimeoutMs,
     boolean linkEmulation,
@@ -46,6 +48,7 @@ public record NodeSettings(
           ControlSettings.DEFAULTS.quietPeriod().toMillis(),
           ControlSettings.DEFAULTS.cutoverLagMax().toMillis(),
           ControlSettings.DEFAULTS.drainTimeout().toMillis(),
+          ControlSettings.DEFAULTS.switchInterval().toMillis(),
           RaftSettings.DEFAULTS.electionTimeout().toMillis(),
           ControlSettings.DEFAULTS.deadNodeTimeout().toMillis(),
           false,
@@ -58,6 +61,7 @@ public record NodeSettings(
     ConfigurationException.requireRange("quiet_period_ms", quietPeriodMs, 0, DURATION_MILLIS_MAX);
     ConfigurationException.requireRange("cutover_lag_max_ms", cutoverLagMaxMs, 1, 60_000);
     ConfigurationException.requireRange("drain_timeout_ms", drainTimeoutMs, 50, 60_000);
+    ConfigurationException.requireRange("switch_interval_ms", switchIntervalMs, 0, 60_000);
     ConfigurationException.requireRange("election_timeout_ms", electionTimeoutMs, 150, 60_000);
     ConfigurationException.requireRange(
         "dead_node_timeout_ms", deadNodeTimeoutMs, 1000, DURATION_MILLIS_MAX);
@@ -106,6 +110,7 @@ public record NodeSettings(
         Duration.ofMillis(quietPeriodMs),
         Duration.ofMillis(cutoverLagMaxMs),
         Duration.ofMillis(drainTimeoutMs),
+        Duration.ofMillis(switchIntervalMs),
         Duration.ofMillis(deadNodeTimeoutMs));
   }
 }

@@ -46,7 +46,11 @@ final class RehearsalCluster {
   private static final RaftSettings RAFT_SETTINGS = RaftSettings.DEFAULTS.withLogSize(1 << 20, 8);
   private static final ControlSettings CONTROL_SETTINGS =
       new ControlSettings(
-          Duration.ZERO, Duration.ofMinutes(1), Duration.ofMinutes(1), Duration.ofHours(1));
+          Duration.ZERO,
+          Duration.ofMinutes(1),
+          Duration.ofMinutes(1),
+          Duration.ZERO,
+          Duration.ofHours(1));
 
   private final NettyEventLoop loop;
   private final Path directory;

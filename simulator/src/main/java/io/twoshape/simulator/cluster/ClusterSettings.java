@@ -49,6 +49,8 @@ public record ClusterSettings(
             ControlSettings.DEFAULTS.cutoverLagMax(),
             Draws.pickOne(
                 random, List.of(Duration.ofMillis(200), ControlSettings.DEFAULTS.drainTimeout())),
+            // Switches in quick succession overlap more of each other's messages.
+            random.nextInt(4) == 0 ? ControlSettings.DEFAULTS.switchInterval() : Duration.ZERO,
             Duration.ofSeconds(Draws.pickOne(random, List.of(1, 2, 60)))));
   }
 }
