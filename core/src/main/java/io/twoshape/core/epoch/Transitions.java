@@ -98,7 +98,7 @@ public final class Transitions {
   /** Returns the one table that is being migrated or purged. */
   public static Optional<Table> findChangingTable(Epoch epoch) {
     return epoch.tables().stream()
-        .filter(table -> table.migration() != null && table.migration().stage() != Stage.RETAINED)
+        .filter(table -> table.migration() != null && !table.isRolledBack())
         .findFirst();
   }
 

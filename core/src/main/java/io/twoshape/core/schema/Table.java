@@ -37,7 +37,10 @@ public record Table(
     return getReadableShapes().stream().map(Shape::name).distinct().count() > 1;
   }
 
-  public List<Shape> getWritableShapes() {
+  /** Returns whether the table's migration was rolled back to baseline and not discarded. */
+public boolean isRolledBack() { return migration != null && migration.stage() == Migration.Stage.RETAINED; }
+
+public List<Shape> getWritableShapes() {
     if (migration == null) {
       return List.of(shape);
     }

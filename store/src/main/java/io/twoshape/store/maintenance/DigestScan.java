@@ -17,7 +17,8 @@ import net.jpountz.xxhash.XXHashFactory;
  * Computes a replica's {@link Digest} in steps, from views opened at the verification's position.
  */
 final class DigestScan {
-  private record Source(TableView view, RecordMapper mapper) {}
+  /** A {@code rolledBack} table keeps unconverted rows, which no backfill is due to convert. */
+private record Source(TableView view, RecordMapper mapper, boolean rolledBack) {}
 
   private static final XXHash64 HASH = XXHashFactory.fastestJavaInstance().hash64();
 
@@ -47,7 +48,7 @@ final class DigestScan {
       sources.add(
           new Source(
               state.getStorage().getTable(table.id()).openView(),
-              state.getCatalog().getMapper(table)));
+              state.getCatalog().getMapper(table), table.isRolledBack()));
     }
     digest = new Digest(state.getPosition(), false, 0, 0, 0, "");
   }
@@ -87,7 +88,7 @@ final class DigestScan {
           cursor.getKey(),
           (key, record) -> {
             onRow.run();
-            return addRow(source.mapper, key, record) < rowCountLimit;
+            return addRow(source, key, record) < rowCountLimit;
           })) {
         sourceIndex++;
         cursor = new ScanCursor();
@@ -97,10 +98,10 @@ final class DigestScan {
         position, sourceIndex == sources.size(), rowCount, hash, unparsedCount, defect);
   }
 
-  private long addRow(RecordMapper mapper, ByteSlice key, ByteSlice record) {
+  private long addRow(Source source, ByteSlice key, ByteSlice record) {
     cursor.moveTo(key);
     hash = computeHash(record, computeHash(key, hash + sourceIndex));
-    String problem = inspecting ? inspectRow(mapper, record) : "";
+    String problem = inspecting ? inspectRow(source, record) : "";
     if (defect.isEmpty() && !problem.isEmpty()) {
       defect = "row " + key.decodeUtf8() + ": " + problem;
     }
@@ -111,13 +112,13 @@ final class DigestScan {
     return HASH.hash(bytes.getArray(), bytes.getOffset(), bytes.getLength(), seed);
   }
 
-  private String inspectRow(RecordMapper mapper, ByteSlice record) {
+  private String inspectRow(Source source, ByteSlice record) {
     try {
-      RecordMapper.Finding finding = mapper.inspect(record);
+      RecordMapper.Finding finding = source.mapper.inspect(record);
       unparsedCount += finding == RecordMapper.Finding.UNPARSED ? 1 : 0;
       return switch (finding) {
         case CLEAN, UNPARSED -> "";
-        case NEEDS_REWRITE -> "not converted";
+        case NEEDS_REWRITE -> source.rolledBack ? "" : "not converted";
         case SHAPES_DISAGREE -> "its shapes disagree";
       };
     } catch (RefusalException refusal) {

@@ -1,0 +1,176 @@
+package io.twoshape.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.client.routing.CallOptions;
+import io.twoshape.client.routing.Outcome;
+import io.twoshape.client.routing.RequestRouter;
+import io.twoshape.client.routing.RouterSettings;
+import io.twoshape.core.cluster.ClusterMap;
+import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.epoch.Transitions;
+import io.twoshape.core.row.Mutation;
+import io.twoshape.core.row.Row;
+import io.twoshape.core.runtime.Peer;
+import io.twoshape.core.schema.Table;
+import io.twoshape.orchestrator.api.Command;
+import io.twoshape.rpc.message.Operation;
+import io.twoshape.rpc.message.Result;
+import io.twoshape.simruntime.SimProcess;
+import io.twoshape.simruntime.SimWorld;
+import io.twoshape.simulator.cluster.ClusterSettings;
+import io.twoshape.simulator.cluster.Draws;
+import io.twoshape.simulator.cluster.SimNode;
+import io.twoshape.simulator.workload.Submission;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Migrates one table of several at a time, under batch writes and power losses. */
+class SeveralTablesTest {
+  private static final int KEY_COUNT = 20;
+
+  /** The last acknowledged label of each row, by table and key. */
+  private final Map<String, Map<String, Object>> labelsByTable = new TreeMap<>();
+
+  private Harness harness;
+  private RandomGenerator random;
+  private RequestRouter router;
+
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, 10);
+  }
+
+  @Test
+  void unconvertedRowsOfARolledBackTableBlockNoOtherMigration() {
+    startCluster(1);
+    createTable("orders");
+    createTable("parcels");
+    startMigration("orders");
+    runCommand(new Command.Rollback(Phase.BASELINE, true));
+
+    startMigration("parcels");
+    runCommand(new Command.Advance(Phase.CONTRACT, true));
+
+    assertRowsMatchWrites();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void randomMigrationsFinishAndKeepEveryTablesRows(long seed) {
+    startCluster(seed);
+    createTable("orders");
+    for (int round = 0; round < 5; round++) {
+      startMigration(Draws.pickOne(random, List.copyOf(labelsByTable.keySet())));
+      runCommand(new Command.Advance(Draws.pickOne(random, List.of(Phase.EXPAND, Phase.BACKFILL, Phase.SITE_CUTOVER)), true));
+      if (round == 0 || random.nextInt(3) == 0) {
+        createTable("table-" + round);
+      }
+      if (random.nextBoolean()) {
+        runCommand(new Command.Advance(Phase.CONTRACT, true));
+      } else {
+        runCommand(new Command.Rollback(Phase.BASELINE, true));
+      }
+      if (random.nextInt(3) == 0 && getEpoch().tables().stream().anyMatch(Table::hasTwoReadableShapes)) {
+        harness.waitUntil(() -> !Transitions.isPurging(getEpoch()), () -> "the purge does not finish");
+        runCommand(new Command.Discard(true));
+      }
+      assertRowsMatchWrites();
+    }
+  }
+
+  private void startCluster(long seed) {
+    SimWorld world = new SimWorld(seed);
+    random = world.getRandom().split();
+    harness = new Harness(world, ClusterSettings.draw(random));
+    harness.cluster.getNodes().forEach(SimNode::allowDrops);
+    harness.loadRows(List.of());
+    SimProcess client = world.startClient(Site.A, Peer.Role.APP, "app");
+    router = new RequestRouter(client.getLoop(), client.getNetwork(), harness.cluster.getNodes().stream().map(SimNode::getInfo).toList(), RouterSettings.DEFAULT.withTimeout(Duration.ofMinutes(1)));
+  }
+
+  private void createTable(String name) {
+    runCommand(new Command.CreateTables("schema", "{table: %s, shape: v0, key: {name: id, type: text}, columns: [{name: label, type: text}, {name: c0, type: text}]}".formatted(name)));
+    labelsByTable.put(name, new TreeMap<>());
+writeBatches(KEY_COUNT);
+  }
+
+  /** Shape vN has column cN, so each plan drops one column and adds another. */
+  private void startMigration(String tableName) {
+    int number = getEpoch().findTable(tableName).finishMigration().retiredShapes().size();
+    runCommand(new Command.Start("plan", """
+        {name: next, table: %1$s, from: v%2$d, to: v%3$d, target_site: %4$s, operations: [
+          {drop_column: {column: c%2$d}}, {add_column: {column: c%3$d, type: text, default: added}}]}
+        """.formatted(tableName, number, number + 1, Draws.pickOne(random, List.of(Site.values())))));
+  }
+
+  /** Runs {@code command} while a store node loses power, and then writes to every table. */
+  private void runCommand(Command command) {
+    SimNode node = Draws.pickOne(random, harness.cluster.getNodes(NodeInfo.Role.STORE));
+    Submission submission = harness.submitCommand(command);
+    harness.world.runFor(Draws.drawDuration(random, 1, 500));
+    node.losePower();
+    harness.world.schedule(Draws.drawDuration(random, 10, 2000), () -> harness.cluster.restartNode(node));
+    harness.awaitSuccess(submission);
+// The other rows stay unconverted until a backfill.
+writeBatches(KEY_COUNT / 2);
+  }
+
+  private void writeBatches(int keyCount) {
+    labelsByTable.forEach((table, labels) -> IntStream.range(0, getShardCount()).forEach(shard -> writeBatch(table, shard, keyCount, labels)));
+  }
+
+  private void writeBatch(String table, int shard, int keyCount, Map<String, Object> labels) {
+    List<Mutation> batch = new ArrayList<>();
+    for (int index = 0; index < keyCount; index++) {
+      String key = "k" + index;
+      if (ClusterMap.computeShard(key, getShardCount()) != shard || random.nextBoolean()) {
+        continue;
+      }
+      if (random.nextInt(4) == 0 && labels.remove(key) != null) {
+        batch.add(new Mutation(Mutation.Kind.DELETE, key, Row.EMPTY, Mutation.ANY_VERSION));
+      } else {
+        labels.put(key, Long.toHexString(random.nextLong()));
+        batch.add(new Mutation(Mutation.Kind.PUT, key, Row.of("label", labels.get(key)), Mutation.ANY_VERSION));
+      }
+    }
+    if (!batch.isEmpty()) {
+      String shape = Draws.pickOne(random, getEpoch().findTable(table).getWritableShapes()).name();
+      Outcome outcome = harness.awaitCallback(onOutcome -> router.write(table, shape, batch, CallOptions.DEFAULT, onOutcome));
+      assertThat(outcome.result()).isInstanceOf(Result.Written.class);
+    }
+  }
+
+  private void assertRowsMatchWrites() {
+    labelsByTable.forEach((table, labels) -> getEpoch().findTable(table).getReadableShapes().forEach(shape -> assertThat(scanLabels(table, shape.name())).isEqualTo(labels)));
+  }
+
+  private Map<String, Object> scanLabels(String table, String shape) {
+    Map<String, Object> labels = new TreeMap<>();
+    Operation.Scan scan = new Operation.Scan("", KEY_COUNT + 1, false);
+    for (int shard : IntStream.range(0, getShardCount()).toArray()) {
+      Outcome outcome = harness.awaitCallback(onOutcome -> router.scan(table, shape, shard, scan, CallOptions.DEFAULT, onOutcome));
+      ((Result.Page) outcome.result()).rows().forEach(row -> labels.put(row.key(), row.columns().get("label")));
+    }
+    return labels;
+  }
+
+  private Epoch getEpoch() {
+    return harness.epochs.getLatest();
+  }
+
+  private int getShardCount() {
+    return harness.cluster.getSettings().shardCount();
+  }
+}
