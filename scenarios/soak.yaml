@@ -15,6 +15,7 @@ load:
   # No new keys, so that any growth on disk is a leak.
   writes: {whole_row: 20, whole_address: 20, address_field: 15, status: 33, compare_and_set: 10, delete: 2}
   burst: {every: 45s, duration: 3s, factor: 2}
+heap_sample_interval: 30s
 steps:
   - wait: 10s
   - baseline: 10s

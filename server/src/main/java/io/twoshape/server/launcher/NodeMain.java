@@ -29,6 +29,7 @@ public final class NodeMain {
       Posix.createSession();
     }
     Node.start(ClusterDirectory.open(Path.of(arguments[0])), Integer.parseInt(arguments[1]));
+    OldGenerationCollector.startIfSerial();
     if (lifetime == Lifetime.CHILD) {
       // The parent holds the other end of this pipe and never writes to it.
       System.in.transferTo(OutputStream.nullOutputStream());

@@ -115,6 +115,7 @@ public final class MonitoringApi {
   private byte[] formatMetrics(List<MetricSource> snapshot) {
     MetricSet metrics = new MetricSet();
     snapshot.forEach(source -> source.addMetrics(metrics));
+    new HeapMetrics().addMetrics(metrics);
     List.of(
             new JvmMemoryMetrics(),
             new JvmThreadMetrics(),

@@ -11,6 +11,7 @@ import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -47,6 +48,18 @@ public final class NodeHttpClient {
   public <T> T sendRequest(
       NodeEntry node, String method, String path, @Nullable Object body, Class<T> replyType)
       throws IOException {
+    return Json.MAPPER.readValue(openReply(node, method, path, body), replyType);
+  }
+
+  /** As {@link #sendRequest}, for a GET request whose reply is not JSON. */
+  public String fetchText(NodeEntry node, String path) throws IOException {
+    try (InputStream reply = openReply(node, "GET", path, null)) {
+      return new String(reply.readAllBytes(), StandardCharsets.UTF_8);
+    }
+  }
+
+  private InputStream openReply(NodeEntry node, String method, String path, @Nullable Object body)
+      throws IOException {
     // HttpURLConnection starts faster than java.net.http, which initializes TLS eagerly.
     HttpURLConnection connection =
         (HttpURLConnection)
@@ -65,7 +78,7 @@ public final class NodeHttpClient {
     }
     int status = connection.getResponseCode();
     if (status == HttpURLConnection.HTTP_OK) {
-      return Json.MAPPER.readValue(connection.getInputStream(), replyType);
+      return connection.getInputStream();
     }
     InputStream error = status >= 400 ? connection.getErrorStream() : connection.getInputStream();
     String problem =

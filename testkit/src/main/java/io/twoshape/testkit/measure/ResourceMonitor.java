@@ -28,13 +28,15 @@ public final class ResourceMonitor {
   private record NodeProcess(NodeInfo.Role role, ProcessHandle handle) {}
 
   private final LocalCluster cluster;
+  private final HeapMonitor heaps;
   // An exited process keeps its last reading, so that a restart does not lower the total.
   private final Map<NodeProcess, Double> cpuSeconds = new ConcurrentHashMap<>();
   private final Map<Integer, RunLog.NodeResources> resourcesByNode = new TreeMap<>();
   private double nextSampleSeconds;
 
-  public ResourceMonitor(LocalCluster cluster) {
+  public ResourceMonitor(LocalCluster cluster, HeapMonitor heaps) {
     this.cluster = cluster;
+    this.heaps = heaps;
     sampleNodes(0);
   }
 
@@ -77,6 +79,8 @@ public final class ResourceMonitor {
         new RunLog.ResourceSample(
             elapsedSeconds,
             parseMib(status, "VmRSS:"),
+            parseMib(status, "RssAnon:"),
+            heaps.getLiveMib(node.id()),
             listChildren(processDirectory.resolve("fd").toFile()).count(),
             measureBytes(cluster.getDirectory().resolveDataDirectory(node.id()).toFile()) >> 20);
     RunLog.NodeResources previous =

@@ -90,7 +90,17 @@ public record RunLog(
   public record NodeResources(
       int id, NodeInfo.Role role, Site site, long peakRssMib, List<ResourceSample> samples) {}
 
-  /** A node's resident memory, open file descriptors and data directory size. */
+  /**
+   * A node's memory, open file descriptors and data directory size.
+   *
+   * @param anonymousMib the resident memory without mapped files
+   * @param liveHeapMib 0 if it is not sampled or not yet known
+   */
   public record ResourceSample(
-      double seconds, long rssMib, long fileDescriptorCount, long diskMib) {}
+      double seconds,
+      long rssMib,
+      long anonymousMib,
+      long liveHeapMib,
+      long fileDescriptorCount,
+      long diskMib) {}
 }

@@ -92,6 +92,11 @@ public final class TimelinePlot {
                     createCpuSeries("generator", RunLog.CpuUsage::generator))),
             createNodeChart("Resident memory per node (MiB)", RunLog.ResourceSample::rssMib),
             createNodeChart(
+                "Resident memory without mapped files (MiB)", RunLog.ResourceSample::anonymousMib),
+            createNodeChart(
+                "Live heap per node, if sampled (MiB)",
+                sample -> sample.liveHeapMib() == 0 ? Double.NaN : (double) sample.liveHeapMib()),
+            createNodeChart(
                 "File descriptors per node", RunLog.ResourceSample::fileDescriptorCount),
             createNodeChart("Disk per node (MiB)", RunLog.ResourceSample::diskMib)));
   }

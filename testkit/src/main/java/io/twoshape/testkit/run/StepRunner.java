@@ -5,6 +5,7 @@ import io.twoshape.server.ClusterException;
 import io.twoshape.server.operator.OperatorClient;
 import io.twoshape.testkit.fault.FaultInjector;
 import io.twoshape.testkit.fault.LinkControl;
+import io.twoshape.testkit.measure.HeapMonitor;
 import io.twoshape.testkit.measure.Interval;
 import io.twoshape.testkit.measure.ResourceMonitor;
 import io.twoshape.testkit.measure.RunClock;
@@ -37,6 +38,7 @@ final class StepRunner {
   private final MigrationOperator operator;
   private final LinkControl link;
   private final FaultInjector faults;
+  private final HeapMonitor heaps;
   private final ResourceMonitor resources;
   private final List<Integer> localNodeIds;
   private double backlogWarningSeconds = 1;
@@ -65,7 +67,8 @@ final class StepRunner {
             context.probeClient(),
             recorder,
             context.workload().seed());
-    resources = new ResourceMonitor(context.cluster());
+    heaps = new HeapMonitor(context.cluster().getDirectory(), scenario.heapSampleInterval());
+    resources = new ResourceMonitor(context.cluster(), heaps);
     localNodeIds = resources.getResources().stream().map(RunLog.NodeResources::id).toList();
   }
 
@@ -77,6 +80,8 @@ final class StepRunner {
           () -> recorder.addStatus(operatorClient.getStatus()));
       monitors.startRepeating(
           RESOURCE_INTERVAL, () -> resources.sampleNodes(recorder.measureElapsedSeconds()));
+      monitors.startRepeating(
+          RESOURCE_INTERVAL, () -> heaps.sampleIfDue(recorder.measureElapsedSeconds()));
       monitors.startRepeating(RESOURCE_INTERVAL, this::reportBacklog);
       for (int index = 0; index < scenario.steps().size(); index++) {
         runStep(index, scenario.steps().get(index));

@@ -10,6 +10,7 @@ import java.util.function.Predicate;
  * One benchmark: a cluster, a load, and the steps that run under that load.
  *
  * @param pauseLimit the longest write pause that the checker accepts
+ * @param heapSampleInterval how often each node's live heap is read; 0 for never
  */
 public record Scenario(
     String name,
@@ -19,6 +20,7 @@ public record Scenario(
     Clients clients,
     LoadProfile load,
     Duration pauseLimit,
+    Duration heapSampleInterval,
     List<Step> steps) {
 
   /** The size of a new local cluster. */
@@ -69,6 +71,7 @@ public record Scenario(
         clients,
         load.scaleRate(rateFactor),
         pauseLimit,
+        heapSampleInterval,
         steps);
   }
 

@@ -54,7 +54,15 @@ public final class ScenarioFile {
     YamlNode root =
         YamlNode.load(file)
             .allowKeys(
-                "name", "cluster", "link", "rows", "clients", "load", "pause_limit", "steps");
+                "name",
+                "cluster",
+                "link",
+                "rows",
+                "clients",
+                "load",
+                "pause_limit",
+                "heap_sample_interval",
+                "steps");
     Scenario.ClusterSize cluster = parseCluster(getSection(root, "cluster"));
     Scenario.Link link =
         parseLink(
@@ -68,6 +76,7 @@ public final class ScenarioFile {
         parseClients(getSection(root, "clients")),
         parseLoad(root.get("load")),
         root.getDuration("pause_limit", Duration.ofSeconds(2)),
+        root.getDuration("heap_sample_interval", Duration.ZERO),
         new StepParser(new FaultParser(cluster.shardCount(), link)).parseSteps(root.get("steps")));
   }
 
