@@ -8,6 +8,7 @@ final class InboundSnapshot implements ChunkSink {
   private final SnapshotHeader header;
   private final ChunkSink sink;
   private final Applier applier;
+  private final Runnable onEnded;
   private @Nullable Runnable pendingWriteCallback;
   private State state = State.RECEIVING;
 
@@ -17,15 +18,16 @@ final class InboundSnapshot implements ChunkSink {
     ENDED
   }
 
-  InboundSnapshot(SnapshotHeader header, ChunkSink sink, Applier applier) {
+  InboundSnapshot(SnapshotHeader header, ChunkSink sink, Applier applier, Runnable onEnded) {
     this.header = header;
     this.sink = sink;
     this.applier = applier;
+    this.onEnded = onEnded;
   }
 
   /** A later leader's snapshot replaces this one, whose sender may be dead. */
   boolean canBeReplacedBy(SnapshotHeader other) {
-    return state == State.ENDED || (state == State.RECEIVING && other.term() > header.term());
+    return state == State.RECEIVING && other.term() > header.term();
   }
 
   @Override
@@ -49,7 +51,7 @@ final class InboundSnapshot implements ChunkSink {
         header.summary(),
         sink,
         () -> {
-          state = State.ENDED;
+          endSnapshot();
           onDurable.run();
         });
   }
@@ -63,10 +65,15 @@ final class InboundSnapshot implements ChunkSink {
   /** Aborts the sink, and lets the transfer run to its end. */
   void discard() {
     if (state == State.RECEIVING) {
-      state = State.ENDED;
+      endSnapshot();
       sink.abort();
       completeWrite();
     }
+  }
+
+  private void endSnapshot() {
+    state = State.ENDED;
+    onEnded.run();
   }
 
   private void completeWrite() {

@@ -25,7 +25,8 @@ final class SnapshotReceiver {
     ChunkSink sink =
         stateMachine.installSnapshot(
             header.summary().encodeMetadata(), header.stateMachineHeader());
-    current = new InboundSnapshot(header, sink, applier);
+    // The sink references its buffers and the snapshot's decoded header.
+    current = new InboundSnapshot(header, sink, applier, () -> current = null);
     return current;
   }
 

@@ -74,7 +74,13 @@ final class NodeCommandLine {
     int coreCount = Runtime.getRuntime().availableProcessors();
     if (colocatedCount > 2L * coreCount) {
       // Optimizing compilers and concurrent collectors would take the cores from the nodes.
-      return List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms96m", "-Xmn32m");
+      return List.of(
+          "-XX:+UseSerialGC",
+          "-XX:TieredStopAtLevel=1",
+          "-Xms96m",
+          "-Xmn32m",
+          // By default a full collection keeps some garbage, which would count as live heap.
+          "-XX:MarkSweepDeadRatio=0");
     }
     // ZGC's heap is shared memory, which Linux by default gives no huge pages. See
     // journal/data-path.md.
