@@ -30,7 +30,10 @@ public interface RaftHost {
   /** Returns whether the log is backlogged, so that the owner should refuse new proposals. */
   boolean isOverloaded();
 
-  /** Deletes the log files written so far, as soon as every group has checkpointed past them. */
+  /**
+   * Deletes the log files written so far, as soon as every group has checkpointed past them. The
+   * request is durable before any later checkpoint or snapshot, and a restart continues it.
+   */
   void eraseLogHistory();
 
   FileTransfer getFileTransfer();

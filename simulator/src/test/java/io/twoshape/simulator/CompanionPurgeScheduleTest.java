@@ -90,6 +90,23 @@ class CompanionPurgeScheduleTest extends ScriptedCluster {
     assertThat(node.getDisk().listFilesContaining(OLD_ADDRESS)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10, 20, 25, 30, 35, 40, 45, 50, 60, 70, 80})
+  void nodeThatStopsWhileErasingItsLogContinuesAfterItsRestart(int operationCount) {
+    writeRow(createPut(findKey(0), "address", OLD_ADDRESS));
+    SimNode node = getStoreNodes(Site.B).getLast();
+    harness.finishMigrations(1);
+    node.getDisk().failAfterOperations(operationCount);
+    runMillis(3000);
+    node.getDisk().cancelFailures();
+    node.losePower();
+
+    cluster.restartNode(node);
+    runMillis(10_000);
+
+    assertThat(node.getDisk().listFilesContaining(OLD_ADDRESS)).isEmpty();
+  }
+
   private void finishPurge() {
     harness.finishMigrations(1);
     StoredRowChecks.requirePurged(cluster, getEpoch(), Shipments.RETIRED_TEXTS.getFirst());

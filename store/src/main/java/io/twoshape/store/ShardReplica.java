@@ -76,14 +76,16 @@ public final class ShardReplica implements StateMachine {
     Epoch previousEpoch = state.getEpoch();
     Command command = Command.CODEC.decode(encodedCommand);
     switch (command) {
-      case Command.Changes changes -> applyChanges(changes);
+      case Command.Changes changes -> {
+        applyChanges(changes);
+        eraseLogIfPurged(previousEpoch, state.getEpoch());
+      }
       case Command.HandOver _ -> {
         state.handOver();
         retained.reset(state.getPosition());
       }
       case Command.InstallCopy install -> activateCopy(install.image());
     }
-    eraseLogIfPurged(previousEpoch);
     if (leader != null
         && (state.getEpoch().number() != previousEpoch.number()
             || command instanceof Command.InstallCopy)) {
@@ -122,6 +124,8 @@ public final class ShardReplica implements StateMachine {
   @Override
   public ChunkSink installSnapshot(byte[] raftMetadata, byte[] header) {
     ShardImage image = IMAGE_CODEC.decode(header);
+    // A crash just after the snapshot is durable would skip the request in restoreImage.
+    eraseLogIfPurged(state.getEpoch(), image.epoch());
     return storage.installCopy(
         image.position(),
         CHECKPOINT_CODEC.encode(new Checkpoint(raftMetadata, image)),
@@ -150,6 +154,7 @@ public final class ShardReplica implements StateMachine {
     onLeadershipLost();
     worker.dropDigest();
     retained.reset(0);
+    eraseLogIfPurged(state.getEpoch(), shard.node().control().getEpoch());
     shard.node().raft().deleteGroup(shard.index(), () -> storage.destroy(onDestroyed));
   }
 
@@ -200,13 +205,12 @@ public final class ShardReplica implements StateMachine {
     state.restoreImage(image);
     retained.reset(image.position());
     worker.onRestored();
-    eraseLogIfPurged(previousEpoch);
+    eraseLogIfPurged(previousEpoch, state.getEpoch());
   }
 
   /** A node that was down at the end of a purge learns of it only through its replicas. */
-  private void eraseLogIfPurged(Epoch previous) {
-    if (state.getEpoch().number() != previous.number()
-        && state.getEpoch().hasPurgedColumnOf(previous)) {
+  private void eraseLogIfPurged(Epoch previous, Epoch next) {
+    if (next.number() > previous.number() && next.hasPurgedColumnOf(previous)) {
       shard.node().raft().eraseLogHistory();
     }
   }

@@ -96,7 +96,8 @@ final class Applier {
 
   boolean startCheckpoint() {
     boolean useful = checkpointRequested || appliedIndex > log.getCheckpointIndex();
-    if (checkpointing || closed || !useful) {
+    // After a crash, the command that requested an erasure must be applied again.
+    if (checkpointing || closed || !useful || log.hasUnsyncedErasure()) {
       return false;
     }
     checkpointRequested = false;
@@ -120,6 +121,10 @@ final class Applier {
 
   /** Replaces the state with a received snapshot, unless the log has overtaken it. */
   void installSnapshot(LogSummary snapshot, ChunkSink sink, Runnable onDone) {
+    if (log.hasUnsyncedErasure()) {
+      log.runWhenDurable(() -> installSnapshot(snapshot, sink, onDone));
+      return;
+    }
     runAfterCheckpoint(
         () -> {
           if (!canInstall(snapshot)) {

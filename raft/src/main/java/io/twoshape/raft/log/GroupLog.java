@@ -141,6 +141,11 @@ public final class GroupLog {
     writeAheadLog.runWhenDurable(callback);
   }
 
+  /** Returns whether a crash now would cancel a requested erasure of the node's log. */
+  public boolean hasUnsyncedErasure() {
+    return writeAheadLog.hasUnsyncedExpiry();
+  }
+
   public boolean isCached(long index) {
     return index >= cache.getFirstIndex();
   }
@@ -263,7 +268,7 @@ public final class GroupLog {
     truncationCount++;
   }
 
-  private void writeRecord(LogRecord record) {
+  private void writeRecord(LogRecord.GroupRecord record) {
     long location = writeAheadLog.append(record);
     stored.applyRecord(record, location, (int) (writeAheadLog.getEndLocation() - location));
   }

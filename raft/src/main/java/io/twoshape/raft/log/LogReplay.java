@@ -3,7 +3,6 @@ package io.twoshape.raft.log;
 import io.twoshape.core.runtime.Disk;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,22 +14,29 @@ final class LogReplay {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogReplay.class);
 
   private final Disk disk;
-  private final Consumer<Replayed> consumer;
+  private final RecordConsumer consumer;
   private final List<Segment> segments = new ArrayList<>();
   private int lastLength;
+  private int expiryEnd;
 
-  /** A record with its location and length in the log. */
-  record Replayed(LogRecord record, long location, int length) {}
+  /** Receives a record with its location and length in the log. */
+  interface RecordConsumer {
+    void accept(LogRecord.GroupRecord record, long location, int length);
+  }
 
-  /** The valid segments, oldest first, and the valid length of the last. */
-  record Result(List<Segment> segments, int lastLength) {}
+  /**
+   * The valid segments, oldest first, and the valid length of the last.
+   *
+   * @param expiryEnd the sequence after the last expired segment, or 0
+   */
+  record Result(List<Segment> segments, int lastLength, int expiryEnd) {}
 
-  private LogReplay(Disk disk, Consumer<Replayed> consumer) {
+  private LogReplay(Disk disk, RecordConsumer consumer) {
     this.disk = disk;
     this.consumer = consumer;
   }
 
-  static Result replayLog(Disk disk, Consumer<Replayed> consumer) {
+  static Result replayLog(Disk disk, RecordConsumer consumer) {
     List<Integer> sequences =
         disk.listFiles().stream()
             .filter(name -> name.matches(Segment.FILE_PREFIX + "\\d{10}"))
@@ -39,7 +45,7 @@ final class LogReplay {
     LogReplay replay = new LogReplay(disk, consumer);
     replay.replaySegments(replay.readHeaders(sequences));
     replay.deleteSegments(sequences.subList(replay.segments.size(), sequences.size()));
-    return new Result(replay.segments, replay.lastLength);
+    return new Result(replay.segments, replay.lastLength, replay.expiryEnd);
   }
 
   /** Returns the headers up to the first one that is missing or invalid. */
@@ -88,7 +94,11 @@ final class LogReplay {
         break;
       }
       int length = Segment.getRecordLength(content, offset);
-      consumer.accept(new Replayed(record, Segment.toLocation(segment.sequence(), offset), length));
+      switch (record) {
+        case LogRecord.GroupRecord change ->
+            consumer.accept(change, Segment.toLocation(segment.sequence(), offset), length);
+        case LogRecord.SegmentsExpired _ -> expiryEnd = segment.sequence() + 1;
+      }
       offset += length;
     }
     return offset;

@@ -40,10 +40,10 @@ public final class NodeLog {
     LogReplay.Result replayed =
         LogReplay.replayLog(
             disk,
-            next ->
+            (record, location, length) ->
                 groups
-                    .computeIfAbsent(next.record().groupId(), _ -> new StoredGroup())
-                    .applyRecord(next.record(), next.location(), next.length()));
+                    .computeIfAbsent(record.groupId(), _ -> new StoredGroup())
+                    .applyRecord(record, location, length));
     writeAheadLog =
         new WriteAheadLog(loop, disk, settings.segmentBytes(), replayed, this::listStateRecords);
     groups.forEach(
@@ -70,9 +70,9 @@ public final class NodeLog {
     return writeAheadLog.getUnsyncedBytes() > settings.backlogBytesMax();
   }
 
-  /** Ends the retention of every existing segment. */
+  /** Ends the retention of every existing segment. A restart continues the erasure. */
   public void eraseHistory() {
-    writeAheadLog.getSegmentStore().expireSegments();
+    writeAheadLog.expireSegments();
   }
 
   /** Starts the checkpoints that are due, and removes the segments that no group needs. */

@@ -25,11 +25,12 @@ final class SegmentStore {
   private final Queue<Integer> removedSequences = new ArrayDeque<>();
   private int expiryEnd;
 
-  SegmentStore(EventLoop loop, Disk disk, SpareFiles spareFiles, List<Segment> segments) {
+  SegmentStore(EventLoop loop, Disk disk, SpareFiles spareFiles, LogReplay.Result replayed) {
     this.loop = loop;
     this.disk = disk;
     this.spareFiles = spareFiles;
-    this.segments = new ArrayDeque<>(segments);
+    this.segments = new ArrayDeque<>(replayed.segments());
+    this.expiryEnd = replayed.expiryEnd();
   }
 
   void addSegment(Segment segment) {
@@ -56,9 +57,7 @@ final class SegmentStore {
 
   /** Marks the existing segments for deletion instead of reuse. */
   void expireSegments() {
-    if (!segments.isEmpty()) {
-      expiryEnd = segments.getLast().sequence() + 1;
-    }
+    expiryEnd = segments.getLast().sequence() + 1;
     spareFiles.discardFiles();
   }
 

@@ -10,7 +10,7 @@ final class StoredGroup {
   HardState state = HardState.INITIAL;
 
   /** Applies a record, when it is appended and again at replay. */
-  void applyRecord(LogRecord record, long location, int length) {
+  void applyRecord(LogRecord.GroupRecord record, long location, int length) {
     switch (record) {
       case LogRecord.EntryStored stored -> storeEntry(stored, location, length);
       case LogRecord.StateStored stored -> state = stored.state();

@@ -40,6 +40,7 @@ final class WriteAheadLog {
   private Batch writing = new Batch();
   private long batchNumber;
   private long durableLocation;
+  private long expiryLocation = -1;
 
   /** Used by the running write task only. */
   private Disk.@Nullable File file;
@@ -71,7 +72,7 @@ final class WriteAheadLog {
     this.stateRecords = stateRecords;
     syncTask = new PacedTask(loop, SYNC_INTERVAL, this::startWrite);
     spareFiles = new SpareFiles(loop, disk, segmentBytes);
-    segmentStore = new SegmentStore(loop, disk, spareFiles, replayed.segments());
+    segmentStore = new SegmentStore(loop, disk, spareFiles, replayed);
     segment = replayed.segments().isEmpty() ? new Segment(0, 0, 0) : replayed.segments().getLast();
     segmentLength = replayed.lastLength();
     durableLocation = getEndLocation();
@@ -122,6 +123,16 @@ final class WriteAheadLog {
 
   SegmentStore getSegmentStore() {
     return segmentStore;
+  }
+
+  /** Marks every segment for deletion, and logs that. */
+  void expireSegments() {
+    expiryLocation = append(new LogRecord.SegmentsExpired());
+    segmentStore.expireSegments();
+  }
+
+  boolean hasUnsyncedExpiry() {
+    return !isDurable(expiryLocation);
   }
 
   /** Moves on from an expired segment, even on an idle node, so that it can be removed. */

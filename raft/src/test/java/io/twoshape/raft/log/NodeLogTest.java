@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
@@ -30,6 +31,7 @@ class NodeLogTest {
   private SimDisk disk = world.createDisk();
   private SimProcess process = world.startNode(1, Site.A);
 
+  private NodeLog nodeLog;
   private GroupLog log;
 
   @Property(tries = 200, seed = "1")
@@ -131,6 +133,40 @@ class NodeLogTest {
     assertThatThrownBy(this::restart).hasMessageContaining("unsupported format version 99");
   }
 
+  @Property(tries = 100, seed = "1")
+  void erasureContinuesAfterPowerLosses(@ForAll long seed) {
+    world = new SimWorld(seed);
+    disk = world.createDisk();
+    restart();
+    for (int i = 0; i < 10; i++) {
+      appendEntries(10);
+    }
+    LogSummary checkpoint = log.getSummary(log.getLastIndex());
+    nodeLog.eraseHistory();
+    assertThat(log.hasUnsyncedErasure()).isTrue();
+    world.runUntil(() -> !log.hasUnsyncedErasure(), Duration.ofSeconds(1));
+    List<String> expiredFiles =
+        disk.listFiles().stream().filter(name -> name.startsWith(Segment.FILE_PREFIX)).toList();
+
+    for (int crashCount = 0; crashCount < 3; crashCount++) {
+      disk.failAfterOperations(world.getRandom().nextInt(12));
+      runTruncation(checkpoint);
+      disk.cancelFailures();
+      process.crash();
+      disk.losePower();
+      restart();
+    }
+    runTruncation(checkpoint);
+
+    assertThat(disk.listFiles()).doesNotContainAnyElementsOf(expiredFiles);
+  }
+
+  private void runTruncation(LogSummary checkpoint) {
+    log.setCheckpoint(checkpoint);
+    process.getLoop().scheduleRepeating(Duration.ofMillis(20), () -> nodeLog.truncateLog(Map.of()));
+    world.runFor(Duration.ofSeconds(5));
+  }
+
   /** Restarts once for each byte of the matching files, with that byte corrupted. */
   private Set<Long> collectLastIndexesAfterCorruption(String namePrefix) {
     SimDisk intactDisk = disk;
@@ -152,7 +188,8 @@ class NodeLogTest {
   private void restart() {
     process.crash();
     process = world.startNode(1, Site.A);
-    log = new NodeLog(SETTINGS, process.getLoop(), disk).getGroupLog(7);
+    nodeLog = new NodeLog(SETTINGS, process.getLoop(), disk);
+    log = nodeLog.getGroupLog(7);
   }
 
   private void appendEntries(int entryCount) {
