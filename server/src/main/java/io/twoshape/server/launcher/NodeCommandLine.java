@@ -97,7 +97,11 @@ final class NodeCommandLine {
         "-XX:+UseCompactObjectHeaders",
         "-XX:AllocatePrefetchDistance=512",
         // A pause takes as long with a large young generation, and is rarer.
-        "-Xmn" + initialHeapBytes / 2,
+        "-XX:MaxNewSize=" + initialHeapBytes / 2,
+        // It shrinks when the old generation needs the space. At a fixed size it would take the
+        // reserve for survivors, and a full collection would follow (journal/node-memory.md).
+        "-XX:NewSize=8m",
+        "-XX:G1ReservePercent=15",
         // Marking must start before the other half is full: a pause that grows the heap touches new
         // pages, and can outlast the election timeout. See journal/scale.md.
         "-XX:InitiatingHeapOccupancyPercent=30",
