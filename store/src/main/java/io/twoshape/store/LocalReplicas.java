@@ -80,19 +80,14 @@ final class LocalReplicas {
   void followClusterMap(boolean bootstrap) {
     for (int shard = 0; shard < node.control().getClusterMap().getShardCount(); shard++) {
       List<Integer> placement = getPlacement(shard);
-      Membership target = new Membership(placement, List.of());
       if (placement.contains(node.self().id())
           && !replicas.containsKey(shard)
           && !shardsBeingDestroyed.contains(shard)) {
-        open(shard, bootstrap ? target : null);
+        open(shard, bootstrap ? new Membership(placement, List.of()) : null);
       }
       ShardReplica replica = find(shard);
       if (replica != null) {
-        replica
-            .getContext()
-            .group()
-            .setTargetMembership(
-                node.control().getClusterMap().version(), target, placement.getFirst());
+        replica.followPlacement();
       }
     }
   }

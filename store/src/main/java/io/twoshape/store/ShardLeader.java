@@ -6,6 +6,7 @@ import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.runtime.ChunkSink;
 import io.twoshape.store.maintenance.ReplicaWorker;
 import io.twoshape.store.maintenance.WorkCoordinator;
+import io.twoshape.store.replication.CopyStart;
 import io.twoshape.store.replication.ReceivedCopy;
 import io.twoshape.store.replication.ReplicationServices;
 import io.twoshape.store.replication.RetainedChanges;
@@ -19,7 +20,6 @@ import io.twoshape.store.serving.RequestGate;
 import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
 import io.twoshape.store.state.Change;
-import io.twoshape.store.state.ShardImage;
 import io.twoshape.store.state.ShardState;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -136,8 +136,12 @@ final class ShardLeader {
     peerId = stream.getPeerId();
   }
 
-  @Nullable ChunkSink acceptCopy(ShardImage image) {
-    return stream instanceof StreamReceiver receiver ? receiver.acceptCopy(image) : null;
+  @Nullable ChunkSink acceptCopy(CopyStart start) {
+    return stream instanceof StreamReceiver receiver ? receiver.acceptCopy(start) : null;
+  }
+
+  boolean hasCopyProgress() {
+    return stream.hasCopyProgress();
   }
 
   void tick() {

@@ -1,5 +1,7 @@
 package io.twoshape.store;
 
+import io.twoshape.core.cluster.ClusterMap;
+import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.codec.Codec;
 import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.epoch.Epoch;
@@ -21,6 +23,7 @@ import io.twoshape.store.state.Command;
 import io.twoshape.store.state.ShardImage;
 import io.twoshape.store.state.ShardState;
 import io.twoshape.store.storage.ShardStorage;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of one shard: the state machine of its Raft group. */
@@ -37,8 +40,9 @@ public final class ShardReplica implements StateMachine {
   private final HeldRequests heldRequests;
   private final RetainedChanges retained;
   private final ReplicaWorker worker;
-  private final ReceivedCopy receivedCopy = new ReceivedCopy();
+  private final ReceivedCopy receivedCopy;
   private @Nullable ShardLeader leader;
+  private boolean rebalanceDeferred;
 
   ShardReplica(
       int index,
@@ -58,6 +62,7 @@ public final class ShardReplica implements StateMachine {
     retained.reset(state.getPosition());
     this.shard =
         new ShardContext(index, node, state, node.raft().openGroup(index, this, bootstrap));
+    this.receivedCopy = new ReceivedCopy(shard);
     this.worker = new ReplicaWorker(shard);
   }
 
@@ -132,6 +137,31 @@ public final class ShardReplica implements StateMachine {
         () -> restoreImage(image));
   }
 
+  void tick() {
+    if (leader != null) {
+      leader.tick();
+    }
+    if (rebalanceDeferred != (leader != null && leader.hasCopyProgress())) {
+      rebalanceDeferred = !rebalanceDeferred;
+      followPlacement();
+    }
+  }
+
+  /**
+   * Steers the group toward its placement. The preferred leader waits for the end of a site copy,
+   * because a restart has lost its retained changes or its part of the copy.
+   */
+  void followPlacement() {
+    ClusterMap map = shard.node().control().getClusterMap();
+    List<Integer> placement = map.getReplicas(shard.node().getSite(), shard.index());
+    shard
+        .group()
+        .setTargetMembership(
+            map.version(),
+            new Membership(placement, List.of()),
+            rebalanceDeferred ? NodeInfo.NO_NODE : placement.getFirst());
+  }
+
   @Nullable ShardLeader getLeader() {
     return leader;
   }
@@ -142,10 +172,10 @@ public final class ShardReplica implements StateMachine {
 
   @Nullable ChunkSink acceptCopy(int senderId, CopyHeader header) {
     if (!header.relayed()) {
-      return leader == null ? null : leader.acceptCopy(header.image());
+      return leader == null ? null : leader.acceptCopy(header.start());
     }
     return senderId == shard.group().getLeaderId()
-        ? storage.stageCopy(header.image().position(), header.standbyPosition())
+        ? receivedCopy.acceptCopy(header.start(), header.standbyPosition())
         : null;
   }
 
@@ -154,6 +184,7 @@ public final class ShardReplica implements StateMachine {
     onLeadershipLost();
     worker.dropDigest();
     retained.reset(0);
+    receivedCopy.forgetCopyThrough(Long.MAX_VALUE);
     eraseLogIfPurged(state.getEpoch(), shard.node().control().getEpoch());
     shard.node().raft().deleteGroup(shard.index(), () -> storage.destroy(onDestroyed));
   }
@@ -204,6 +235,7 @@ public final class ShardReplica implements StateMachine {
     Epoch previousEpoch = state.getEpoch();
     state.restoreImage(image);
     retained.reset(image.position());
+    receivedCopy.forgetCopyThrough(image.position());
     worker.onRestored();
     eraseLogIfPurged(previousEpoch, state.getEpoch());
   }

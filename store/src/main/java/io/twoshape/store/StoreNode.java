@@ -201,6 +201,6 @@ public final class StoreNode implements ControlLink.Node, NodeContext.Control {
   }
 
   private void tick() {
-    replicas.listLeaders().forEach(ShardLeader::tick);
+    replicas.getAll().forEach(ShardReplica::tick);
   }
 }

@@ -117,8 +117,8 @@ final class SimStore implements SortedStore {
   }
 
   @Override
-  public SortedStore.Export beginExport() {
-    SortedStore.Export export = store.beginExport();
+  public SortedStore.Export beginExport(byte[] afterKey) {
+    SortedStore.Export export = store.beginExport(afterKey);
     return new SortedStore.Export() {
       @Override
       public @Nullable ByteSlice readChunk() {

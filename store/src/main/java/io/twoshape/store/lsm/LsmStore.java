@@ -131,11 +131,11 @@ final class LsmStore implements SortedStore {
   }
 
   @Override
-  public SortedStore.Export beginExport() {
+  public SortedStore.Export beginExport(byte[] afterKey) {
     // An export may stay open for hours, so it must keep no memtable.
     flush();
     return new StoreExport(
-        current.retainRuns(), files.getSplitter(), shared.settings().exportChunkBytes());
+        current.retainRuns(), afterKey, files.getSplitter(), shared.settings().exportChunkBytes());
   }
 
   @Override

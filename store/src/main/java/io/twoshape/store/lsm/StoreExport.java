@@ -26,10 +26,11 @@ final class StoreExport implements SortedStore.Export {
   private int sentBytes;
 
   /** Takes over the caller's reference to {@code version}. */
-  StoreExport(StoreVersion version, @Nullable RecordSplitter splitter, int chunkBytesMax) {
+  StoreExport(
+      StoreVersion version, byte[] afterKey, @Nullable RecordSplitter splitter, int chunkBytesMax) {
     this.version = version;
     this.chunkBytesMax = chunkBytesMax;
-    cursor = new VersionView(version).openCursor(Keys.START);
+    cursor = new VersionView(version).openCursor(afterKey);
     Header.CODEC.write(batch, new Header(splitter));
   }
 

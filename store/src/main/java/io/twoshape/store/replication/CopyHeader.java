@@ -2,7 +2,6 @@ package io.twoshape.store.replication;
 
 import io.twoshape.core.codec.Codec;
 import io.twoshape.core.codec.Codecs;
-import io.twoshape.store.state.ShardImage;
 
 /**
  * Announces a site copy to a standby replica.
@@ -11,7 +10,7 @@ import io.twoshape.store.state.ShardImage;
  *     followers
  * @param standbyPosition in a relayed copy, the position of the standby's leader
  */
-public record CopyHeader(int shard, ShardImage image, boolean relayed, long standbyPosition) {
+public record CopyHeader(int shard, CopyStart start, boolean relayed, long standbyPosition) {
   public static final int TRANSFER_KIND = 1;
   public static final Codec<CopyHeader> CODEC = Codecs.derive(CopyHeader.class);
 }

@@ -7,6 +7,7 @@ import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
 import io.twoshape.store.state.Command;
 import io.twoshape.store.state.ShardImage;
+import io.twoshape.store.storage.CopyCursor;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +36,19 @@ final class InboundCopy {
     relayStagedCopy();
   }
 
-  boolean isRunning() {
+  CopyStatus getStatus() {
+    ShardImage image = received.getNewestImage();
+    if (image == null) {
+      return new CopyStatus(0, isRunning(), null);
+    }
+    CopyCursor cursor =
+        isNewer(image) ? received.findResumeCursor(shard.state().getPosition()) : null;
+    return isRunning() || cursor != null
+        ? new CopyStatus(image.position(), isRunning(), cursor)
+        : CopyStatus.NONE;
+  }
+
+  private boolean isRunning() {
     return received.isReceiving() || !relaysByNodeId.isEmpty() || isProposed();
   }
 
@@ -47,18 +60,22 @@ final class InboundCopy {
     return proposedPosition > shard.state().getPosition();
   }
 
-  @Nullable ChunkSink accept(ShardImage image) {
-    if (isRunning() || !isNewer(image)) {
+  @Nullable ChunkSink accept(CopyStart start) {
+    ShardImage image =
+        start instanceof CopyStart.Initial initial ? initial.image() : received.getNewestImage();
+    ChunkSink staging =
+        isRunning() || image == null || !isNewer(image)
+            ? null
+            : received.acceptCopy(start, shard.state().getPosition());
+    if (staging == null) {
       return null;
     }
     stagedFollowerIds.clear();
-    ForwardingSink sink =
-        new ForwardingSink(
-            shard.state().getStorage().stageCopy(image.position(), shard.state().getPosition()));
+    ForwardingSink sink = new ForwardingSink(staging);
     for (int nodeId : listFollowerIds()) {
-      startRelay(nodeId, image, sink.addBranch(() -> cancelRelay(nodeId)));
+      startRelay(nodeId, start, sink.addBranch(() -> cancelRelay(nodeId)));
     }
-    return received.receiveCopy(image, sink);
+    return sink;
   }
 
   void cancelRelays() {
@@ -85,16 +102,16 @@ final class InboundCopy {
               ? null
               : shard.state().getStorage().exportStagedCopy(image.position());
       if (source != null) {
-        startRelay(nodeId, image, source);
+        startRelay(nodeId, new CopyStart.Initial(image), source);
       }
     }
     proposeIfStaged();
   }
 
-  private void startRelay(int nodeId, ShardImage image, ChunkSource source) {
+  private void startRelay(int nodeId, CopyStart start, ChunkSource source) {
     byte[] header =
         CopyHeader.CODEC.encode(
-            new CopyHeader(shard.index(), image, true, shard.state().getPosition()));
+            new CopyHeader(shard.index(), start, true, shard.state().getPosition()));
     FileTransfer transfers = shard.node().raft().getFileTransfer();
     relaysByNodeId.put(
         nodeId,

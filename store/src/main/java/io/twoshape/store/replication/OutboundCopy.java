@@ -1,10 +1,13 @@
 package io.twoshape.store.replication;
 
 import io.twoshape.core.driver.WorkOrder;
+import io.twoshape.core.runtime.ChunkSource;
 import io.twoshape.raft.FileTransfer;
 import io.twoshape.store.shard.NodeContext;
 import io.twoshape.store.shard.ShardContext;
 import io.twoshape.store.storage.CopyCompression;
+import io.twoshape.store.storage.CopyCursor;
+import io.twoshape.store.storage.ShardStorage;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -12,6 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Sends a primary shard's files to the standby's leader, and waits for that leader to install them.
+ * It completes an interrupted copy, also another leader's (journal/copy-resume.md).
  */
 final class OutboundCopy {
   private enum Stage {
@@ -38,6 +42,7 @@ final class OutboundCopy {
 
   private final ShardContext shard;
   private final NodeContext node;
+  private final RetainedChanges retained;
   private final ReplicationServices services;
   private final Runnable onSent;
   private Stage stage = Stage.UNNEEDED;
@@ -48,11 +53,22 @@ final class OutboundCopy {
   private long position;
   private long catchUpPosition;
   private long copiedBytes;
+  private int receiverId;
+  private CopyStatus standby = CopyStatus.NONE;
 
-  OutboundCopy(ShardContext shard, ReplicationServices services, Runnable onSent) {
+  /**
+   * Excludes the copies from before this leader last streamed. It may have logged a verification
+   * mark then, at which the standby must not have newer rows.
+   */
+  private long resumePositionMin;
+
+  OutboundCopy(
+      ShardContext shard, RetainedChanges retained, ReplicationServices services, Runnable onSent) {
     this.shard = shard;
     this.node = shard.node();
+    this.retained = retained;
     this.services = services;
+    this.transferStartNanos = node.loop().nanoTime();
     this.onSent = onSent;
   }
 
@@ -62,29 +78,11 @@ final class OutboundCopy {
     }
     if (stage == Stage.WAITING
         && reachable
+        && !standby.running()
         && node.hasElapsed(delay, waitingSinceNanos)
         && !isDeferred()
         && services.copyPermits().tryAcquire()) {
-      LOG.info("copying shard {} to node {}", shard.index(), standbyLeaderId);
-      stage = Stage.SENDING;
-      transferStartNanos = node.loop().nanoTime();
-      position = shard.state().getPosition();
-      copiedBytes = 0;
-      byte[] header =
-          CopyHeader.CODEC.encode(
-              new CopyHeader(shard.index(), shard.state().createImage(), false, 0));
-      transfer =
-          node.raft()
-              .getFileTransfer()
-              .send(
-                  standbyLeaderId,
-                  CopyHeader.TRANSFER_KIND,
-                  header,
-                  new DelayedChunkSource(
-                      shard.state().getStorage().exportCompressedCopy(this::selectCompression),
-                      node.loop(),
-                      this::reserveChunk),
-                  this::onTransferDone);
+      startTransfer(standbyLeaderId);
     }
   }
 
@@ -93,20 +91,31 @@ final class OutboundCopy {
     if (isRunning()) {
       return position;
     }
+    if (isStandbyCopyUsable()) {
+      return standby.position();
+    }
     return node.hasElapsed(TRIM_DELAY, waitingSinceNanos) ? shard.state().getPosition() : 0;
   }
 
+  /** Returns whether the standby has rows of a copy that the retained changes can follow. */
+  boolean hasProgress() {
+    return isRunning() ? retained.covers(position) : isStandbyCopyUsable();
+  }
+
   /**
-   * Repeats the copy if the standby has stopped installing it: its leader changed, and the one that
-   * holds the files has not returned.
+   * Follows the standby's leader. If a new one has a part of the copy, the transfer moves to it. If
+   * it has none, the previous leader has some time to return and install the copy.
    */
-  void onStandbyStatus(boolean installing) {
-    if (stage != Stage.INSTALLING) {
-      return;
-    }
-    if (installing) {
+  void onStandbyStatus(int standbyLeaderId, CopyStatus status) {
+    standby = status;
+    boolean resumable = findResumedStart() != null;
+    if (stage == Stage.SENDING && standbyLeaderId != receiverId && resumable) {
+      cancelTransfer();
+      startWaiting(RETRY_DELAY);
+    } else if (stage == Stage.INSTALLING && status.running()) {
       waitingSinceNanos = node.loop().nanoTime();
-    } else if (node.hasElapsed(delay, waitingSinceNanos)) {
+    } else if (stage == Stage.INSTALLING
+        && (resumable || node.hasElapsed(delay, waitingSinceNanos))) {
       startWaiting(RETRY_DELAY);
     }
   }
@@ -133,11 +142,70 @@ final class OutboundCopy {
   }
 
   void cancel() {
+    cancelTransfer();
+    stage = Stage.UNNEEDED;
+    standby = CopyStatus.NONE;
+    resumePositionMin = Long.MAX_VALUE;
+  }
+
+  private void startTransfer(int standbyLeaderId) {
+    ShardStorage storage = shard.state().getStorage();
+    CopyStart.Resumed resumed = findResumedStart();
+    CopyStart start =
+        resumed != null ? resumed : new CopyStart.Initial(shard.state().createImage());
+    ChunkSource source =
+        resumed != null
+            ? storage.exportRemainder(resumed.cursor(), this::selectCompression)
+            : storage.exportCompressedCopy(this::selectCompression);
+    LOG.info(
+        "{} shard {} to node {}",
+        resumed != null ? "resuming the copy of" : "copying",
+        shard.index(),
+        standbyLeaderId);
+    stage = Stage.SENDING;
+    receiverId = standbyLeaderId;
+    position = start.position();
+    resumePositionMin = Math.min(resumePositionMin, position);
+    if (resumed == null) {
+      transferStartNanos = node.loop().nanoTime();
+      copiedBytes = 0;
+    }
+    transfer =
+        node.raft()
+            .getFileTransfer()
+            .send(
+                standbyLeaderId,
+                CopyHeader.TRANSFER_KIND,
+                CopyHeader.CODEC.encode(new CopyHeader(shard.index(), start, false, 0)),
+                new DelayedChunkSource(source, node.loop(), this::reserveChunk),
+                this::onTransferDone);
+  }
+
+  private boolean isStandbyCopyUsable() {
+    // Replaying a later rewrite would translate the rows of a resumed transfer a second time.
+    return standby.position() != 0
+        && (standby.running() || shard.state().getRewritePosition() <= standby.position())
+        && standby.position() <= shard.state().getPosition()
+        && retained.covers(standby.position());
+  }
+
+  /** Returns null unless this replica's rows can complete the standby's interrupted copy. */
+  private CopyStart.@Nullable Resumed findResumedStart() {
+    CopyCursor cursor = standby.resumeCursor();
+    return cursor != null
+            && isStandbyCopyUsable()
+            && !standby.running()
+            && !shard.state().getStorage().hasPendingRewrite()
+            && standby.position() >= resumePositionMin
+        ? new CopyStart.Resumed(standby.position(), cursor)
+        : null;
+  }
+
+  private void cancelTransfer() {
     if (transfer != null) {
       transfer.cancel();
       releaseTransfer();
     }
-    stage = Stage.UNNEEDED;
   }
 
   // Copying a rewritten shard saves the standby's replicas their own rewrite.

@@ -17,5 +17,8 @@ public sealed interface StreamEnd permits StreamSender, StreamReceiver {
 
   ShardStatus.Replication getStatus();
 
+  /** Returns whether a site copy would start again under a leader that has restarted during it. */
+  boolean hasCopyProgress();
+
   void close();
 }

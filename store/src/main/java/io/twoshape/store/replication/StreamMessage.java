@@ -39,6 +39,6 @@ public sealed interface StreamMessage {
       long token,
       long committedPosition,
       long resendFrom,
-      boolean installingCopy)
+      CopyStatus copy)
       implements StreamMessage {}
 }

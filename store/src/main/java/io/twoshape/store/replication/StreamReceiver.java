@@ -5,7 +5,6 @@ import io.twoshape.core.driver.ShardStatus.Replication;
 import io.twoshape.core.runtime.ChunkSink;
 import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
-import io.twoshape.store.state.ShardImage;
 import org.jspecify.annotations.Nullable;
 
 /** Commits the primary's changes, in order, through the standby shard's own Raft group. */
@@ -59,8 +58,8 @@ public final class StreamReceiver implements StreamEnd {
   }
 
   /** Returns the sink for a copy from the primary, or null to refuse it. */
-  public @Nullable ChunkSink acceptCopy(ShardImage image) {
-    return copy.accept(image);
+  public @Nullable ChunkSink acceptCopy(CopyStart start) {
+    return copy.accept(start);
   }
 
   /** Returns whether an uncommitted copy will replace the state, its epoch included. */
@@ -82,6 +81,11 @@ public final class StreamReceiver implements StreamEnd {
   public Replication getStatus() {
     return new Replication(
         Replication.State.STANDBY, Replication.LAG_UNKNOWN, isPeerReachable(), 0);
+  }
+
+  @Override
+  public boolean hasCopyProgress() {
+    return copy.getStatus().position() != 0;
   }
 
   @Override
@@ -117,7 +121,7 @@ public final class StreamReceiver implements StreamEnd {
               shard.node().loop().nanoTime(),
               shard.state().getPosition(),
               resendFrom,
-              copy.isRunning()));
+              copy.getStatus()));
     }
   }
 }

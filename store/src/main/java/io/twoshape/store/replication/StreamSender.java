@@ -53,7 +53,7 @@ public final class StreamSender implements StreamEnd {
     this.retained = retained;
     this.channel = services.channel();
     this.peerId = peerId;
-    this.copy = new OutboundCopy(shard, services, () -> round++);
+    this.copy = new OutboundCopy(shard, retained, services, () -> round++);
     this.nextPosition = shard.state().getPosition() + 1;
     this.nextHeartbeatNanos = node.loop().nanoTime();
     this.round = shard.group().getTerm() << 32;
@@ -93,7 +93,7 @@ public final class StreamSender implements StreamEnd {
     acknowledgedPosition = Math.max(acknowledgedPosition, committed);
     if (!isStreaming()) {
       if (ack.round() == round) {
-        copy.onStandbyStatus(ack.installingCopy());
+        copy.onStandbyStatus(senderId, ack.copy());
       }
       return;
     }
@@ -121,6 +121,11 @@ public final class StreamSender implements StreamEnd {
   public Replication getStatus() {
     return new Replication(
         getState(), computeLagMillis(), isPeerReachable(), copy.getCopiedBytes());
+  }
+
+  @Override
+  public boolean hasCopyProgress() {
+    return isStreaming() ? copy.isCatchingUp(acknowledgedPosition) : copy.hasProgress();
   }
 
   @Override

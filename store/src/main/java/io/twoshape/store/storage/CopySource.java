@@ -24,16 +24,20 @@ final class CopySource implements ChunkSource {
   private final Deque<Generation> remaining;
   private final ChunkCompressor compressor = new ChunkCompressor();
   private final ByteWriter output = new ByteWriter();
+  private byte[] afterKey;
   private boolean layoutsSent;
   private SortedStore.@Nullable Export export;
 
+  /** Leaves out the first generation's keys up to {@code afterKey}. */
   CopySource(
       List<TableLayout> layouts,
+      byte[] afterKey,
       Supplier<CopyCompression> nextCompression,
       GenerationRegistry registry,
       SerialWorker worker) {
     this.nextCompression = nextCompression;
     this.layouts = layouts;
+    this.afterKey = afterKey;
     this.registry = registry;
     this.worker = worker;
     this.remaining = new ArrayDeque<>(registry.retain(TableLayout.listGenerations(layouts)));
@@ -59,7 +63,8 @@ final class CopySource implements ChunkSource {
       if (remaining.isEmpty()) {
         return null;
       }
-      export = remaining.removeFirst().getStore().beginExport();
+      export = remaining.removeFirst().getStore().beginExport(afterKey);
+      afterKey = TableLayout.START;
     }
     ByteSlice content = export.readChunk();
     if (content != null) {

@@ -20,6 +20,10 @@ final class SerialWorker {
     this.pool = pool;
   }
 
+  boolean isBusy() {
+    return busy;
+  }
+
   /** Runs {@code work}. Its result is dropped if the worker has been closed by then. */
   <T> void run(Callable<T> work, Consumer<T> onResult) {
     busy = true;

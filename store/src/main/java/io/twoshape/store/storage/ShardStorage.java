@@ -128,6 +128,7 @@ public final class ShardStorage {
   public ChunkSource exportCopy() {
     return new CopySource(
         listLayouts(),
+        TableLayout.START,
         () -> CopyCompression.NONE,
         registry,
         new SerialWorker(loop, EventLoop.Pool.STORAGE));
@@ -135,7 +136,16 @@ public final class ShardStorage {
 
   /** As {@link #exportCopy}, trading CPU time for link bandwidth. */
   public ChunkSource exportCompressedCopy(Supplier<CopyCompression> nextCompression) {
-    return new CopySource(listLayouts(), nextCompression, registry, createSiteCopyWorker());
+    return new CopySource(
+        listLayouts(), TableLayout.START, nextCompression, registry, createSiteCopyWorker());
+  }
+
+  /** As {@link #exportCompressedCopy}, from {@code start} on. No rewrite may be pending. */
+  public ChunkSource exportRemainder(CopyCursor start, Supplier<CopyCompression> nextCompression) {
+    List<TableLayout> layouts =
+        start.tableIds().stream().map(id -> getTable(id).getLayout()).toList();
+    return new CopySource(
+        layouts, start.afterKey(), nextCompression, registry, createSiteCopyWorker());
   }
 
   /**
@@ -163,7 +173,7 @@ public final class ShardStorage {
    * tables. It replaces older staged copies, except those up to {@code keepThrough}, which the log
    * may still activate.
    */
-  public ChunkSink stageCopy(long position, long keepThrough) {
+  public CopySink stageCopy(long position, long keepThrough) {
     return new CopySink(
         stores,
         registry,
@@ -181,7 +191,12 @@ public final class ShardStorage {
     List<TableLayout> layouts = manifest.getDurable().stagedCopies().get(position);
     return layouts == null
         ? null
-        : new CopySource(layouts, () -> CopyCompression.NONE, registry, createSiteCopyWorker());
+        : new CopySource(
+            layouts,
+            TableLayout.START,
+            () -> CopyCompression.NONE,
+            registry,
+            createSiteCopyWorker());
   }
 
   /**

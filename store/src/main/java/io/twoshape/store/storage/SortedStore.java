@@ -89,8 +89,8 @@ public interface SortedStore extends AutoCloseable {
 
   BulkLoad beginBulkLoad();
 
-  /** Exports at least the writes made before this call. */
-  Export beginExport();
+  /** Exports the entries after {@code afterKey}, with at least the writes made before this call. */
+  Export beginExport(byte[] afterKey);
 
   void flush();
 

@@ -12,6 +12,15 @@ public interface SortedStores {
   interface Import extends AutoCloseable {
     void writeChunk(ByteSlice chunk);
 
+    /** Returns the last imported key, or an empty one. */
+    byte[] getLastKey();
+
+    /**
+     * Continues with the first chunk of another export, which starts at or before {@link
+     * #getLastKey}. Its entries up to that key are ignored. This does not block.
+     */
+    void switchExport();
+
     /** Makes the store durable and ready to open. */
     void finish();
 

@@ -53,7 +53,7 @@ final class Entries {
 
   /** Exports {@code source} into a new store, and returns that. */
   static SortedStore copyStore(SortedStore source, SortedStores stores, String name) {
-    try (SortedStore.Export export = source.beginExport();
+    try (SortedStore.Export export = source.beginExport(Keys.START);
         SortedStores.Import target = stores.beginImport(name)) {
       for (ByteSlice chunk = export.readChunk(); chunk != null; chunk = export.readChunk()) {
         assertThat(chunk.getLength()).isLessThanOrEqualTo(512 << 10);
