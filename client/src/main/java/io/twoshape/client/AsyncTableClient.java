@@ -43,7 +43,7 @@ public final class AsyncTableClient {
 
   /** See {@link TableClient#put}. */
   public CompletableFuture<WriteResult> put(String key, Row columns) {
-    return compareAndSet(key, Mutation.ANY_VERSION, columns);
+    return writeUnconditionally(Mutation.Kind.PUT, key, columns);
   }
 
   /** See {@link TableClient#insert}. */
@@ -54,28 +54,28 @@ public final class AsyncTableClient {
   /** See {@link TableClient#compareAndSet}. */
   public CompletableFuture<WriteResult> compareAndSet(
       String key, long expectedVersion, Row columns) {
-    return writeBatch(List.of(new Mutation(Mutation.Kind.PUT, key, columns, expectedVersion)));
+    return writeIfVersion(Mutation.Kind.PUT, key, columns, expectedVersion);
   }
 
   /** See {@link TableClient#patch}. */
   public CompletableFuture<WriteResult> patch(String key, Row columns) {
-    return compareAndPatch(key, Mutation.ANY_VERSION, columns);
+    return writeUnconditionally(Mutation.Kind.PATCH, key, columns);
   }
 
   /** See {@link TableClient#compareAndPatch}. */
   public CompletableFuture<WriteResult> compareAndPatch(
       String key, long expectedVersion, Row columns) {
-    return writeBatch(List.of(new Mutation(Mutation.Kind.PATCH, key, columns, expectedVersion)));
+    return writeIfVersion(Mutation.Kind.PATCH, key, columns, expectedVersion);
   }
 
   /** See {@link TableClient#delete}. */
   public CompletableFuture<WriteResult> delete(String key) {
-    return compareAndDelete(key, Mutation.ANY_VERSION);
+    return writeUnconditionally(Mutation.Kind.DELETE, key, Row.EMPTY);
   }
 
   /** See {@link TableClient#compareAndDelete}. */
   public CompletableFuture<WriteResult> compareAndDelete(String key, long expectedVersion) {
-    return writeBatch(List.of(new Mutation(Mutation.Kind.DELETE, key, Row.EMPTY, expectedVersion)));
+    return writeIfVersion(Mutation.Kind.DELETE, key, Row.EMPTY, expectedVersion);
   }
 
   /** See {@link TableClient#writeBatch}. */
@@ -106,6 +106,23 @@ public final class AsyncTableClient {
   /** As {@link #scanPage}, but returns only the rows whose text the migration left unparsed. */
   public CompletableFuture<ScanPage> scanUnparsedPage(int shard, String afterKey, int limit) {
     return submitScan(shard, new Operation.Scan(afterKey, limit, true));
+  }
+
+  private CompletableFuture<WriteResult> writeUnconditionally(
+      Mutation.Kind kind, String key, Row columns) {
+    return writeBatch(List.of(new Mutation(kind, key, columns, Mutation.ANY_VERSION)));
+  }
+
+  private CompletableFuture<WriteResult> writeIfVersion(
+      Mutation.Kind kind, String key, Row columns, long expectedVersion) {
+    // An application's -1 for "unknown" would be taken for ANY_VERSION, and skip the comparison.
+    if (expectedVersion < 0) {
+      return CompletableFuture.failedFuture(
+          new TwoshapeException(
+              ErrorCode.BAD_REQUEST,
+              "expectedVersion is " + expectedVersion + "; expected at least 0"));
+    }
+    return writeBatch(List.of(new Mutation(kind, key, columns, expectedVersion)));
   }
 
   private CompletableFuture<ScanPage> submitScan(int shard, Operation.Scan scan) {

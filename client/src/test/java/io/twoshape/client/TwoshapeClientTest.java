@@ -23,6 +23,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -142,6 +143,18 @@ class TwoshapeClientTest {
   }
 
   @Test
+  void acceptsAnUnboundedTimeout() {
+    results.add(new Result.Found(7, "v1", ROW));
+    try (TwoshapeClient unbounded =
+        TwoshapeClient.builder()
+            .clusterDirectory(directory)
+            .timeout(ChronoUnit.FOREVER.getDuration())
+            .connect()) {
+      assertThat(unbounded.getTable("orders", "v1").get("key")).isPresent();
+    }
+  }
+
+  @Test
   void scansAllShardsAcrossEmptyPages() {
     VersionedRow first = new VersionedRow("b", 1, ROW);
     VersionedRow second = new VersionedRow("a", 2, ROW);
@@ -166,6 +179,8 @@ class TwoshapeClientTest {
     assertThatThrownBy(() -> table.put("key", Row.of("note", "x".repeat(1 << 20))))
         .hasMessageContaining("TOO_LARGE");
     assertThatThrownBy(() -> table.get("é".repeat(513))).hasMessageContaining("key has 1026 bytes");
+    assertThatThrownBy(() -> table.compareAndSet("key", -1, ROW))
+        .hasMessageContaining("expectedVersion is -1");
     assertThatThrownBy(() -> table.put(null, ROW)).isInstanceOf(NullPointerException.class);
     assertThatThrownBy(() -> table.writeBatch(List.of()))
         .hasMessageContaining("mutations is empty");

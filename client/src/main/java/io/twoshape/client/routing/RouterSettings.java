@@ -10,6 +10,9 @@ import java.time.Duration;
  *     OVERLOADED
  */
 public record RouterSettings(Duration timeout, int outstandingCallCountMax) {
+  /** A longer timeout would overflow a deadline in nanoseconds, so it is shortened to this. */
+  private static final Duration TIMEOUT_MAX = Duration.ofDays(36_500);
+
   public static final RouterSettings DEFAULT = new RouterSettings(Duration.ofSeconds(10), 16_384);
 
   public RouterSettings {
@@ -21,6 +24,7 @@ public record RouterSettings(Duration timeout, int outstandingCallCountMax) {
               + outstandingCallCountMax
               + " must be positive");
     }
+    timeout = timeout.compareTo(TIMEOUT_MAX) > 0 ? TIMEOUT_MAX : timeout;
   }
 
   public RouterSettings withTimeout(Duration newTimeout) {
