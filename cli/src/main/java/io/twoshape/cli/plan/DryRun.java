@@ -11,6 +11,7 @@ import io.twoshape.core.schema.Table;
 import io.twoshape.core.schema.UnparsedConstraint;
 import io.twoshape.plan.Plan;
 import io.twoshape.plan.RecordMappers;
+import io.twoshape.plan.format.ColumnValues;
 import io.twoshape.plan.format.RowJson;
 import io.twoshape.plan.operation.Direction;
 import java.io.PrintWriter;
@@ -40,7 +41,7 @@ final class DryRun {
   }
 
   private final Plan plan;
-  private final String keyName;
+  private final Column key;
   private final RecordMapper sourceOnly;
   private final RecordMapper expanded;
   private final Map<Outcome, List<String>> descriptions = new EnumMap<>(Outcome.class);
@@ -52,7 +53,7 @@ final class DryRun {
   /** Converts {@code rows} of {@code table}, which has {@code plan} attached. */
   DryRun(Plan plan, Table table, List<VersionedRow> rows) {
     this.plan = plan;
-    keyName = table.key().name();
+    key = table.key();
     sourceOnly = RecordMappers.create(table.withStage(Migration.Stage.DISCARDED));
     expanded = RecordMappers.create(table);
     unparsedColumns = listNewUnparsedColumns(table);
@@ -125,7 +126,10 @@ final class DryRun {
 
   private void addOutcome(Outcome outcome, VersionedRow row, String result) {
     String source =
-        formatInputs(Row.builder().set(keyName, row.key()), row.columns(), Direction.UP);
+        formatInputs(
+            Row.builder().set(key.name(), ColumnValues.parse(key, row.key())),
+            row.columns(),
+            Direction.UP);
     descriptions
         .computeIfAbsent(outcome, _ -> new ArrayList<>())
         .add("  " + source + "\n    -> " + result);
