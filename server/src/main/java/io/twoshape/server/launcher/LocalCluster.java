@@ -12,21 +12,14 @@ import io.twoshape.server.config.ClusterInitializer;
 import io.twoshape.server.config.NodeEntry;
 import io.twoshape.server.config.Topology;
 import io.twoshape.server.disk.FileTrees;
-import io.twoshape.server.operator.NodeHttpClient;
-import java.io.IOException;
-import java.net.ConnectException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -147,11 +140,9 @@ public final class LocalCluster implements AutoCloseable {
   public void resumeNode(int nodeId) {
     processes.sendSignal(nodeId, Posix.SIGCONT);
     frozenNodeIds.remove(nodeId);
-    sendLinkConditions(
-            new NodeHttpClient(directory),
-            directory.getConfig().getNode(nodeId),
-            directory.readLinkConditions())
-        .ifPresent(LOG::warn);
+    new LinkConditionsSender(directory)
+        .sendToNodes(List.of(directory.getConfig().getNode(nodeId)))
+        .forEach(LOG::warn);
   }
 
   /** Kills the node and deletes its data. */
@@ -195,17 +186,9 @@ public final class LocalCluster implements AutoCloseable {
       throw new ClusterException("this cluster's setting link_emulation is false");
     }
     directory.writeLinkConditions(conditions);
-    NodeHttpClient http = new NodeHttpClient(directory);
-    Queue<String> failures = new ConcurrentLinkedQueue<>();
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      config.nodes().stream()
-          .filter(node -> !frozenNodeIds.contains(node.id()))
-          .forEach(
-              node ->
-                  executor.execute(
-                      () -> sendLinkConditions(http, node, conditions).ifPresent(failures::add)));
-    }
-    return List.copyOf(failures);
+    return new LinkConditionsSender(directory)
+        .sendToNodes(
+            config.nodes().stream().filter(node -> !frozenNodeIds.contains(node.id())).toList());
   }
 
   public void stop() {
@@ -218,27 +201,12 @@ public final class LocalCluster implements AutoCloseable {
     stop();
   }
 
-  private Optional<String> sendLinkConditions(
-      NodeHttpClient http, NodeEntry node, LinkConditions conditions) {
-    try {
-      http.sendRequest(node, "PUT", "/v1/link-conditions", conditions, LinkConditions.class);
-      return Optional.empty();
-    } catch (IOException | ClusterException e) {
-      // A local node reads the conditions from the cluster directory once it listens.
-      return e instanceof ConnectException && directory.getConfig().local()
-          ? Optional.empty()
-          : Optional.of(
-              "node %d did not confirm the link conditions: %s"
-                  .formatted(node.id(), e.getMessage()));
-    }
-  }
-
   private Path getSavedDisk(int nodeId) {
     return directory.getPath().resolve("saved-disk-" + nodeId);
   }
 
   private static ClusterDirectory createDirectory(Path path, LocalClusterOptions options) {
-    // A bad schema must leave no directory, and a port lease needs one.
+    // An invalid schema must leave no directory, and a port lease needs one.
     var _ = SchemaFile.load(options.schemaFile());
     PortAllocator ports = new PortAllocator(FileTrees.createPrivateDirectory(path));
     List<NodeInfo> nodes = new ArrayList<>();

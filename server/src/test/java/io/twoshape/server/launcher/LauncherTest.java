@@ -26,7 +26,7 @@ class LauncherTest {
   @TempDir Path path;
 
   @Test
-  void stopSparesAProcessThatReusesANodesPid() throws Exception {
+  void stopIgnoresAProcessThatReusesANodesPid() throws Exception {
     List<NodeInfo> nodes =
         List.of(new PortAllocator(path).allocateNode(1, NodeInfo.Role.STORE, Site.A));
     ClusterDirectory directory =
@@ -75,7 +75,7 @@ class LauncherTest {
   }
 
   @Test
-  void aBadSchemaCreatesNothing() throws IOException {
+  void anInvalidSchemaCreatesNothing() throws IOException {
     Path schema = Files.writeString(path.resolve("schema.yaml"), "table: [");
     LocalClusterOptions options =
         new LocalClusterOptions(
