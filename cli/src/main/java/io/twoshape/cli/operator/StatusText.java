@@ -172,21 +172,18 @@ final class StatusText {
     switch (progress.state()) {
       case NOT_STARTED -> {}
       case DONE -> summary.addRow(name, "done, %,d %s".formatted(progress.completedCount(), unit));
-      case RUNNING -> {
-        double fraction =
-            Math.min(0.99, (double) progress.completedCount() / Math.max(1, progress.totalCount()));
-        summary.addRow(
-            name,
-            "%s, %,d of about %,d %s, ETA %s"
-                .formatted(
-                    ProgressBar.formatBar(fraction),
-                    progress.completedCount(),
-                    progress.totalCount(),
-                    unit,
-                    progress.etaSeconds() == Status.UNKNOWN
-                        ? "unknown"
-                        : formatSeconds(progress.etaSeconds())));
-      }
+      case RUNNING ->
+          summary.addRow(
+              name,
+              "%s, %,d of about %,d %s, ETA %s"
+                  .formatted(
+                      ProgressBar.formatBar(progress.computeFraction()),
+                      progress.completedCount(),
+                      progress.totalCount(),
+                      unit,
+                      progress.etaSeconds() == Status.UNKNOWN
+                          ? "unknown"
+                          : formatSeconds(progress.etaSeconds())));
     }
   }
 

@@ -141,7 +141,7 @@ class BenchIT {
   }
 
   @Test
-  void badScenarioIsRefusedWithItsLine() throws IOException {
+  void invalidScenarioIsRefusedWithItsLine() throws IOException {
     CommandRun run =
         CommandRun.runTwoshape(directory, "bench " + writeScenario("- advance: backfil"));
 

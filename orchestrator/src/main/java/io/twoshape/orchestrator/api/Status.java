@@ -92,7 +92,7 @@ public record Status(
   /**
    * One task over all shards, counted in rows, or in bytes for the site copy.
    *
-   * @param totalCount an estimate until the task is done
+   * @param totalCount an estimate until the task is done, which includes every table
    * @param etaSeconds the remaining time, or {@link #UNKNOWN}
    */
   public record Progress(State state, long completedCount, long totalCount, long etaSeconds) {
@@ -101,6 +101,13 @@ public record Status(
       NOT_STARTED,
       RUNNING,
       DONE
+    }
+
+    /** Returns the share that is done. The total is an estimate, so only the state yields 1. */
+    public double computeFraction() {
+      return state == State.DONE
+          ? 1
+          : Math.min(0.99, (double) completedCount / Math.max(1, totalCount));
     }
   }
 

@@ -5,7 +5,6 @@ import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.Status;
-import io.twoshape.server.Deadline;
 import io.twoshape.server.operator.OperatorClient;
 import io.twoshape.testkit.measure.RunClock;
 import io.twoshape.testkit.measure.RunListener;
@@ -13,7 +12,6 @@ import io.twoshape.testkit.measure.RunLog;
 import io.twoshape.testkit.measure.RunRecorder;
 import io.twoshape.testkit.probe.EpochWatch;
 import io.twoshape.testkit.probe.FenceProber;
-import io.twoshape.testkit.scenario.Action;
 import io.twoshape.testkit.workload.ClusterClient;
 import io.twoshape.testkit.workload.Workload;
 import java.time.Duration;
@@ -23,7 +21,6 @@ import java.util.List;
 /** Gives the operator's commands, and records each in the history. */
 final class MigrationOperator {
   private static final Duration COMMAND_TIMEOUT = Duration.ofHours(1);
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   private final OperatorClient operator;
   private final Command.Start startCommand;
@@ -111,57 +108,6 @@ final class MigrationOperator {
     probeClient.<Boolean>awaitReply(
         (_, onCollected) ->
             probeClient.getLoop().collectGarbageIfDue(() -> onCollected.accept(true)));
-  }
-
-  void awaitTask(Action.Await await) {
-    Deadline deadline = Deadline.after(COMMAND_TIMEOUT);
-    while (true) {
-      Status.BackgroundWork work = operator.getStatus().work();
-      Status.Progress progress =
-          switch (await.task()) {
-            case COPY -> work.copy();
-            case BACKFILL -> work.backfill();
-            case VERIFICATION -> work.verification();
-            case PURGE -> work.purge();
-          };
-      // The total is an estimate, so only the state shows that the task is complete.
-      double fraction =
-          progress.state() == Status.Progress.State.DONE
-              ? 1
-              : Math.min(
-                  0.99, (double) progress.completedCount() / Math.max(1, progress.totalCount()));
-      String detail =
-          "%,d %s %s"
-              .formatted(
-                  progress.completedCount(),
-                  await.task() == Action.Task.COPY ? "bytes" : "rows",
-                  work.throttleReason())
-              .strip();
-      listener.onProgress(fraction, detail);
-      if (fraction >= await.share()) {
-        return;
-      }
-      deadline.sleepOrFail(POLL_INTERVAL, "the task has reached " + detail);
-    }
-  }
-
-  /** Waits until the standby is {@code lag} behind. An unknown lag counts from this call. */
-  void awaitLag(Duration lag) {
-    long startMicros = RunClock.readMicros();
-    Deadline deadline = Deadline.after(lag.multipliedBy(5).plusSeconds(30));
-    while (true) {
-      long reportedMillis = operator.getStatus().lagMillis();
-      double lagMillis =
-          reportedMillis == Status.UNKNOWN
-              ? 1e3 * RunClock.measureSecondsSince(startMicros)
-              : (double) reportedMillis;
-      String detail = "the standby is %.1f s behind".formatted(lagMillis / 1e3);
-      listener.onProgress(lagMillis / lag.toMillis(), detail);
-      if (lagMillis >= lag.toMillis()) {
-        return;
-      }
-      deadline.sleepOrFail(POLL_INTERVAL.multipliedBy(4), detail);
-    }
   }
 
   void awaitProbes() {

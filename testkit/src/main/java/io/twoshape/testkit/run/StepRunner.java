@@ -36,6 +36,7 @@ final class StepRunner {
   private final RunRecorder recorder;
   private final OperatorClient operatorClient;
   private final MigrationOperator operator;
+  private final StatusWaiter waiter;
   private final LinkControl link;
   private final FaultInjector faults;
   private final HeapMonitor heaps;
@@ -58,6 +59,7 @@ final class StepRunner {
             context.probeClient(),
             recorder,
             context.listener());
+    waiter = new StatusWaiter(operatorClient, context.listener());
     link = new LinkControl(context.cluster(), recorder);
     faults =
         new FaultInjector(
@@ -124,7 +126,7 @@ final class StepRunner {
       case Action.Wait wait -> sleepWithProgress(wait.duration());
       case Action.Advance advance -> operator.advanceTo(advance.phase(), advance.force());
       case Action.Rollback rollback -> operator.rollBackTo(rollback.phase(), rollback.force());
-      case Action.Await await -> operator.awaitTask(await);
+      case Action.Await await -> waiter.awaitTask(await);
       case Action.Switch _ -> operator.switchSites();
       case Action.LaggedSwitch drill -> runLagDrill(drill);
       case Action.RunCommand run -> operator.runCommand(run.command());
@@ -153,7 +155,7 @@ final class StepRunner {
                     new Scenario.Link(
                         link.getNormalRoundTrip(), writeMbitPerSecond * DRILL_BANDWIDTH_SHARE)));
         TaskGroup timer = new TaskGroup()) {
-      operator.awaitLag(drill.lag());
+      waiter.awaitLag(drill.lag());
       recorder.reportMessage("asking for the switch while the standby is behind");
       timer.startTask(
           () -> {
