@@ -73,7 +73,10 @@ class SeveralTablesTest {
     createTable("orders");
     for (int round = 0; round < 5; round++) {
       startMigration(Draws.pickOne(random, List.copyOf(labelsByTable.keySet())));
-      runCommand(new Command.Advance(Draws.pickOne(random, List.of(Phase.EXPAND, Phase.BACKFILL, Phase.SITE_CUTOVER)), true));
+      runCommand(
+          new Command.Advance(
+              Draws.pickOne(random, List.of(Phase.EXPAND, Phase.BACKFILL, Phase.SITE_CUTOVER)),
+              true));
       if (round == 0 || random.nextInt(3) == 0) {
         createTable("table-" + round);
       }
@@ -82,8 +85,10 @@ class SeveralTablesTest {
       } else {
         runCommand(new Command.Rollback(Phase.BASELINE, true));
       }
-      if (random.nextInt(3) == 0 && getEpoch().tables().stream().anyMatch(Table::hasTwoReadableShapes)) {
-        harness.waitUntil(() -> !Transitions.isPurging(getEpoch()), () -> "the purge does not finish");
+      if (random.nextInt(3) == 0
+          && getEpoch().tables().stream().anyMatch(Table::hasTwoReadableShapes)) {
+        harness.waitUntil(
+            () -> !Transitions.isPurging(getEpoch()), () -> "the purge does not finish");
         runCommand(new Command.Discard(true));
       }
       assertRowsMatchWrites();
@@ -97,22 +102,36 @@ class SeveralTablesTest {
     harness.cluster.getNodes().forEach(SimNode::allowDrops);
     harness.loadRows(List.of());
     SimProcess client = world.startClient(Site.A, Peer.Role.APP, "app");
-    router = new RequestRouter(client.getLoop(), client.getNetwork(), harness.cluster.getNodes().stream().map(SimNode::getInfo).toList(), RouterSettings.DEFAULT.withTimeout(Duration.ofMinutes(1)));
+    router =
+        new RequestRouter(
+            client.getLoop(),
+            client.getNetwork(),
+            harness.cluster.getNodes().stream().map(SimNode::getInfo).toList(),
+            RouterSettings.DEFAULT.withTimeout(Duration.ofMinutes(1)));
   }
 
   private void createTable(String name) {
-    runCommand(new Command.CreateTables("schema", "{table: %s, shape: v0, key: {name: id, type: text}, columns: [{name: label, type: text}, {name: c0, type: text}]}".formatted(name)));
+    runCommand(
+        new Command.CreateTables(
+            "schema",
+            "{table: %s, shape: v0, key: {name: id, type: text}, columns: [{name: label, type: text}, {name: c0, type: text}]}"
+                .formatted(name)));
     labelsByTable.put(name, new TreeMap<>());
-writeBatches(KEY_COUNT);
+    writeBatches(KEY_COUNT);
   }
 
   /** Shape vN has column cN, so each plan drops one column and adds another. */
   private void startMigration(String tableName) {
     int number = getEpoch().findTable(tableName).finishMigration().retiredShapes().size();
-    runCommand(new Command.Start("plan", """
+    runCommand(
+        new Command.Start(
+            "plan",
+            """
         {name: next, table: %1$s, from: v%2$d, to: v%3$d, target_site: %4$s, operations: [
           {drop_column: {column: c%2$d}}, {add_column: {column: c%3$d, type: text, default: added}}]}
-        """.formatted(tableName, number, number + 1, Draws.pickOne(random, List.of(Site.values())))));
+        """
+                .formatted(
+                    tableName, number, number + 1, Draws.pickOne(random, List.of(Site.values())))));
   }
 
   /** Runs {@code command} while a store node loses power, and then writes to every table. */
@@ -121,14 +140,18 @@ writeBatches(KEY_COUNT);
     Submission submission = harness.submitCommand(command);
     harness.world.runFor(Draws.drawDuration(random, 1, 500));
     node.losePower();
-    harness.world.schedule(Draws.drawDuration(random, 10, 2000), () -> harness.cluster.restartNode(node));
+    harness.world.schedule(
+        Draws.drawDuration(random, 10, 2000), () -> harness.cluster.restartNode(node));
     harness.awaitSuccess(submission);
-// The other rows stay unconverted until a backfill.
-writeBatches(KEY_COUNT / 2);
+    // The other rows stay unconverted until a backfill.
+    writeBatches(KEY_COUNT / 2);
   }
 
   private void writeBatches(int keyCount) {
-    labelsByTable.forEach((table, labels) -> IntStream.range(0, getShardCount()).forEach(shard -> writeBatch(table, shard, keyCount, labels)));
+    labelsByTable.forEach(
+        (table, labels) ->
+            IntStream.range(0, getShardCount())
+                .forEach(shard -> writeBatch(table, shard, keyCount, labels)));
   }
 
   private void writeBatch(String table, int shard, int keyCount, Map<String, Object> labels) {
@@ -142,26 +165,39 @@ writeBatches(KEY_COUNT / 2);
         batch.add(new Mutation(Mutation.Kind.DELETE, key, Row.EMPTY, Mutation.ANY_VERSION));
       } else {
         labels.put(key, Long.toHexString(random.nextLong()));
-        batch.add(new Mutation(Mutation.Kind.PUT, key, Row.of("label", labels.get(key)), Mutation.ANY_VERSION));
+        batch.add(
+            new Mutation(
+                Mutation.Kind.PUT, key, Row.of("label", labels.get(key)), Mutation.ANY_VERSION));
       }
     }
     if (!batch.isEmpty()) {
       String shape = Draws.pickOne(random, getEpoch().findTable(table).getWritableShapes()).name();
-      Outcome outcome = harness.awaitCallback(onOutcome -> router.write(table, shape, batch, CallOptions.DEFAULT, onOutcome));
+      Outcome outcome =
+          harness.awaitCallback(
+              onOutcome -> router.write(table, shape, batch, CallOptions.DEFAULT, onOutcome));
       assertThat(outcome.result()).isInstanceOf(Result.Written.class);
     }
   }
 
   private void assertRowsMatchWrites() {
-    labelsByTable.forEach((table, labels) -> getEpoch().findTable(table).getReadableShapes().forEach(shape -> assertThat(scanLabels(table, shape.name())).isEqualTo(labels)));
+    labelsByTable.forEach(
+        (table, labels) ->
+            getEpoch()
+                .findTable(table)
+                .getReadableShapes()
+                .forEach(shape -> assertThat(scanLabels(table, shape.name())).isEqualTo(labels)));
   }
 
   private Map<String, Object> scanLabels(String table, String shape) {
     Map<String, Object> labels = new TreeMap<>();
     Operation.Scan scan = new Operation.Scan("", KEY_COUNT + 1, false);
     for (int shard : IntStream.range(0, getShardCount()).toArray()) {
-      Outcome outcome = harness.awaitCallback(onOutcome -> router.scan(table, shape, shard, scan, CallOptions.DEFAULT, onOutcome));
-      ((Result.Page) outcome.result()).rows().forEach(row -> labels.put(row.key(), row.columns().get("label")));
+      Outcome outcome =
+          harness.awaitCallback(
+              onOutcome -> router.scan(table, shape, shard, scan, CallOptions.DEFAULT, onOutcome));
+      ((Result.Page) outcome.result())
+          .rows()
+          .forEach(row -> labels.put(row.key(), row.columns().get("label")));
     }
     return labels;
   }

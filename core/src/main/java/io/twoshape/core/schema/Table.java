@@ -38,9 +38,11 @@ public record Table(
   }
 
   /** Returns whether the table's migration was rolled back to baseline and not discarded. */
-public boolean isRolledBack() { return migration != null && migration.stage() == Migration.Stage.RETAINED; }
+  public boolean isRolledBack() {
+    return migration != null && migration.stage() == Migration.Stage.RETAINED;
+  }
 
-public List<Shape> getWritableShapes() {
+  public List<Shape> getWritableShapes() {
     if (migration == null) {
       return List.of(shape);
     }

@@ -18,7 +18,7 @@ import net.jpountz.xxhash.XXHashFactory;
  */
 final class DigestScan {
   /** A {@code rolledBack} table keeps unconverted rows, which no backfill is due to convert. */
-private record Source(TableView view, RecordMapper mapper, boolean rolledBack) {}
+  private record Source(TableView view, RecordMapper mapper, boolean rolledBack) {}
 
   private static final XXHash64 HASH = XXHashFactory.fastestJavaInstance().hash64();
 
@@ -48,7 +48,8 @@ private record Source(TableView view, RecordMapper mapper, boolean rolledBack) {
       sources.add(
           new Source(
               state.getStorage().getTable(table.id()).openView(),
-              state.getCatalog().getMapper(table), table.isRolledBack()));
+              state.getCatalog().getMapper(table),
+              table.isRolledBack()));
     }
     digest = new Digest(state.getPosition(), false, 0, 0, 0, "");
   }
