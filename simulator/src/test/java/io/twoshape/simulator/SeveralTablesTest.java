@@ -91,6 +91,9 @@ class SeveralTablesTest {
             () -> !Transitions.isPurging(getEpoch()), () -> "the purge does not finish");
         runCommand(new Command.Discard(true));
       }
+      if (random.nextInt(3) == 0 && getEpoch().replicating()) {
+        runCommand(new Command.Detach());
+      }
       assertRowsMatchWrites();
     }
   }
@@ -120,18 +123,28 @@ class SeveralTablesTest {
     writeBatches(KEY_COUNT);
   }
 
-  /** Shape vN has column cN, so each plan drops one column and adds another. */
+  /** Shape vN has column cN. A plan moves only the site, or renames or replaces that column. */
   private void startMigration(String tableName) {
-    int number = getEpoch().findTable(tableName).finishMigration().retiredShapes().size();
+    Table table = getEpoch().findTable(tableName).finishMigration();
+    int number = table.retiredShapes().size();
+    String plan;
+    if (!table.hasTwoReadableShapes() && random.nextInt(4) == 0) {
+      plan = "target_site: " + getEpoch().primarySite().getOther();
+    } else {
+      String operations =
+          number % 2 == 1
+              ? "{rename_column: {from: c%1$d, to: c%2$d}}"
+              : "{drop_column: {column: c%1$d}}, {add_column: {column: c%2$d, type: text, default: added}}";
+      plan =
+          "to: v%d, target_site: %s, operations: [%s]"
+              .formatted(
+                  number + 1,
+                  Draws.pickOne(random, List.of(Site.values())),
+                  operations.formatted(number, number + 1));
+    }
     runCommand(
         new Command.Start(
-            "plan",
-            """
-        {name: next, table: %1$s, from: v%2$d, to: v%3$d, target_site: %4$s, operations: [
-          {drop_column: {column: c%2$d}}, {add_column: {column: c%3$d, type: text, default: added}}]}
-        """
-                .formatted(
-                    tableName, number, number + 1, Draws.pickOne(random, List.of(Site.values())))));
+            "plan", "{name: next, table: %s, from: v%d, %s}".formatted(tableName, number, plan)));
   }
 
   /** Runs {@code command} while a store node loses power, and then writes to every table. */
