@@ -53,3 +53,11 @@ only the old shape is writable or if it already was unconverted, and refuses oth
 discard, and let a plan reuse any retired name so that a retry after discard worked. That also
 allowed v2 to v1 after contract, under which a straggler's write would be misread. Now only contract
 retires a name, permanently.
+
+**Verifying beside a rolled-back table.** Verification scans every table, and reported each unconverted row. A table
+that was rolled back to baseline keeps such rows, so no other table could reach read-flip, and `migrate verify` rewrote
+the wrong table. Reading the code found it; the simulator's seeds have one table. Skipping the rolled-back table
+would have hidden replicas that differ there, and backfilling it would run a plan that the operator has withdrawn.
+So its rows are still hashed and its converted rows still checked, and only "not converted" is accepted.
+`SeveralTablesTest` failed in 1 of 3 random seeds before the fix. After it, 400 seeds passed, and 250 more with
+site-only plans, renames and detach.

@@ -134,3 +134,11 @@ includes its recovery, so the figure is meaningless in fault scenarios.
 Generators need barriers (loaded, stopped, audited) and the index of the current step. Epochs alone give neither, and a
 port on generator 1 would need its own authentication. Each generator writes its stage to one row of the table instead.
 Followers see a stage about 100 ms late, so a merged report widens each switch by 250 ms on both sides.
+
+## Faults that did not happen
+
+A soak passed although an added node had exited at its start: the undo removed it, and removal accepts a dead node.
+The undo now first requires that the node listens. Checking at the injection instead would have lengthened the fault by
+a JVM's start. Two similar cases reached only the console or a debug log: a fault whose event never came, and a node that
+did not confirm a link change. They are now in `fault_warnings`. They do not fail the run, because the 2 ms poll can miss a
+decision just before its step ends, and a stalled node may apply a change after the 3 s timeout.

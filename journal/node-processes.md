@@ -14,7 +14,8 @@ shell would duplicate them.
 
 **Ports are leased.** Binding port 0 gives an ephemeral port, which any outbound connection can take while
 the node is down, and addresses are part of the replicated cluster map. Probing a random low port races
-with other clusters and ignores stopped ones. A lease lasts while the cluster directory exists.
+with other clusters and ignores stopped ones. A lease lasts while the cluster directory exists. The first version
+assumed that ephemeral ports start at 32768, and a node lost its port on a machine where they start at 16384. The range now comes from `/proc`.
 
 **A pid is not an identity.** Before any signal, the process's command line must hold the node and cluster ids.
 
