@@ -19,6 +19,9 @@ final class LogReplay {
   private int lastLength;
   private int expiryEnd;
 
+  /** An array for each segment would be promoted, and grow the heap by the size of the log. */
+  private byte[] content = new byte[0];
+
   /** Receives a record with its location and length in the log. */
   interface RecordConsumer {
     void accept(LogRecord.GroupRecord record, long location, int length);
@@ -73,7 +76,8 @@ final class LogReplay {
       boolean last = segments.size() == headers.size();
       int lengthMax = last ? Integer.MAX_VALUE : headers.get(segments.size()).previousLength();
       try (Disk.File file = disk.open(Segment.formatFileName(segment.sequence()))) {
-        lastLength = replayRecords(segment, file.read(0, (int) Math.min(lengthMax, file.size())));
+        lastLength =
+            replayRecords(segment, readContent(file, (int) Math.min(lengthMax, file.size())));
         if (last) {
           // After a process crash, the tail may be in the page cache only.
           file.sync();
@@ -85,12 +89,21 @@ final class LogReplay {
     }
   }
 
-  private int replayRecords(Segment segment, byte[] content) {
+  /** Fills the start of {@link #content}, and returns the byte count. */
+  private int readContent(Disk.File file, int length) {
+    if (length > content.length) {
+      // Segments differ in length by up to one batch.
+      content = new byte[length + length / 8];
+    }
+    return file.read(0, content, length);
+  }
+
+  private int replayRecords(Segment segment, int end) {
     int offset = Segment.HEADER_BYTES;
     LogRecord record;
-    while ((record = segment.readRecord(content, offset)) != null) {
+    while ((record = segment.readRecord(content, offset, end)) != null) {
       if (record instanceof LogRecord.RelocationStarted relocation
-          && !hasRecords(segment, content, offset, 1 + relocation.entryCount())) {
+          && !hasRecords(segment, offset, end, 1 + relocation.entryCount())) {
         break;
       }
       int length = Segment.getRecordLength(content, offset);
@@ -104,11 +117,10 @@ final class LogReplay {
     return offset;
   }
 
-  private static boolean hasRecords(
-      Segment segment, byte[] content, int firstOffset, int recordCount) {
+  private boolean hasRecords(Segment segment, int firstOffset, int end, int recordCount) {
     int offset = firstOffset;
     for (int i = 0; i < recordCount; i++) {
-      if (segment.readRecord(content, offset) == null) {
+      if (segment.readRecord(content, offset, end) == null) {
         return false;
       }
       offset += Segment.getRecordLength(content, offset);

@@ -86,16 +86,16 @@ record Segment(int sequence, int salt, int previousLength) {
         .putInt(checksum ^ salt);
   }
 
-  /** Returns null unless an intact record starts at {@code offset}. */
-  @Nullable LogRecord readRecord(byte[] content, int offset) {
+  /** Returns null unless an intact record starts at {@code offset} and ends by {@code end}. */
+  @Nullable LogRecord readRecord(byte[] content, int offset, int end) {
     int bodyOffset = offset + RECORD_HEADER_BYTES;
-    if (bodyOffset > content.length) {
+    if (bodyOffset > end) {
       return null;
     }
     int bodyLength = getRecordLength(content, offset) - RECORD_HEADER_BYTES;
     int checksum = ByteBuffer.wrap(content).getInt(offset + Integer.BYTES) ^ salt;
     if (bodyLength <= 0
-        || bodyLength > content.length - bodyOffset
+        || bodyLength > end - bodyOffset
         || checksum != Checksums.computeCrc32c(content, bodyOffset, bodyLength)) {
       return null;
     }

@@ -129,7 +129,8 @@ final class SegmentStore {
   }
 
   private static Entry readEntry(Segment segment, Disk.File file, int offset, int length) {
-    if (segment.readRecord(file.read(offset, length), 0) instanceof LogRecord.EntryStored stored) {
+    byte[] content = file.read(offset, length);
+    if (segment.readRecord(content, 0, content.length) instanceof LogRecord.EntryStored stored) {
       return stored.entry();
     }
     throw new UncheckedIOException(

@@ -80,7 +80,8 @@ final class NodeCommandLine {
           "-Xms96m",
           "-Xmn32m",
           // By default a full collection keeps some garbage, which would count as live heap.
-          "-XX:MarkSweepDeadRatio=0");
+          "-XX:MarkSweepDeadRatio=0",
+          "-XX:-ShrinkHeapInSteps");
     }
     // ZGC's heap is shared memory, which Linux by default gives no huge pages. See
     // journal/data-path.md.
