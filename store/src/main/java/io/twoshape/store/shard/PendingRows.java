@@ -1,50 +1,94 @@
 package io.twoshape.store.shard;
 
 import io.twoshape.store.state.Change;
-import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Queue;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of a leader's uncommitted writes. A write is indexed by the first lookup after it, so
- * one that commits earlier costs nothing, as every write at a standby does.
+ * The rows of a leader's uncommitted writes: a ring in log order, and hash chains from each row to
+ * older ones. A chain ends at the first committed row, so a commit needs no lookup.
  */
 final class PendingRows {
-  private record RowKey(int tableId, String key) {}
+  private static final int INITIAL_CAPACITY = 8;
 
-  private final Queue<Change.Write> unindexedWrites = new ArrayDeque<>();
-  private final Map<RowKey, Change.RowChange> rows = new HashMap<>();
-  private int indexedWriteCount;
+  // The row with sequence number n is at index n modulo the capacity, which is a power of two.
+  private Change.@Nullable RowChange[] rows = new Change.RowChange[INITIAL_CAPACITY];
+
+  /** The table id in the high half, and the key's hash code in the low half. */
+  private long[] tags = new long[INITIAL_CAPACITY];
+
+  private long[] olderSequences = new long[INITIAL_CAPACITY];
+  private long[] newestSequencesByBucket = new long[INITIAL_CAPACITY];
+
+  // Sequence numbers start at 1, so that an empty bucket points at a committed row.
+  private long firstSequence = 1;
+  private long nextSequence = 1;
 
   void addWrite(Change.Write write) {
-    unindexedWrites.add(write);
+    for (Change.RowChange row : write.rows()) {
+      if (nextSequence - firstSequence == rows.length) {
+        growRing();
+      }
+      linkRow(nextSequence++, computeTag(write.tableId(), row.key()), row);
+    }
   }
 
   /** Returns the newest uncommitted change of the row, or null if there is none. */
   Change.@Nullable RowChange findRow(int tableId, String key) {
-    while (!unindexedWrites.isEmpty()) {
-      Change.Write write = unindexedWrites.remove();
-      for (Change.RowChange row : write.rows()) {
-        rows.put(new RowKey(write.tableId(), row.key()), row);
-      }
-      indexedWriteCount++;
+    if (firstSequence == nextSequence) {
+      return null;
     }
-    return rows.isEmpty() ? null : rows.get(new RowKey(tableId, key));
+    long tag = computeTag(tableId, key);
+    long sequence = newestSequencesByBucket[computeBucket(tag)];
+    while (sequence >= firstSequence) {
+      int index = computeIndex(sequence);
+      if (tags[index] == tag && Objects.requireNonNull(rows[index]).key().equals(key)) {
+        return rows[index];
+      }
+      sequence = olderSequences[index];
+    }
+    return null;
   }
 
   /** Removes {@code write}, which must be the oldest. */
-  @SuppressWarnings("ReferenceEquality") // Two deletes of one row are equal.
   void removeOldestWrite(Change.Write write) {
-    if (indexedWriteCount == 0) {
-      unindexedWrites.remove();
-      return;
+    for (int count = write.rows().size(); count > 0; count--) {
+      rows[computeIndex(firstSequence++)] = null;
     }
-    indexedWriteCount--;
-    for (Change.RowChange row : write.rows()) {
-      rows.computeIfPresent(
-          new RowKey(write.tableId(), row.key()), (_, newest) -> newest == row ? null : newest);
+  }
+
+  private void linkRow(long sequence, long tag, Change.@Nullable RowChange row) {
+    int index = computeIndex(sequence);
+    int bucket = computeBucket(tag);
+    rows[index] = row;
+    tags[index] = tag;
+    olderSequences[index] = newestSequencesByBucket[bucket];
+    newestSequencesByBucket[bucket] = sequence;
+  }
+
+  private void growRing() {
+    Change.@Nullable RowChange[] previousRows = rows;
+    long[] previousTags = tags;
+    int capacity = 2 * rows.length;
+    rows = new Change.RowChange[capacity];
+    tags = new long[capacity];
+    olderSequences = new long[capacity];
+    newestSequencesByBucket = new long[capacity];
+    for (long sequence = firstSequence; sequence < nextSequence; sequence++) {
+      int index = (int) sequence & (previousRows.length - 1);
+      linkRow(sequence, previousTags[index], previousRows[index]);
     }
+  }
+
+  private int computeIndex(long sequence) {
+    return (int) sequence & (rows.length - 1);
+  }
+
+  private int computeBucket(long tag) {
+    return computeIndex((tag * 0x9e3779b97f4a7c15L) >>> Integer.SIZE);
+  }
+
+  private static long computeTag(int tableId, String key) {
+    return (long) tableId << Integer.SIZE | Integer.toUnsignedLong(key.hashCode());
   }
 }

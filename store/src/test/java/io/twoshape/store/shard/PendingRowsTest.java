@@ -17,23 +17,26 @@ import net.jqwik.api.Property;
 class PendingRowsTest {
   private static final int TABLE_ID = 1;
 
+  /** The first two have the same hash code. */
+  private static final List<String> KEYS = List.of("Aa", "BB", "c", "d", "e", "f", "g");
+
   @Property(tries = 100, seed = "1")
   void findsTheNewestUncommittedChange(@ForAll long seed) {
     RandomGenerator random = new SplittableRandom(seed);
     PendingRows rows = new PendingRows();
     Deque<Change.Write> uncommitted = new ArrayDeque<>();
     for (int step = 0; step < 200; step++) {
-      String key = "key-" + random.nextInt(3);
+      String key = KEYS.get(random.nextInt(KEYS.size()));
       int action = random.nextInt(3);
       if (action == 0) {
-        uncommitted.add(createWrite(key, random.nextBoolean() ? null : new byte[0]));
+        uncommitted.add(createWrite(random));
         rows.addWrite(uncommitted.getLast());
       } else if (action == 1 && !uncommitted.isEmpty()) {
         rows.removeOldestWrite(uncommitted.removeFirst());
       } else {
         Change.RowChange expected =
             uncommitted.reversed().stream()
-                .map(write -> write.rows().getFirst())
+                .flatMap(write -> write.rows().stream())
                 .filter(row -> row.key().equals(key))
                 .findFirst()
                 .orElse(null);
@@ -43,11 +46,14 @@ class PendingRowsTest {
     }
   }
 
-  private static Change.Write createWrite(String key, byte[] record) {
+  private static Change.Write createWrite(RandomGenerator random) {
     return new Change.Write(
         new Change.Receipt(new SessionId(1, 1), 1, 1, 0, new Result.Written(1, 1, Site.A)),
         TABLE_ID,
-        List.of(new Change.RowChange(key, record)),
+        KEYS.stream()
+            .filter(_ -> random.nextInt(3) == 0)
+            .map(key -> new Change.RowChange(key, random.nextBoolean() ? null : new byte[0]))
+            .toList(),
         0);
   }
 }
