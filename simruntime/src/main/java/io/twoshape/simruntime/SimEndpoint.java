@@ -19,6 +19,7 @@ final class SimEndpoint implements Network {
   private final Map<Integer, BiConsumer<Peer, byte[]>> handlers = new HashMap<>();
   private final Map<Integer, Map<Protocol.TrafficClass, Connection>> connections = new HashMap<>();
   private final List<IntConsumer> disconnectListeners = new ArrayList<>();
+  private long clientBacklogNanos;
 
   /** The sending half of a connection, which delivers in order. */
   static final class Connection {
@@ -28,6 +29,15 @@ final class SimEndpoint implements Network {
   SimEndpoint(SimNetwork network, SimProcess process) {
     this.network = network;
     this.process = process;
+  }
+
+  void setClientBacklogNanos(long nanos) {
+    clientBacklogNanos = nanos;
+  }
+
+  @Override
+  public long getClientBacklogNanos() {
+    return clientBacklogNanos;
   }
 
   @Override

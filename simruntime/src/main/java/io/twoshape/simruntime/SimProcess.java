@@ -3,6 +3,7 @@ package io.twoshape.simruntime;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.runtime.Network;
 import io.twoshape.core.runtime.Peer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -45,6 +46,11 @@ public final class SimProcess {
 
   public Network getNetwork() {
     return endpoint;
+  }
+
+  /** Sets the backlog that this process's network reports. It delays no message. */
+  public void setClientBacklog(Duration backlog) {
+    endpoint.setClientBacklogNanos(backlog.toNanos());
   }
 
   SimEndpoint getEndpoint() {

@@ -8,6 +8,8 @@ import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.Row;
 import io.twoshape.rpc.message.ClientMessage;
+import io.twoshape.rpc.message.Operation;
+import io.twoshape.rpc.message.Result;
 import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.workload.Submission;
@@ -16,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -114,6 +117,37 @@ class RelayScheduleTest extends ScriptedCluster {
   }
 
   @Test
+  void clientWaitsForALeaderWithABacklog() {
+    SimNode leader = waitForLeader(Site.A, 0);
+    leader.getProcess().setClientBacklog(Duration.ofMillis(200));
+    MessageFilter backlog = holdMessagesTo(leader, ClientMessage.PROTOCOL);
+    MessageFilter relayedWrites = holdRelayedWrites();
+    CompletableFuture<Result> result = startWrite(client, createPut(KEY, "status", "new"));
+
+    assertThat(collectRelayIds(() -> runMillis(1000))).as("relays of probes").isNotEmpty();
+    leader.getProcess().setClientBacklog(Duration.ZERO);
+    backlog.release();
+    awaitResult(result, Result.Written.class);
+    assertThat(relayedWrites.getMatchCount()).isZero();
+  }
+
+  @Test
+  void clientKeepsTheDirectRouteToALeaderThatAnswersOnBothRoutesAtOnce() {
+    SimNode leader = waitForLeader(Site.A, 0);
+    MessageFilter directRequests = holdMessagesTo(leader, ClientMessage.PROTOCOL);
+    MessageFilter relayedProbes = holdMessagesTo(leader, RelayMessage.PROTOCOL);
+    MessageFilter relayedWrites = holdRelayedWrites();
+    CompletableFuture<Result> result = startWrite(client, createPut(KEY, "status", "new"));
+    waitUntil(() -> relayedProbes.getHeld().size() >= 3);
+
+    relayedProbes.release();
+    runMillis(10);
+    directRequests.release();
+    awaitResult(result, Result.Written.class);
+    assertThat(relayedWrites.getMatchCount()).isZero();
+  }
+
+  @Test
   void contractGateSeesTheRelayedClient() {
     cutClientLinks(List.of(waitForLeader(Site.A, 0)), LostMessages.BOTH);
     runMillis(5000);
@@ -157,6 +191,13 @@ class RelayScheduleTest extends ScriptedCluster {
                 new Mutation(Mutation.Kind.PUT, KEY, Row.of("status", "after " + version), version))
             .version();
     return Duration.ofNanos(world.nanoTime() - startNanos);
+  }
+
+  private MessageFilter holdRelayedWrites() {
+    return network.hold(
+        message ->
+            message.decodeMessage() instanceof ClientMessage.Relay relay
+                && relay.request().operation() instanceof Operation.Write);
   }
 
   private Set<Integer> collectRelayIds(Runnable action) {
