@@ -10,12 +10,15 @@ import io.twoshape.rpc.message.ClientMessage;
 import io.twoshape.rpc.message.ClientNames;
 import io.twoshape.rpc.message.Operation;
 import io.twoshape.rpc.message.Result;
+import io.twoshape.store.serving.BatchPreparer;
 import io.twoshape.store.serving.Call;
 import io.twoshape.store.serving.RowPrefetcher;
 import io.twoshape.store.serving.TrafficMeter;
 import io.twoshape.store.shard.NodeContext;
+import io.twoshape.store.shard.ShardContext;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Routes client messages to the local shard leaders, and sends their replies. It also relays for a
@@ -28,6 +31,8 @@ final class ClientEndpoint {
   private final NodeContext node;
   private final LocalReplicas replicas;
   private final TrafficMeter traffic;
+  private final BatchPreparer preparer = new BatchPreparer();
+  private final Consumer<Call> onPrepared = this::prefetchRows;
   private final RowPrefetcher prefetcher = new RowPrefetcher();
   private final Consumer<Call> router = this::routeCall;
   private final BiConsumer<Call, Result> replier = this::sendReply;
@@ -90,12 +95,22 @@ final class ClientEndpoint {
   }
 
   private void receiveCall(Call call) {
-    ShardReplica replica = replicas.find(call.request().shard());
-    if (replica == null
-        || replica.getLeader() == null
-        || !prefetcher.tryPrefetch(replica.getContext(), call, router)) {
+    ShardContext shard = findLedShard(call);
+    if (shard == null || !preparer.tryPrepare(shard, call, onPrepared)) {
+      prefetchRows(call);
+    }
+  }
+
+  private void prefetchRows(Call call) {
+    ShardContext shard = findLedShard(call);
+    if (shard == null || !prefetcher.tryPrefetch(shard, call, router)) {
       routeCall(call);
     }
+  }
+
+  private @Nullable ShardContext findLedShard(Call call) {
+    ShardReplica replica = replicas.find(call.request().shard());
+    return replica == null || replica.getLeader() == null ? null : replica.getContext();
   }
 
   private void routeCall(Call call) {

@@ -24,7 +24,7 @@ public interface EventLoop {
     LOG,
     /** Short storage reads and writes, and file transfer. */
     STORAGE,
-    /** Point reads from disk that a request waits for. */
+    /** Work that a request waits for: point reads from disk, and encoding a large write. */
     PREFETCH,
     /** Memtable flushes, compactions and file deletions. */
     COMPACTION,

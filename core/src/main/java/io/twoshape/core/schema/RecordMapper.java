@@ -2,7 +2,9 @@ package io.twoshape.core.schema;
 
 import io.twoshape.core.codec.ByteReader;
 import io.twoshape.core.codec.ByteSlice;
+import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.core.row.Row;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,18 @@ public interface RecordMapper {
     return record.createReader().readVarLong();
   }
 
+  /** Returns a copy of {@code record} at {@code version}. */
+  static byte[] replaceVersion(byte[] record, long version) {
+    ByteReader input = new ByteReader(record);
+    input.readVarLong();
+    int restLength = record.length - input.getOffset();
+    ByteWriter header = new ByteWriter(16);
+    header.writeVarLong(version);
+    byte[] result = Arrays.copyOf(header.getBuffer(), header.size() + restLength);
+    System.arraycopy(record, input.getOffset(), result, header.size(), restLength);
+    return result;
+  }
+
   /** Refuses a key that is empty, too long, or not the canonical text of the key column's type. */
   void validateKey(String key);
 
@@ -45,6 +59,9 @@ public interface RecordMapper {
 
   /** Returns the record after a PUT. */
   byte[] put(byte @Nullable [] previous, String shape, Row columns, long version);
+
+  /** Returns whether a PUT that replaces a row has the same outcome as one that inserts it. */
+  boolean ignoresReplacedRecord();
 
   /** Returns the record after a PATCH. */
   byte[] patch(byte[] previous, String shape, Row columns, long version);

@@ -35,6 +35,7 @@ public final class TableMapper implements RecordMapper {
   private final long attempt;
   private final boolean contracted;
   private final boolean targetWritable;
+  private final boolean ignoresReplacedRecord;
 
   /** Creates the mapper of {@code table}, whose plan has the bound {@code operations}. */
   public TableMapper(Table table, List<PlanOperation> operations) {
@@ -52,6 +53,7 @@ public final class TableMapper implements RecordMapper {
     attempt = migration == null || groups.length == 0 ? 0 : migration.attempt();
     contracted = migration != null && migration.stage() == Migration.Stage.CONTRACTED;
     targetWritable = table.getWritableShapes().contains(targetShape);
+    ignoresReplacedRecord = migration == null && table.shape().constraints().isEmpty();
   }
 
   @Override
@@ -95,6 +97,11 @@ public final class TableMapper implements RecordMapper {
   @Override
   public byte[] put(byte @Nullable [] previous, String shape, Row columns, long version) {
     return write(previous, shape, columns, true, version);
+  }
+
+  @Override
+  public boolean ignoresReplacedRecord() {
+    return ignoresReplacedRecord;
   }
 
   @Override

@@ -80,11 +80,21 @@ public final class AppClient {
   }
 
   public void write(String shape, Mutation mutation, Consumer<Result> onResult) {
-    Consumer<Result> recorder = startWrite(shape, mutation, null).andThen(onResult);
+    writeBatch(shape, List.of(mutation), onResult);
+  }
+
+  /** Records the batch as one write of each key, so its keys must be distinct. */
+  public void writeBatch(String shape, List<Mutation> mutations, Consumer<Result> onResult) {
+    Consumer<Result> recorder =
+        mutations.stream()
+            .map(mutation -> startWrite(shape, mutation, null))
+            .reduce(Consumer::andThen)
+            .orElseThrow()
+            .andThen(onResult);
     router.write(
         Shipments.TABLE,
         shape,
-        List.of(mutation),
+        mutations,
         CallOptions.DEFAULT,
         outcome -> recorder.accept(outcome.result()));
   }

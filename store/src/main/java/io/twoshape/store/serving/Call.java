@@ -15,9 +15,35 @@ public record Call(
     Peer client,
     ClientMessage.Request request,
     long arrivalNanos,
-    BiConsumer<Call, Result> replier) {
+    BiConsumer<Call, Result> replier,
+    PreparedPuts preparedPuts) {
   /** The objects of a decoded request, or of one mutation, without their text and column bytes. */
   private static final int OVERHEAD_BYTES = 300;
+
+  public Call(
+      Peer client,
+      ClientMessage.Request request,
+      long arrivalNanos,
+      BiConsumer<Call, Result> replier) {
+    this(client, request, arrivalNanos, replier, PreparedPuts.NONE);
+  }
+
+  Call withPreparedWrite(Operation.Write write, PreparedPuts puts) {
+    return new Call(
+        client,
+        new ClientMessage.Request(
+            request.callId(),
+            request.shard(),
+            request.epoch(),
+            request.table(),
+            request.shape(),
+            write,
+            request.callerName(),
+            request.ageMillis()),
+        arrivalNanos,
+        replier,
+        puts);
+  }
 
   void reply(Result result) {
     replier.accept(this, result);
@@ -39,6 +65,7 @@ public record Call(
   int estimateHeapBytes() {
     int bytes =
         OVERHEAD_BYTES
+            + preparedPuts.estimateHeapBytes()
             + estimateBytes(request.table())
             + estimateBytes(request.shape())
             + estimateBytes(request.callerName());

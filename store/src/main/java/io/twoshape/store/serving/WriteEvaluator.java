@@ -27,7 +27,7 @@ final class WriteEvaluator {
   }
 
   /** Small patches of large rows must still fit in one log entry. */
-  private static final int RECORD_BYTES_MAX = 4 << 20;
+  static final int RECORD_BYTES_MAX = 4 << 20;
 
   private final LeaderLog log;
   private final Site site;
@@ -53,8 +53,9 @@ final class WriteEvaluator {
                 + " mutations; expected 1 to "
                 + Limits.BATCH_ROW_COUNT_MAX);
       }
-      for (Mutation mutation : mutations) {
-        Result.Refused refusal = applyMutation(target, mutation);
+      for (int index = 0; index < mutations.size(); index++) {
+        Result.Refused refusal =
+            applyMutation(target, call.preparedPuts(), index, mutations.get(index));
         if (refusal != null) {
           return Evaluation.refuse(refusal);
         }
@@ -69,7 +70,8 @@ final class WriteEvaluator {
     }
   }
 
-  private Result.@Nullable Refused applyMutation(Target target, Mutation mutation) {
+  private Result.@Nullable Refused applyMutation(
+      Target target, PreparedPuts puts, int index, Mutation mutation) {
     String key = mutation.key();
     target.mapper().validateKey(key);
     Change.RowChange earlier = rows.get(key);
@@ -84,7 +86,7 @@ final class WriteEvaluator {
     }
     byte[] record = null;
     if (mutation.kind() == Mutation.Kind.PUT) {
-      record = target.mapper().put(previous, target.shape(), mutation.columns(), version);
+      record = puts.put(target, index, mutation, previous, version);
     } else if (previous == null) {
       return ReadHandler.NOT_FOUND;
     } else if (mutation.kind() == Mutation.Kind.PATCH) {

@@ -1,0 +1,68 @@
+package io.twoshape.store.serving;
+
+import io.twoshape.core.row.Mutation;
+import io.twoshape.core.row.RefusalException;
+import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.rpc.message.Operation;
+import io.twoshape.store.shard.ShardContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Validates, translates and encodes the rows of a large write on another thread. To the protocol,
+ * this is only a delay of the request. See journal/bulk-commands.md.
+ */
+public final class BatchPreparer {
+  /** A smaller write takes the event loop about as long as the handoff would. */
+  private static final int ROW_COUNT_MIN = 16;
+
+  /** Beyond this, the event loop does the work, which slows the reading of further requests. */
+  private static final int PENDING_CALL_COUNT_MAX = 16;
+
+  private int pendingCallCount;
+
+  /** Returns true if the call is passed to {@code onPrepared} later. */
+  public boolean tryPrepare(ShardContext shard, Call call, Consumer<Call> onPrepared) {
+    if (!(call.request().operation() instanceof Operation.Write write)
+        || write.mutations().size() < ROW_COUNT_MIN
+        || pendingCallCount == PENDING_CALL_COUNT_MAX) {
+      return false;
+    }
+    Target target;
+    try {
+      target = Target.resolve(call, shard.state().getCatalog());
+    } catch (RefusalException _) {
+      return false;
+    }
+    pendingCallCount++;
+    shard
+        .node()
+        .loop()
+        .offload(
+            EventLoop.Pool.PREFETCH,
+            () ->
+                call.withPreparedWrite(
+                    copyKeys(write), PreparedPuts.buildRecords(target, write.mutations())),
+            prepared -> {
+              pendingCallCount--;
+              onPrepared.accept(prepared);
+            });
+    return true;
+  }
+
+  /**
+   * Returns an equal write whose keys are adjacent in memory. Decoded keys lie between the rows, so
+   * each of the event loop's passes over them would miss the cache once per key.
+   */
+  private static Operation.Write copyKeys(Operation.Write write) {
+    List<Mutation> mutations = new ArrayList<>(write.mutations().size());
+    for (Mutation mutation : write.mutations()) {
+      String key = new String(mutation.key().toCharArray());
+      mutations.add(
+          new Mutation(mutation.kind(), key, mutation.columns(), mutation.expectedVersion()));
+    }
+    return new Operation.Write(
+        write.session(), write.sequence(), write.completedBelow(), mutations);
+  }
+}
