@@ -1,5 +1,6 @@
 package io.twoshape.client;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.twoshape.client.routing.RequestRouter;
 import io.twoshape.client.routing.RouterSettings;
 import io.twoshape.core.cluster.NodeInfo;
@@ -15,6 +16,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -26,6 +32,14 @@ import org.slf4j.LoggerFactory;
 final class ClientRuntime implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ClientRuntime.class);
 
+  /**
+   * Waking a platform thread costs the loop more than the rest of its request, so beyond this many
+   * blocked threads others do it (journal/bulk-commands.md).
+   */
+  private static final int DIRECT_WAKE_UP_THREAD_COUNT_MAX = 32;
+
+  private static final int WAKE_UP_THREAD_COUNT = 4;
+
   private final NettyEventLoop loop;
   private final boolean ownsLoop;
   private final NettyNetwork network;
@@ -35,6 +49,11 @@ final class ClientRuntime implements AutoCloseable {
   /** Lets close fail the requests that a stopped loop would never answer. */
   private final Set<CompletableFuture<?>> pendingFutures =
       Collections.synchronizedSet(Collections.newSetFromMap(new IdentityHashMap<>()));
+
+  private final AtomicInteger blockedThreadCount = new AtomicInteger();
+
+  /** Never shut down, so that close can still wake the callers. Its threads end when idle. */
+  private final Executor wakeUpThreads = createWakeUpThreads();
 
   private volatile boolean closed;
 
@@ -115,15 +134,36 @@ final class ClientRuntime implements AutoCloseable {
       throw new IllegalStateException(
           "a blocking call on the client's event loop would deadlock; use async()");
     }
+    boolean delegatesWakeUp =
+        blockedThreadCount.incrementAndGet() > DIRECT_WAKE_UP_THREAD_COUNT_MAX;
     try {
-      return request.get().join();
+      CompletableFuture<T> future = request.get();
+      return (delegatesWakeUp
+              ? future.whenCompleteAsync((result, error) -> {}, wakeUpThreads)
+              : future)
+          .join();
     } catch (CompletionException e) {
       if (e.getCause() instanceof TwoshapeException cause) {
         cause.fillInStackTrace(); // The caller's stack is more useful than the event loop's.
         throw cause;
       }
       throw e;
+    } finally {
+      blockedThreadCount.decrementAndGet();
     }
+  }
+
+  private static Executor createWakeUpThreads() {
+    ThreadPoolExecutor threads =
+        new ThreadPoolExecutor(
+            WAKE_UP_THREAD_COUNT,
+            WAKE_UP_THREAD_COUNT,
+            1,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory("twoshape-wake-up", true));
+    threads.allowCoreThreadTimeOut(true);
+    return threads;
   }
 
   private void onFatalError(Throwable error) {
