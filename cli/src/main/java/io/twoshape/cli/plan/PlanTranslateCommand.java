@@ -5,7 +5,7 @@ import io.twoshape.cli.rowfile.FileShape;
 import io.twoshape.cli.rowfile.JsonLinesReader;
 import io.twoshape.cli.rowfile.JsonLinesWriter;
 import io.twoshape.cli.rowfile.RowReader;
-import io.twoshape.cli.rowfile.RowReader.RawRow;
+import io.twoshape.cli.rowfile.RowReader.Chunk;
 import io.twoshape.cli.rowfile.RowWriter;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.schema.Shape;
@@ -16,6 +16,7 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
@@ -59,8 +60,16 @@ final class PlanTranslateCommand implements Callable<Integer> {
     RowWriter writer = new JsonLinesWriter(new FileOutputStream(FileDescriptor.out));
     Function<Row, Row> translation = down ? plan::translateDown : plan::translateUp;
     try {
-      for (RawRow row = reader.readNext(); row != null; row = reader.readNext()) {
-        writer.writeRow(row.decode(translation));
+      for (Chunk chunk = reader.readChunk(); chunk != null; chunk = reader.readChunk()) {
+        List<Row> rows = new ArrayList<>();
+        try {
+          chunk.forEachRow((row, _) -> rows.add(translation.apply(row)));
+        } finally {
+          // The rows before a defect are still written.
+          for (Row row : rows) {
+            writer.writeRow(row);
+          }
+        }
         // A person or a coprocess waits for this answer before sending more.
         if (System.in.available() == 0) {
           writer.flush();

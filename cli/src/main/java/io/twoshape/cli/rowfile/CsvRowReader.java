@@ -8,34 +8,30 @@ import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import de.siegmar.fastcsv.reader.FieldModifier;
 import de.siegmar.fastcsv.reader.FieldModifiers;
 import io.twoshape.core.row.ErrorCode;
-import io.twoshape.core.row.Limits;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.schema.Column;
 import io.twoshape.core.schema.Shape;
 import io.twoshape.plan.format.ColumnValues;
 import io.twoshape.plan.input.InvalidInputException;
-import io.twoshape.plan.input.TextFiles;
-import java.io.BufferedReader;
-import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
-import java.util.regex.MatchResult;
+import java.util.function.ObjLongConsumer;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads values separated by commas, semicolons, tabs or bars, under a header of column names. */
 final class CsvRowReader implements RowReader {
-  private static final Pattern SEPARATOR = Pattern.compile("[,;\t|] ?");
+  private static final String SEPARATORS = ",;\t|";
+  private static final Pattern SEPARATOR = Pattern.compile("[" + SEPARATORS + "] ?");
 
   /** Excel's optional first line, such as {@code sep=;}, without the separator that it names. */
   private static final String SEPARATOR_DECLARATION = "sep=";
 
-  private static final int LOOKAHEAD_LENGTH = 4096;
+  /** In FastCSV's messages, which count from the start of a block. */
+  private static final Pattern LINE_NUMBER = Pattern.compile("(?<=line )\\d+");
 
   /** Removes the space after a separator, in a file whose header has such a space. */
   private static final FieldModifier REMOVE_PADDING =
@@ -47,98 +43,95 @@ final class CsvRowReader implements RowReader {
       };
 
   private final String fileName;
-  private final Iterator<CsvRecord> records;
+  private final BlockReader blocks;
+
+  /** With its padding, if it has any. */
+  private final String separator;
 
   /** Null for a header cell without a name, which spreadsheets write for unused columns. */
   private final List<@Nullable Column> columns = new ArrayList<>();
 
   CsvRowReader(String fileName, InputStream input, Shape shape) {
     this.fileName = fileName;
-    BufferedReader text = new BufferedReader(new ReadAheadReader(TextFiles.createReader(input)));
-    String separator = findSeparator(text);
-    FieldModifier modifier = separator.endsWith(" ") ? REMOVE_PADDING : FieldModifiers.NOP;
-    records =
-        CsvReader.builder()
-            .fieldSeparator(separator.charAt(0))
-            .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
-            .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-            .allowUnclosedQuote(false)
-            .trimWhitespacesAroundQuotes(true)
-            .maxBufferSize(Limits.REQUEST_BYTES_MAX)
-            .build(CsvRecordHandler.builder().fieldModifier(modifier).build(), text)
-            .iterator();
-    CsvRecord header = readRecord();
-    if (header != null && header.getField(0).equalsIgnoreCase(SEPARATOR_DECLARATION)) {
-      header = readRecord();
+    blocks = new BlockReader(fileName, input);
+    TextBlock block = readLeadingRecord(SEPARATORS);
+    // No column name contains a separator, so the first one in the header is the file's.
+    Matcher match = SEPARATOR.matcher(block.decodeText());
+    separator = match.find() ? match.group() : ",";
+    List<CsvRecord> header = parseRecords(block);
+    while (header.isEmpty()
+        || header.getFirst().getField(0).equalsIgnoreCase(SEPARATOR_DECLARATION)) {
+      block = readLeadingRecord(separator.substring(0, 1));
+      header = parseRecords(block);
     }
-    if (header == null) {
-      throw new InvalidInputException(fileName, 1, "the file is empty; expected a header");
-    }
-    resolveColumns(shape, header);
+    resolveColumns(shape, header.getFirst(), block.firstLine());
   }
 
   @Override
-  public @Nullable RawRow readNext() {
-    CsvRecord record = readRecord();
-    if (record == null) {
-      return null;
-    }
-    int length = 0;
-    for (int i = 0; i < record.getFieldCount(); i++) {
-      length += record.getField(i).length();
-    }
-    return new RawRow(
-        fileName, record.getStartingLineNumber(), length, () -> decodeRow(record.getFields()));
+  public @Nullable Chunk readChunk() {
+    TextBlock block = blocks.readBlock(BlockReader.RECORD_COUNT_MAX, separator.substring(0, 1));
+    return block == null ? null : action -> decodeRows(block, action);
   }
 
-  /** No column name contains a separator, so the first one in the header is the file's. */
-  private String findSeparator(BufferedReader text) {
-    char[] start = new char[LOOKAHEAD_LENGTH];
-    try {
-      text.mark(LOOKAHEAD_LENGTH);
-      int length = Math.max(0, text.read(start));
-      text.reset();
-      String header =
-          new String(start, 0, length)
-              .lines()
-              .filter(line -> !line.isBlank())
-              .findFirst()
-              .orElse("");
-      return SEPARATOR.matcher(header).results().map(MatchResult::group).findFirst().orElse(",");
-    } catch (IOException e) {
-      throw TextFiles.describeFailure(fileName, e);
-    }
+  /** {@link BlockReader} must agree with this parser on where a record ends. */
+  static CsvReader<CsvRecord> createParser(String text, String separator) {
+    FieldModifier modifier = separator.endsWith(" ") ? REMOVE_PADDING : FieldModifiers.NOP;
+    return CsvReader.builder()
+        .fieldSeparator(separator.charAt(0))
+        .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+        .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+        .allowUnclosedQuote(false)
+        .trimWhitespacesAroundQuotes(true)
+        .build(CsvRecordHandler.builder().fieldModifier(modifier).build(), text);
   }
 
-  /** Returns the next record that has a non-blank cell. */
-  private @Nullable CsvRecord readRecord() {
-    try {
-      while (records.hasNext()) {
-        CsvRecord record = records.next();
-        if (!record.getField(0).isBlank()
-            || !record.getFields().stream().allMatch(String::isBlank)) {
-          return record;
-        }
+  private TextBlock readLeadingRecord(String separators) {
+    TextBlock block;
+    do {
+      block = blocks.readBlock(1, separators);
+      if (block == null) {
+        throw new InvalidInputException(fileName, 1, "the file is empty; expected a header");
       }
-      return null;
-    } catch (UncheckedIOException e) {
-      throw TextFiles.describeFailure(fileName, Objects.requireNonNull(e.getCause()));
+    } while (block.decodeText().isBlank());
+    return block;
+  }
+
+  private void decodeRows(TextBlock block, ObjLongConsumer<Row> action) {
+    for (CsvRecord record : parseRecords(block)) {
+      long line = block.firstLine() - 1 + record.getStartingLineNumber();
+      block.runAtLine(line, () -> action.accept(decodeRow(record.getFields()), line));
+    }
+  }
+
+  /** Returns the records that have a non-blank cell. Their line numbers start at 1. */
+  private List<CsvRecord> parseRecords(TextBlock block) {
+    try {
+      return createParser(block.decodeText(), separator).stream()
+          .filter(
+              record ->
+                  !record.getField(0).isBlank()
+                      || !record.getFields().stream().allMatch(String::isBlank))
+          .toList();
     } catch (CsvParseException e) {
+      String reason =
+          e.getMessage() + (e.getCause() == null ? "" : ": " + e.getCause().getMessage());
       throw new InvalidInputException(
           fileName,
           0,
           "invalid CSV: "
-              + e.getMessage()
-              + (e.getCause() == null ? "" : ": " + e.getCause().getMessage()));
+              + LINE_NUMBER
+                  .matcher(reason)
+                  .replaceAll(
+                      number ->
+                          Long.toString(block.firstLine() - 1 + Long.parseLong(number.group()))));
     }
   }
 
-  private void resolveColumns(Shape shape, CsvRecord header) {
+  private void resolveColumns(Shape shape, CsvRecord header, long line) {
     List<String> names =
         header.getFields().stream()
             .map(name -> name.strip().replace(' ', '_').replace('-', '_'))
             .toList();
-    long line = header.getStartingLineNumber();
     // Checked first, so that the errors below never quote the values of a file without a header.
     String keyName = shape.columns().getFirst().name();
     if (names.stream().noneMatch(keyName::equalsIgnoreCase)) {

@@ -3,24 +3,30 @@ package io.twoshape.cli.rowfile;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.row.Row;
 import io.twoshape.plan.input.InvalidInputException;
-import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Splits a file into rows. Any defect throws {@link InvalidInputException}. */
+/**
+ * Splits a file into chunks of rows, which can be decoded in parallel. Any defect throws {@link
+ * InvalidInputException}.
+ */
 public interface RowReader {
-  /** Returns the next row, or null at the end of the file. */
-  @Nullable RawRow readNext();
+  /** Some consecutive rows that are not decoded yet. */
+  interface Chunk {
+    /**
+     * Passes each row and its line number to {@code action}, and reports a {@link RefusalException}
+     * from it at that line.
+     */
+    void forEachRow(ObjLongConsumer<Row> action);
+  }
 
-  /** A row that is not decoded yet, so that rows can be decoded in parallel. */
-  record RawRow(String fileName, long line, int length, Supplier<Row> decoder) {
-    /** Applies {@code action} to the decoded row, and reports a refusal at this row's line. */
-    public <T> T decode(Function<Row, T> action) {
-      try {
-        return action.apply(decoder.get());
-      } catch (RefusalException e) {
-        throw new InvalidInputException(fileName, line, e.getMessage());
-      }
+  /** Returns the next chunk, or null at the end of the file. */
+  @Nullable Chunk readChunk();
+
+  /** As {@link Chunk#forEachRow} for all remaining chunks. */
+  default void forEachRow(ObjLongConsumer<Row> action) {
+    for (Chunk chunk = readChunk(); chunk != null; chunk = readChunk()) {
+      chunk.forEachRow(action);
     }
   }
 }

@@ -1,16 +1,17 @@
 package io.twoshape.cli.rows;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.twoshape.client.VersionMismatchException;
 import io.twoshape.client.WriteResult;
 import io.twoshape.client.routing.RequestValidator;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.row.Limits;
 import io.twoshape.core.row.Mutation;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -32,7 +33,8 @@ final class BatchWriter {
   private final List<List<Mutation>> buffers;
   private final int[] bufferedBytes;
   private final int batchBytesMax;
-  private final Queue<Request> inFlight = new ArrayDeque<>();
+  private final BlockingQueue<Request> answered = new LinkedBlockingQueue<>();
+  private int inFlightCount;
   private long writtenCount;
   private long skippedCount;
 
@@ -67,8 +69,8 @@ final class BatchWriter {
   /** Sends the partial batches and waits for every answer. */
   void finishWrites() {
     IntStream.range(0, buffers.size()).forEach(this::flushShard);
-    while (!inFlight.isEmpty()) {
-      awaitOldestRequest();
+    while (inFlightCount > 0) {
+      awaitAnyRequest();
     }
   }
 
@@ -89,14 +91,18 @@ final class BatchWriter {
   }
 
   private void sendBatch(List<Mutation> mutations) {
-    if (inFlight.size() == IN_FLIGHT_COUNT_MAX) {
-      awaitOldestRequest();
+    if (inFlightCount == IN_FLIGHT_COUNT_MAX) {
+      awaitAnyRequest();
     }
-    inFlight.add(new Request(mutations, sender.apply(mutations)));
+    Request request = new Request(mutations, sender.apply(mutations));
+    inFlightCount++;
+    var _ = request.result().whenComplete((_, _) -> answered.add(request));
   }
 
-  private void awaitOldestRequest() {
-    Request request = inFlight.remove();
+  /** Waiting for the oldest request would let one slow node drain the others' queues. */
+  private void awaitAnyRequest() {
+    Request request = Uninterruptibles.takeUninterruptibly(answered);
+    inFlightCount--;
     try {
       ClusterConnection.awaitResult(request.result());
       writtenCount += request.mutations().size();

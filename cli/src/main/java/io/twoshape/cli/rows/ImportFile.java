@@ -2,11 +2,10 @@ package io.twoshape.cli.rows;
 
 import com.google.common.collect.Iterators;
 import com.google.common.hash.Hashing;
-import com.google.common.primitives.Longs;
 import io.twoshape.cli.rowfile.FileShape;
 import io.twoshape.cli.rowfile.RowFormat;
 import io.twoshape.cli.rowfile.RowReader;
-import io.twoshape.cli.rowfile.RowReader.RawRow;
+import io.twoshape.cli.rowfile.RowReader.Chunk;
 import io.twoshape.client.ReadResult;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.RefusalException;
@@ -23,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -34,7 +34,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.LongStream;
 
 /**
  * A file of rows in one shape. It is read twice, so that a defect anywhere is found before the
@@ -43,8 +43,7 @@ import org.jspecify.annotations.Nullable;
  * @param name the file's name in error messages
  */
 record ImportFile(String name, Path path, RowFormat format, Table table, Shape shape) {
-  private static final int CHUNK_ROW_COUNT_MAX = 1024;
-  private static final int CHUNK_LENGTH_MAX = 1 << 20;
+  private static final int HASH_PARTITION_COUNT = 16;
 
   private record Entry(long line, Mutation mutation) {}
 
@@ -62,21 +61,23 @@ record ImportFile(String name, Path path, RowFormat format, Table table, Shape s
         };
     Queue<long[]> keyHashes = new ConcurrentLinkedQueue<>();
     processChunks(
+        WorkQueue.LOCAL_WORKER_COUNT,
         chunks ->
             chunks.forEachRemaining(
                 rows -> {
                   List<Entry> chunk = decodeChunk(rows, check);
-                  keyHashes.add(chunk.stream().mapToLong(ImportFile::hashKey).toArray());
+                  keyHashes.add(
+                      chunk.stream().mapToLong(entry -> hashKey(entry.mutation().key())).toArray());
                   validateReplacements(chunk, mapper, liveRows);
                 }));
-    long[] hashes = Longs.concat(keyHashes.toArray(long[][]::new));
-    requireDistinctKeys(hashes);
-    return hashes.length;
+    requireDistinctKeys(keyHashes);
+    return keyHashes.stream().mapToLong(hashes -> hashes.length).sum();
   }
 
   /** Runs {@code worker} on several threads, each with its share of the file's chunks. */
   void processMutations(Consumer<Iterator<List<Mutation>>> worker) {
     processChunks(
+        WorkQueue.WORKER_COUNT,
         chunks ->
             worker.accept(
                 Iterators.transform(
@@ -107,41 +108,56 @@ record ImportFile(String name, Path path, RowFormat format, Table table, Shape s
   }
 
   /** Keeps 8 bytes per row, and reads the file again only if two keys have the same hash. */
-  private void requireDistinctKeys(long[] hashes) {
-    Arrays.sort(hashes);
+  private void requireDistinctKeys(Collection<long[]> keyHashes) {
     long[] repeated =
-        IntStream.range(1, hashes.length)
-            .filter(i -> hashes[i] == hashes[i - 1])
-            .mapToLong(i -> hashes[i])
+        LongStream.range(0, HASH_PARTITION_COUNT)
+            .parallel()
+            .flatMap(partition -> findRepeatedHashes(keyHashes, partition))
+            .sorted()
             .toArray();
     if (repeated.length == 0) {
       return;
     }
     Map<String, Long> firstLines = new HashMap<>();
     readFile(
-        reader -> {
-          for (RawRow row = reader.readNext(); row != null; row = reader.readNext()) {
-            Entry entry = decodeRow(row, _ -> {});
-            Long firstLine =
-                Arrays.binarySearch(repeated, hashKey(entry)) < 0
-                    ? null
-                    : firstLines.putIfAbsent(entry.mutation().key(), entry.line());
-            if (firstLine != null) {
-              throw new InvalidInputException(
-                  name,
-                  entry.line(),
-                  "duplicate key: line "
-                      + firstLine
-                      + " has the same '"
-                      + table.key().name()
-                      + "'");
-            }
-          }
-        });
+        reader ->
+            reader.forEachRow(
+                (fileRow, line) -> {
+                  String key = createFileShape().toMutation(fileRow).key();
+                  Long firstLine =
+                      Arrays.binarySearch(repeated, hashKey(key)) < 0
+                          ? null
+                          : firstLines.putIfAbsent(key, line);
+                  if (firstLine != null) {
+                    throw new InvalidInputException(
+                        name,
+                        line,
+                        "duplicate key: line "
+                            + firstLine
+                            + " has the same '"
+                            + table.key().name()
+                            + "'");
+                  }
+                }));
   }
 
-  private void processChunks(Consumer<Iterator<List<RawRow>>> worker) {
-    readFile(reader -> WorkQueue.<List<RawRow>>processItems(() -> readChunk(reader), worker));
+  private static LongStream findRepeatedHashes(Collection<long[]> keyHashes, long partition) {
+    LongStream.Builder selected = LongStream.builder();
+    for (long[] hashes : keyHashes) {
+      for (long hash : hashes) {
+        if ((hash & (HASH_PARTITION_COUNT - 1)) == partition) {
+          selected.add(hash);
+        }
+      }
+    }
+    long[] sorted = selected.build().sorted().toArray();
+    return IntStream.range(1, sorted.length)
+        .filter(i -> sorted[i] == sorted[i - 1])
+        .mapToLong(i -> sorted[i]);
+  }
+
+  private void processChunks(int workerCount, Consumer<Iterator<Chunk>> worker) {
+    readFile(reader -> WorkQueue.<Chunk>processItems(workerCount, reader::readChunk, worker));
   }
 
   private void readFile(Consumer<RowReader> action) {
@@ -156,36 +172,19 @@ record ImportFile(String name, Path path, RowFormat format, Table table, Shape s
     return new FileShape(table.key(), shape, true);
   }
 
-  private static @Nullable List<RawRow> readChunk(RowReader reader) {
-    List<RawRow> rows = new ArrayList<>();
-    int length = 0;
-    while (rows.size() < CHUNK_ROW_COUNT_MAX && length < CHUNK_LENGTH_MAX) {
-      RawRow row = reader.readNext();
-      if (row == null) {
-        break;
-      }
-      rows.add(row);
-      length += row.length();
-    }
-    return rows.isEmpty() ? null : rows;
-  }
-
-  private List<Entry> decodeChunk(List<RawRow> rows, Consumer<Mutation> check) {
-    return rows.stream().map(row -> decodeRow(row, check)).toList();
-  }
-
-  private Entry decodeRow(RawRow row, Consumer<Mutation> check) {
-    return row.decode(
-        fileRow -> {
-          Mutation mutation = createFileShape().toMutation(fileRow);
+  private List<Entry> decodeChunk(Chunk chunk, Consumer<Mutation> check) {
+    FileShape fileShape = createFileShape();
+    List<Entry> entries = new ArrayList<>();
+    chunk.forEachRow(
+        (fileRow, line) -> {
+          Mutation mutation = fileShape.toMutation(fileRow);
           check.accept(mutation);
-          return new Entry(row.line(), mutation);
+          entries.add(new Entry(line, mutation));
         });
+    return entries;
   }
 
-  private static long hashKey(Entry entry) {
-    return Hashing.farmHashFingerprint64()
-        .hashString(entry.mutation().key(), StandardCharsets.UTF_8)
-        .asLong();
+  private static long hashKey(String key) {
+    return Hashing.farmHashFingerprint64().hashString(key, StandardCharsets.UTF_8).asLong();
   }
 }

@@ -17,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  * through every stage, so its rows stay in one core's cache; see journal/bulk-commands.md.
  */
 final class WorkQueue<T> {
+  /** For work that does not wait for the cluster. */
+  static final int LOCAL_WORKER_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors() * 3 / 4, 2, 16);
+
   static final int WORKER_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
 
   private final Supplier<@Nullable T> source;
@@ -35,10 +39,15 @@ final class WorkQueue<T> {
    * @param source returns null at its end; called by one thread at a time
    */
   static <T> void processItems(Supplier<@Nullable T> source, Consumer<Iterator<T>> worker) {
+    processItems(WORKER_COUNT, source, worker);
+  }
+
+  static <T> void processItems(
+      int workerCount, Supplier<@Nullable T> source, Consumer<Iterator<T>> worker) {
     WorkQueue<T> queue = new WorkQueue<T>(source);
-    try (ExecutorService threads = Executors.newFixedThreadPool(WORKER_COUNT)) {
+    try (ExecutorService threads = Executors.newFixedThreadPool(workerCount)) {
       Stream.generate(() -> CompletableFuture.runAsync(() -> queue.runWorker(worker), threads))
-          .limit(WORKER_COUNT)
+          .limit(workerCount)
           .toList()
           .forEach(ClusterConnection::awaitResult);
     }

@@ -13,11 +13,9 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.function.Function;
-import java.util.stream.Stream;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
@@ -148,6 +146,19 @@ class RowFormatTest {
         .hasMessageNotContaining("secret");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 512, 2000})
+  void errorInAnyChunkNamesTheLineOfTheFile(int rowCount) {
+    String csv = "id,count\n" + "\"a\r\nb\",1\r\n".repeat(rowCount);
+    int line = 2 + 2 * rowCount;
+    assertThatThrownBy(() -> readRows(RowFormat.CSV, csv + "k,x"))
+        .hasMessageStartingWith("f:" + line + ":");
+    assertThatThrownBy(() -> readRows(RowFormat.CSV, csv + "\"k"))
+        .hasMessageContaining("starting at line " + line + ")");
+    assertThatThrownBy(() -> readRows(RowFormat.JSONL, "\n" + "{}\n\n".repeat(rowCount) + "{"))
+        .hasMessageStartingWith("f:" + line + ":");
+  }
+
   @Test
   void refusesAnOversizedLine() {
     for (RowFormat format : RowFormat.values()) {
@@ -171,9 +182,8 @@ class RowFormatTest {
     RowReader reader =
         format.createReader(
             "f", new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)), SHAPE);
-    return Stream.generate(reader::readNext)
-        .takeWhile(Objects::nonNull)
-        .map(row -> row.decode(Function.identity()))
-        .toList();
+    List<Row> rows = new ArrayList<>();
+    reader.forEachRow((row, _) -> rows.add(row));
+    return rows;
   }
 }
