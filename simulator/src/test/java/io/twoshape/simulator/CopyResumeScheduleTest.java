@@ -36,7 +36,7 @@ class CopyResumeScheduleTest extends ScriptedCluster {
           .toList();
   private static final long SHARD_BYTES = (long) KEYS.size() * VALUE_BYTES;
 
-  private enum Fault {
+  enum Fault {
     SHORT_LINK_CUT,
     LONG_LINK_CUT,
     PRIMARY_LEADER_PAUSE,
