@@ -55,10 +55,10 @@ final class SegmentStore {
                 }));
   }
 
-  /** Marks the existing segments for deletion instead of reuse. */
+  /** Marks the existing segments for erasure. */
   void expireSegments() {
     expiryEnd = segments.getLast().sequence() + 1;
-    spareFiles.discardFiles();
+    spareFiles.eraseFiles();
   }
 
   /** Returns the sequence after the last expired segment. */
@@ -77,15 +77,15 @@ final class SegmentStore {
 
   private void removeOldestFile() {
     int sequence = removedSequences.element();
-    boolean reusable = sequence >= expiryEnd;
+    boolean expired = sequence < expiryEnd;
     long startNanos = loop.nanoTime();
     spareFiles.removeSegment(
         Segment.formatFileName(sequence),
-        reusable,
+        expired,
         () -> {
           finishTask();
-          // Expiry deletes many files at once, and each deletion can delay the log's fsync.
-          long pauseNanos = reusable ? 0 : EXPIRY_PAUSE_FACTOR * (loop.nanoTime() - startNanos);
+          // Expiry overwrites many files, and each can delay the log's fsync.
+          long pauseNanos = expired ? EXPIRY_PAUSE_FACTOR * (loop.nanoTime() - startNanos) : 0;
           loop.schedule(
               Duration.ofNanos(Math.min(pauseNanos, PAUSE_NANOS_MAX)), this::finishRemoval);
         });

@@ -3,7 +3,6 @@ package io.twoshape.raft.log;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.EventLoop;
 import java.util.ArrayDeque;
-import java.util.Optional;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +20,11 @@ final class SpareFiles {
   private final EventLoop loop;
   private final Disk disk;
   private final int segmentBytes;
-  private final Queue<String> readyNames = new ArrayDeque<>();
+  private final Queue<String> zeroedNames = new ArrayDeque<>();
+  private final Queue<String> recycledNames = new ArrayDeque<>();
   private int pendingCount;
   private long nextNumber;
-  private int discardCount;
+  private int erasureCount;
 
   SpareFiles(EventLoop loop, Disk disk, int segmentBytes) {
     this.loop = loop;
@@ -34,74 +34,91 @@ final class SpareFiles {
   }
 
   boolean hasReadyFile() {
-    return !readyNames.isEmpty();
+    return countReadyFiles() > 0;
   }
 
   @Nullable String takeFile() {
-    return readyNames.poll();
+    return recycledNames.isEmpty() ? zeroedNames.poll() : recycledNames.poll();
   }
 
   /** Starts writing a spare file unless one is ready or in preparation. */
   void prepareFile() {
-    if (readyNames.size() + pendingCount == 0) {
-      String name = FILE_PREFIX + nextNumber++;
-      pendingCount++;
-      loop.offload(
-          EventLoop.Pool.STORAGE,
-          () -> writeZeros(name),
-          spareName -> {
-            pendingCount--;
-            readyNames.add(spareName);
-          });
+    if (countReadyFiles() + pendingCount == 0) {
+      addZeroedFile(FILE_PREFIX + nextNumber++, () -> {});
     }
   }
 
-  /** Durably removes a segment's file from the log, keeping it as a spare if one is needed. */
-  void removeSegment(String segmentName, boolean reusable, Runnable onRemoved) {
-    int discardCountAtStart = discardCount;
-    String name = reusable && readyNames.size() < COUNT_MAX ? FILE_PREFIX + nextNumber++ : null;
+  /**
+   * Durably removes a segment's file from the log, keeping it as a spare if one is needed. A full
+   * {@code expired} one is overwritten and always kept: the log will need as many again, and
+   * freeing their blocks would delay its fsync (journal/purge-by-deletion.md).
+   */
+  void removeSegment(String segmentName, boolean expired, Runnable onRemoved) {
+    int erasureCountAtStart = erasureCount;
+    boolean needed = countReadyFiles() < COUNT_MAX;
+    String name = FILE_PREFIX + nextNumber++;
     pendingCount++;
     loop.offload(
         EventLoop.Pool.STORAGE,
         () -> {
-          if (name == null) {
-            disk.delete(segmentName);
-          } else {
+          boolean kept = expired ? isFull(segmentName) : needed;
+          if (kept) {
             disk.rename(segmentName, name);
+          } else {
+            disk.delete(segmentName);
           }
           disk.syncDirectory();
-          return Optional.ofNullable(name);
+          return kept;
         },
-        spareName -> {
+        kept -> {
           pendingCount--;
-          spareName.ifPresent(
-              discardCount == discardCountAtStart ? readyNames::add : this::deleteFile);
-          onRemoved.run();
+          if (!kept) {
+            onRemoved.run();
+          } else if (expired || erasureCount != erasureCountAtStart) {
+            addZeroedFile(name, onRemoved);
+          } else {
+            recycledNames.add(name);
+            onRemoved.run();
+          }
         });
   }
 
-  /** Deletes the spare files, since a former segment still holds its records. */
-  void discardFiles() {
-    discardCount++;
-    readyNames.forEach(this::deleteFile);
-    readyNames.clear();
+  /** Overwrites the recycled files, since they still hold their records. */
+  void eraseFiles() {
+    erasureCount++;
+    recycledNames.forEach(name -> addZeroedFile(name, () -> {}));
+    recycledNames.clear();
   }
 
-  private void deleteFile(String name) {
+  private int countReadyFiles() {
+    return zeroedNames.size() + recycledNames.size();
+  }
+
+  private boolean isFull(String name) {
+    try (Disk.File file = disk.open(name)) {
+      return file.size() >= segmentBytes;
+    }
+  }
+
+  private void addZeroedFile(String name, Runnable onAdded) {
+    pendingCount++;
     loop.offload(
         EventLoop.Pool.STORAGE,
-        () -> {
-          disk.delete(name);
-          return name;
-        },
-        _ -> {});
+        () -> writeZeros(name),
+        _ -> {
+          pendingCount--;
+          zeroedNames.add(name);
+          onAdded.run();
+        });
   }
 
   private String writeZeros(String name) {
     byte[] zeros = new byte[Math.min(segmentBytes, PREWRITE_STEP_BYTES)];
     try (Disk.File file = disk.open(name)) {
-      for (int offset = 0; offset < segmentBytes; offset += zeros.length) {
-        file.write(offset, zeros, 0, zeros.length);
+      // A segment's last batch extends it beyond segmentBytes.
+      long size = Math.max(segmentBytes, file.size());
+      for (long offset = 0; offset < size; offset += zeros.length) {
+        file.write(offset, zeros, 0, (int) Math.min(zeros.length, size - offset));
         file.sync();
       }
     }
