@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A suffix of one group's log, in a ring buffer. */
 final class EntryCache {
-  private @Nullable Entry[] ring = new Entry[16];
+  // The first growth discards compiled code, so the burst after a switch should not cause it.
+  private @Nullable Entry[] ring = new Entry[256];
   private long firstIndex = 1;
   private long endIndex = 1;
 

@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 
 /**
  * One migration of a {@link RehearsalCluster}, on its own loop. It has no reference to the real
@@ -16,8 +15,6 @@ import java.util.stream.IntStream;
  */
 final class Rehearsal {
   static final String THREAD_NAME = "rehearsal";
-
-  private static final int CLIENT_COUNT = 16;
 
   private Rehearsal() {}
 
@@ -41,13 +38,7 @@ final class Rehearsal {
           () -> {
             RehearsalTable table = new RehearsalTable();
             cluster.startNodes(table.parseSchema(), link);
-            RehearsalWorkload workload =
-                new RehearsalWorkload(
-                    loop,
-                    IntStream.range(0, CLIENT_COUNT)
-                        .mapToObj(index -> cluster.createRouter("client-" + index))
-                        .toList(),
-                    table);
+            RehearsalWorkload workload = new RehearsalWorkload(loop, cluster::createRouter, table);
             new RehearsalOperator(loop, cluster.getControlNodes(), workload, finalStatus::complete)
                 .startMigration(table.formatPlan(), requestCount);
           });

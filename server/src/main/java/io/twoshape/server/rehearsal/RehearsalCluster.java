@@ -85,11 +85,14 @@ final class RehearsalCluster {
         });
   }
 
-  RequestRouter createRouter(String clientName) {
+  RequestRouter createRouter(int clientIndex) {
     return new RequestRouter(
         loop,
         NettyNetwork.createClient(
-            loop, credentials.toClientCredentials(Peer.Role.APP), clientName, Site.A),
+            loop,
+            credentials.toClientCredentials(Peer.Role.APP),
+            "client-" + clientIndex,
+            clientIndex % 4 == 3 ? null : Site.A),
         List.copyOf(networks.keySet()),
         RouterSettings.DEFAULT);
   }

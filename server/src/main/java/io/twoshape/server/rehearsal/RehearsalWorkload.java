@@ -10,7 +10,9 @@ import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.rpc.message.Operation;
 import io.twoshape.rpc.message.Result;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 
 /**
@@ -24,10 +26,15 @@ final class RehearsalWorkload {
   private static final Duration BURST_DELAY = Duration.ofMillis(1);
 
   private static final int WRITE_PERCENT = 50;
+  private static final int CLIENTS_PER_STEP = 2;
+
+  /** A large reply takes the same buffer paths as the burst of replies after a switch. */
+  private static final int SCAN_ROW_COUNT = 1000;
 
   private final EventLoop loop;
   private final RandomGenerator random;
-  private final List<RequestRouter> routers;
+  private final IntFunction<RequestRouter> routerFactory;
+  private final List<RequestRouter> routers = new ArrayList<>();
   private final RehearsalTable table;
   private int outstandingCount;
   private int keyCount;
@@ -35,16 +42,21 @@ final class RehearsalWorkload {
   private int stepRequestCount;
   private long lastSealNumber;
 
-  RehearsalWorkload(EventLoop loop, List<RequestRouter> routers, RehearsalTable table) {
+  RehearsalWorkload(
+      EventLoop loop, IntFunction<RequestRouter> routerFactory, RehearsalTable table) {
     this.loop = loop;
     this.random = loop.getRandom();
-    this.routers = routers;
+    this.routerFactory = routerFactory;
     this.table = table;
     loop.scheduleRepeating(BURST_DELAY, this::sendBurstIfSealed);
   }
 
   /** Sends bursts until {@code requestCount} more requests have ended without a refusal. */
   void startRequests(int requestCount) {
+    // The compiler must see a client's first request after it has begun to profile that code.
+    for (int index = 0; index < CLIENTS_PER_STEP; index++) {
+      routers.add(routerFactory.apply(routers.size()));
+    }
     stepRequestCount = requestCount;
     unservedCount = requestCount;
     sendBurst();
@@ -91,7 +103,7 @@ final class RehearsalWorkload {
           RehearsalTable.NAME,
           null,
           0,
-          new Operation.Scan("", 1, false),
+          new Operation.Scan("", SCAN_ROW_COUNT, false),
           CallOptions.DEFAULT,
           this::onOutcome);
     } else {
