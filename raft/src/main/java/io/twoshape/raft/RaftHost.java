@@ -31,7 +31,7 @@ public interface RaftHost {
   boolean isOverloaded();
 
   /**
-   * Deletes the log files written so far, as soon as every group has checkpointed past them. The
+   * Erases the log files written so far, as soon as every group has checkpointed past them. The
    * request is durable before any later checkpoint or snapshot, and a restart continues it.
    */
   void eraseLogHistory();

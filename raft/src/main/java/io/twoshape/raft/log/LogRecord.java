@@ -28,7 +28,7 @@ sealed interface LogRecord {
   @Tag(4)
   record RelocationStarted(int groupId, int entryCount) implements GroupRecord {}
 
-  /** Expires its own segment and all earlier ones, which are deleted before it. */
+  /** Expires its own segment and all earlier ones, which are erased before it. */
   @Tag(5)
   record SegmentsExpired() implements LogRecord {}
 }

@@ -125,7 +125,7 @@ final class WriteAheadLog {
     return segmentStore;
   }
 
-  /** Marks every segment for deletion, and logs that. */
+  /** Marks every segment for erasure, and logs that. */
   void expireSegments() {
     expiryLocation = append(new LogRecord.SegmentsExpired());
     segmentStore.expireSegments();

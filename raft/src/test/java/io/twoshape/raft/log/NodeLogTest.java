@@ -1,5 +1,6 @@
 package io.twoshape.raft.log;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -159,6 +160,29 @@ class NodeLogTest {
     runTruncation(checkpoint);
 
     assertThat(disk.listFiles()).doesNotContainAnyElementsOf(expiredFiles);
+  }
+
+  @Test
+  void erasureOverwritesFullSegmentsAndReusesThem() {
+    restart();
+    for (int index = 1; index <= 10; index++) {
+      log.storeEntry(index, new Entry(1, "purged value".repeat(30).getBytes(UTF_8), null));
+      world.runFor(Duration.ofMillis(10));
+    }
+    assertThat(disk.listFilesContaining("purged value")).hasSize(10);
+
+    nodeLog.eraseHistory();
+    runTruncation(log.getSummary(log.getLastIndex()));
+
+    assertThat(disk.listFilesContaining("purged value")).isEmpty();
+    int fileCount = disk.listFiles().size();
+    assertThat(fileCount).isGreaterThanOrEqualTo(10);
+    for (int i = 0; i < 5; i++) {
+      appendEntries(10);
+    }
+    assertThat(disk.listFiles()).hasSize(fileCount);
+    restart();
+    assertThat(log.getLastIndex()).isEqualTo(60);
   }
 
   private void runTruncation(LogSummary checkpoint) {
