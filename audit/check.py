@@ -2,6 +2,7 @@
 """Checks a history recorded by run.py. The exit status is 1 if it has a violation."""
 
 import argparse
+import itertools
 import json
 import math
 import sys
@@ -12,6 +13,7 @@ from cluster import MEMORY_MIB, NO_REPLY
 from rows import check_row
 
 PAUSE_SECONDS_MAX = 2
+DEFAULT_SWITCH_INTERVAL_MS = 2000
 UNKNOWN_STATUSES = (NO_REPLY, 504)
 RETRYABLE_STATUSES = (*UNKNOWN_STATUSES, 503)
 FINAL_STATUSES = (200, 404, 412)
@@ -39,7 +41,12 @@ class Checker:
         self.faults, self.scans = by_type["fault"], by_type["scan"]
         self.file_searches, self.memory_samples = by_type["v1_files"], by_type["memory"]
         self.final_status = by_type["row_count"][0]
-        self.epochs = {epoch["number"]: epoch for epoch in by_type["epochs"][0]["epochs"]}
+        self.copy = by_type["copy"][0]
+        interval_ms = by_type["settings"][0]["switch_interval_ms"]
+        self.switch_interval_ms = DEFAULT_SWITCH_INTERVAL_MS if interval_ms is None else interval_ms
+        # An epoch can have several entries, and the first has the time of its creation.
+        self.epochs = {epoch["number"]: epoch for epoch in reversed(by_type["epochs"][0]["epochs"])}
+        self.seals = sorted(number for number, epoch in self.epochs.items() if epoch["sealed"])
         self.discard_epoch = next(previous["epoch"] + 1 for previous, command
                                   in zip(self.commands, self.commands[1:])
                                   if command["name"] == "discard")
@@ -48,6 +55,7 @@ class Checker:
         self.observations = list(self.find_observations())
         self.writes = list(self.find_applied_writes())
         self.switch_write_seconds = []
+        self.unbounded_write_seconds = []
 
     def find_answers(self, statuses):
         """Yields each write's first answer with such a status, starting at its first attempt."""
@@ -149,19 +157,38 @@ class Checker:
                 yield "wrong_status", attempt
 
     def check_pauses(self):
-        """Skips writes during cuts between nodes, and those sent to a node that had a fault."""
+        """Skips writes during cuts between nodes, and those sent to a node that had a fault.
+
+        Below the default switch_interval_ms, a write that overlaps several switches has no bound.
+        """
         faults = [fault for fault in self.faults if fault["name"] != "cut_clients"]
         switches = [command for command in self.commands if command["is_switch"]]
         for write in self.find_answers(FINAL_STATUSES):
-            if not any(is_overlapping(write, switch) for switch in switches):
+            switch_count = sum(is_overlapping(write, switch) for switch in switches)
+            if not switch_count:
                 continue
             node_ids = [attempt["node_id"] for attempt in self.attempts_by_write[write["write_id"]]
                         if attempt["end"] <= write["end"]]
-            if not any(is_overlapping(write, fault) and fault.get("node_id") in (None, *node_ids)
-                       for fault in faults):
-                self.switch_write_seconds.append(write["end"] - write["start"])
-                if self.switch_write_seconds[-1] > PAUSE_SECONDS_MAX:
+            if any(is_overlapping(write, fault) and fault.get("node_id") in (None, *node_ids)
+                   for fault in faults):
+                continue
+            seconds = write["end"] - write["start"]
+            if switch_count > 1 and self.switch_interval_ms < DEFAULT_SWITCH_INTERVAL_MS:
+                self.unbounded_write_seconds.append(seconds)
+            else:
+                self.switch_write_seconds.append(seconds)
+                if seconds > PAUSE_SECONDS_MAX:
                     yield "long_pause", write
+
+    def check_switch_intervals(self):
+        for previous, seal in itertools.pairwise(self.seals):
+            interval_ms = self.epochs[seal]["time_millis"] - self.epochs[previous + 1]["time_millis"]
+            if interval_ms < self.switch_interval_ms:
+                yield "short_switch_interval", {**self.epochs[seal], "interval_ms": interval_ms}
+
+    def check_copy(self):
+        if not self.copy["resumed_count"]:
+            yield "unresumed_copy", self.copy
 
     def check_scans(self):
         for scan in self.scans:
@@ -190,10 +217,10 @@ class Checker:
     def find_violations(self):
         return [*self.check_rows(), *self.check_retries(), *self.check_epochs(),
                 *self.check_statuses(), *self.check_pauses(), *self.check_scans(),
-                *self.check_purge(), *self.check_row_count(), *self.check_memory()]
+                *self.check_purge(), *self.check_row_count(), *self.check_memory(),
+                *self.check_switch_intervals(), *self.check_copy()]
 
     def summarize_coverage(self):
-        seals = [number for number, epoch in self.epochs.items() if epoch["sealed"]]
         return {
             "requests by status": Counter(attempt["status"] for attempt in self.attempts),
             "applied writes by phase": Counter(
@@ -203,6 +230,8 @@ class Checker:
             "writes sent more than once": sum(
                 len(attempts) > 1 for attempts in self.attempts_by_write.values()),
             "faults": Counter(fault["name"] for fault in self.faults),
+            "transfers of the first site copy": {
+                name: self.copy[name] for name in ("started_count", "resumed_count")},
             "unpurged stores at each kill during the purge": [
                 fault["unpurged_store_count"] for fault in self.faults
                 if fault["name"] == "kill_during_purge"],
@@ -213,9 +242,11 @@ class Checker:
                 sample["mapped_file_count"] for sample in self.memory_samples),
             "switches": Counter("aborted" if self.epochs[number - 1]["primary_site"]
                                 == self.epochs[number + 1]["primary_site"] else "completed"
-                                for number in seals),
+                                for number in self.seals),
             "writes checked for the pause": len(self.switch_write_seconds),
-            "slowest of those, seconds": round(max(self.switch_write_seconds), 3)}
+            "slowest of those, seconds": round(max(self.switch_write_seconds), 3),
+            "writes without a bound, in several switches": len(self.unbounded_write_seconds),
+            "slowest without a bound, seconds": round(max(self.unbounded_write_seconds, default=0), 3)}
 
 
 def read_history(path):

@@ -44,10 +44,12 @@ class Cluster:
         self.directory = directory
         self.control_leader_id = 1
 
-    def start_cluster(self, shard_count, jvm_options):
+    def start_cluster(self, shard_count, settings):
         self.run_cli("cluster", "start", "--shards", shard_count, "--nodes-per-site", 4,
                      "--link-rtt", f"{ROUND_TRIP_MICROS // 1000}ms",
-                     "--set", f"memory_mib={MEMORY_MIB}", "--set", f"jvm_options={jvm_options}")
+                     "--set", f"memory_mib={MEMORY_MIB}",
+                     *(f"--set={name}={value}" for name, value in settings.items()
+                       if value is not None))
         self.nodes = self.read_nodes()
         self.app_token = (self.directory / "app.token").read_text().strip()
         self.operator_token = (self.directory / "operator.token").read_text().strip()
@@ -88,6 +90,15 @@ class Cluster:
         return {name.split(".")[0]
                 for name in os.listdir(Path(self.nodes[node_id]["data_directory"], "rows"))
                 if name.endswith(".companion.run")}
+
+    def list_copying_shards(self):
+        """Returns the status of each primary shard whose site copy has not ended."""
+        statuses = (shard.get("status") for shard in self.get_status()["shards"])
+        return [status for status in statuses
+                if status and status["replication"]["state"] in ("CONNECTING", "COPYING")]
+
+    def count_log_messages(self, text):
+        return sum(path.read_text().count(text) for path in self.directory.glob("logs/*.log"))
 
     def measure_memory(self, node_id):
         """Returns the node's peak resident memory and mapped row files, or None if it is down."""

@@ -6,12 +6,18 @@ import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 from cluster import ROUND_TRIP_MICROS, wait_until
 from workload import HOT_KEYS, Client
 
 # In a cut, these ids stand for a site's clients, which include its nodes' HTTP gateways.
 CLIENT_IDS = (-1, -2)
+COPY_BITS_PER_SECOND = 16_000_000
+# Compressed. A copy with less progress is resumed from its first key.
+COPY_PROGRESS_BYTES = 6_500_000
+# Longer than a transfer's timeout of 5 s.
+COPY_CUT_SECONDS = 6
 
 
 class FaultInjector:
@@ -19,6 +25,7 @@ class FaultInjector:
         self.cluster = cluster
         self.recorder = recorder
         self.sealed = threading.Event()
+        self.link_bits_per_second = 0
         self.cuts_by_node = {node_id: {} for node_id in cluster.find_node_ids()}
         self.cut_locks = {node_id: threading.Lock() for node_id in cluster.find_node_ids()}
 
@@ -94,10 +101,55 @@ class FaultInjector:
         """Replaces one fault's (source ids, target ids) pairs. The timeout exceeds any freeze."""
         with self.cut_locks[node_id]:
             self.cuts_by_node[node_id][fault_name] = cuts
-            body = {"round_trip_micros": ROUND_TRIP_MICROS, "cuts": [
-                {"from_node_ids": source, "to_node_ids": target}
-                for pairs in self.cuts_by_node[node_id].values() for source, target in pairs]}
+            all_cuts = [{"from_node_ids": source, "to_node_ids": target}
+                        for pairs in self.cuts_by_node[node_id].values() for source, target in pairs]
+            body = {"round_trip_micros": ROUND_TRIP_MICROS, "cuts": all_cuts,
+                    "replication_bits_per_second": self.link_bits_per_second}
             return self.cluster.call_node(node_id, "PUT", "/v1/link-conditions", body, 30)[0]
+
+    def limit_link(self, bits_per_second):
+        self.link_bits_per_second = bits_per_second
+        for node_id in self.cluster.find_node_ids():
+            self.set_cuts(node_id, "limit_link", [])
+
+    def kill_copying_leader(self, site, shard_index):
+        node_id = wait_until(
+            lambda: next((shard["status"]["leader_id"]
+                          for shard in self.cluster.get_status()["shards"] if shard.get("status")
+                          and (shard["site"], shard["shard"]) == (site, shard_index)), None),
+            f"leader of shard {shard_index} at site {site}")
+        start = time.monotonic()
+        self.kill_node(node_id)
+        self.cluster.wait_until_ready(node_id)
+        self.recorder.append_record("fault", start, name="kill_copying_leader", node_id=node_id)
+
+    def interrupt_copy(self, start_copy):
+        """Slows a site copy, and then kills a leader at each site and cuts the link, in any order."""
+        def find_advanced_copies():
+            statuses = self.cluster.list_copying_shards()
+            return all(status["replication"]["copied_bytes"] > COPY_PROGRESS_BYTES
+                       for status in statuses) and statuses
+
+        self.limit_link(COPY_BITS_PER_SECOND)
+        start = time.monotonic()
+        start_copy()
+        statuses = wait_until(find_advanced_copies, f"{COPY_PROGRESS_BYTES} bytes of each copy")
+        sides = [self.cluster.find_node_ids(site=site) for site in "ab"]
+        faults = [partial(self.kill_copying_leader, site, random.choice(statuses)["shard"])
+                  for site in "ab"]
+        faults.append(partial(self.cut_links, "cut_sites", sides, COPY_CUT_SECONDS))
+        with ThreadPoolExecutor(len(faults)) as executor:
+            futures = []
+            for fault in random.sample(faults, len(faults)):
+                futures.append(executor.submit(fault))
+                time.sleep(random.uniform(0.5, 2))
+            for future in futures:
+                future.result()
+        self.limit_link(0)
+        wait_until(lambda: not self.cluster.list_copying_shards(), "end of the copy")
+        self.recorder.append_record(
+            "copy", start, started_count=self.cluster.count_log_messages("copying shard"),
+            resumed_count=self.cluster.count_log_messages("resuming the copy"))
 
     def read_from_deposed_leader(self, node_id):
         """Resumes an isolated, frozen node with queued reads that follow its successors' writes."""

@@ -124,10 +124,22 @@ class Planter:
         return "wrong_status"
 
     def plant_long_pause(self):
-        switch = [command for command in self.checker.commands if command["is_switch"]][-3]
-        write = next(write for write in self.writes if write["end"] > switch["start"])
-        write.update(start=write["end"] - 2.1, node_id=0)  # No fault names node 0.
+        """Adds a switch after the end of the history, so that the write overlaps nothing else."""
+        start = max(record["end"] for record in self.records) + 1
+        self.records.append({**self.checker.commands[-1], "start": start, "end": start + 1,
+                             "is_switch": True})
+        self.writes[-1].update(start=start, end=start + 2.1)
         return "long_pause"
+
+    def plant_early_seal(self):
+        previous, seal = self.checker.seals[-2:]
+        self.checker.epochs[seal]["time_millis"] = (
+            self.checker.epochs[previous + 1]["time_millis"] + self.checker.switch_interval_ms - 1)
+        return "short_switch_interval"
+
+    def plant_restarted_copy(self):
+        self.checker.copy["resumed_count"] = 0
+        return "unresumed_copy"
 
 
 def count_violations(records):

@@ -15,8 +15,8 @@ from pathlib import Path
 from check import report_history
 from cluster import Cluster, wait_until
 from faults import FaultInjector
-from workload import (COLD_KEYS, HOT_KEYS, LARGE_KEYS, UNRETRIED_KEYS, V1_ADDRESS, Client, Recorder,
-                      generate_address)
+from workload import (COLD_KEYS, HOT_KEYS, LARGE_KEYS, STATIC_KEYS, UNRETRIED_KEYS, V1_ADDRESS,
+                      Client, Recorder, generate_address)
 
 ROOT = Path(__file__).resolve().parent.parent
 CLIENT_COUNT = 48
@@ -113,7 +113,7 @@ class Audit:
         """No write may be running. The scan's initial delay lets every leader report."""
         self.bulk_clients[0].scan_table()
         self.recorder.append_record("row_count", time.monotonic(),
-                                    row_count=self.cluster.get_status()["work"]["estimated_row_count"])
+                                    row_count=self.cluster.get_status()["work"]["row_count"])
 
     def resume_purge_with_kills(self):
         node_ids = [random.choice(list(filter(self.cluster.list_split_stores,
@@ -125,9 +125,15 @@ class Audit:
             self.run_command("resume", delay_seconds=0)
             list(kills)
 
-    def advance_to_read_flip(self):
+    def start_migration(self):
         plan = ROOT / "examples/split-address.yaml"
         self.run_command("start", file_name=plan.name, plan_text=plan.read_text())
+
+    def read_and_delete_static_rows(self):
+        self.visit_keys(STATIC_KEYS, lambda client, key: (
+            client.read_row(key, random.choice(["v1", "v2"])), client.write_row("DELETE", key, "v2")))
+
+    def advance_to_read_flip(self):
         self.run_command("advance", to="dual-shape")
         self.run_command("advance", to="backfill", delay_seconds=0.5)
         self.run_command("rollback", to="dual-shape", delay_seconds=0)
@@ -148,18 +154,20 @@ class Audit:
         link_faults = [self.faults.inject_link_fault, self.faults.cut_clients]
         all_faults = node_faults + link_faults
         drained_id = self.cluster.find_node_ids("store", "a")[0]
-        self.run_command("throttle", rows_per_second_max=1200)
         with repeat_in_background(all_faults):
             self.advance_to_read_flip()
             self.run_command("advance", to="site-cutover", is_switch=True)
+            self.read_and_delete_static_rows()
             self.run_command("rollback", to="baseline", force=True)
             self.read_all_rows("v1", "v2")
             self.run_command("discard", force=True)
+            self.start_migration()
             self.advance_to_read_flip()
             self.cluster.run_cli("node", "drain", "--id", drained_id)
             for phase in ("backfill", "dual-shape", "expand", "baseline"):
                 self.run_command("rollback", to=phase, force=True)
             self.cluster.run_cli("node", "drain", "--id", drained_id, "--undo")
+            self.start_migration()
             self.advance_to_read_flip()
             self.switch_sites(self.switch_seconds)
         with repeat_in_background(node_faults):
@@ -187,6 +195,7 @@ class Audit:
         self.visit_keys(COLD_KEYS, lambda client, key:
                         client.write_row("PUT", key, "v1", generate_address("v1")))
         self.visit_keys(LARGE_KEYS, Client.write_large_row)
+        self.visit_keys(STATIC_KEYS, partial(Client.write_large_row, byte_count=60_000))
         create_client = partial(Client, cluster=self.cluster, recorder=self.recorder)
         small_row_actions = [create_client(f"client{index}").run_random_operation
                              for index in range(CLIENT_COUNT)]
@@ -196,16 +205,20 @@ class Audit:
             for start in range(0, CLIENT_COUNT, CLIENTS_PER_PROCESS):
                 processes.enter_context(
                     repeat_in_subprocess(small_row_actions[start:start + CLIENTS_PER_PROCESS]))
-            processes.enter_context(repeat_in_subprocess(large_row_actions))
             processes.enter_context(
                 repeat_in_subprocess([create_client("scanner").scan_table, self.record_memory]))
+            self.run_command("throttle", rows_per_second_max=1200)
+            # The large writes would fill the slowed link, and the memory for retained changes.
+            self.faults.interrupt_copy(self.start_migration)
+            processes.enter_context(repeat_in_subprocess(large_row_actions))
             self.run_migration()
         self.read_all_rows("v1", "v2")
         self.record_row_count()
         entries = wait_until(lambda: self.cluster.call_control_leader("GET", "/v1/history"),
                              "control history")
-        self.recorder.append_record("epochs", time.monotonic(),
-                                    epochs=[entry["epoch"] for entry in entries])
+        self.recorder.append_record(
+            "epochs", time.monotonic(),
+            epochs=[{**entry["epoch"], "time_millis": entry["time_millis"]} for entry in entries])
 
 
 def main():
@@ -214,6 +227,8 @@ def main():
     parser.add_argument("--shards", type=int, default=6)
     parser.add_argument("--switch-seconds", type=float, default=30,
                         help="duration of each of the three series of site switches")
+    parser.add_argument("--switch-interval-ms", type=int,
+                        help="the nodes' switch_interval_ms; 0 gives back-to-back switches")
     parser.add_argument("--jvm-options", default="-XX:ActiveProcessorCount=4",
                         help="for the nodes; the default enables I/O threads on any machine")
     parser.add_argument("--executable", type=Path, default=ROOT / "twoshape")
@@ -224,9 +239,13 @@ def main():
     history_path = options.output_directory / "history.jsonl"
     cluster = Cluster(options.executable.resolve(), options.output_directory.resolve() / "cluster")
     try:
-        cluster.start_cluster(options.shards, options.jvm_options)
+        settings = {"jvm_options": options.jvm_options,
+                    "switch_interval_ms": options.switch_interval_ms}
+        cluster.start_cluster(options.shards, settings)
         with history_path.open("ab", buffering=0) as file:
-            Audit(cluster, Recorder(file), options.switch_seconds).record_history()
+            recorder = Recorder(file)
+            recorder.append_record("settings", time.monotonic(), **settings)
+            Audit(cluster, recorder, options.switch_seconds).record_history()
     finally:
         cluster.run_cli("cluster", "stop")
     return report_history(history_path)

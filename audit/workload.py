@@ -15,6 +15,8 @@ HOT_KEYS = [f"hot-{index}" for index in range(12)]
 COLD_KEYS = [f"cold-{index}" for index in range(1200)]
 # These rows average 16 KB, so the storage engine flushes and compacts during the faults.
 LARGE_KEYS = [f"large-{index}" for index in range(2400)]
+# These rows of 60 KB do not change during the first site copy, so the stream cannot repair them.
+STATIC_KEYS = [f"static-{index}" for index in range(2400)]
 # These rows get only unconditional PUTs, so an unknown outcome affects no later write's result.
 UNRETRIED_KEYS = [f"unretried-{index}" for index in range(4)]
 CITIES = [("Portland", "OR", "97205"), ("Seattle", "WA", "98101"), ("Boston", "MA", "02108")]
@@ -114,8 +116,9 @@ class Client:
         else:
             self.write_row("PUT", key, shape, generate_address(shape), {"If-None-Match": "*"})
 
-    def write_large_row(self, key, shape="v1"):
-        padding = random.randbytes(500 + int(30_000 * random.random() ** 3)).hex()
+    def write_large_row(self, key, shape="v1", byte_count=None):
+        byte_count = byte_count or 1000 + int(60_000 * random.random() ** 3)
+        padding = random.randbytes(byte_count // 2).hex()
         self.write_row("PUT", key, shape, {**generate_address(shape), "recipient": padding})
 
     def run_large_row_operation(self):
