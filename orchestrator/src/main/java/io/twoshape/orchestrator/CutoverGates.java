@@ -21,20 +21,21 @@ final class CutoverGates {
 
   private final LeaderContext context;
   private int blockingShard = NO_SHARD;
-  private boolean sealed;
+
+  // A new leader cannot know when the previous pause ended.
+  private boolean writesPaused = true;
   private long openedNanos;
 
   CutoverGates(LeaderContext context) {
     this.context = context;
-    // A new leader cannot know when the previous seal ended.
-    openedNanos = context.loop().nanoTime();
   }
 
-  void onStateChanged() {
-    if (sealed) {
+  /** A pause lasts from a seal until the next epoch is active. */
+  void observeEpoch(boolean active) {
+    if (writesPaused) {
       openedNanos = context.loop().nanoTime();
     }
-    sealed = context.getEpoch().sealed();
+    writesPaused = context.getEpoch().sealed() || (writesPaused && !active);
   }
 
   List<Gate> evaluateGates(boolean allowSaturated) {
@@ -91,7 +92,7 @@ final class CutoverGates {
     return new Gate(
         "switch-interval",
         elapsed,
-        "%s %d ms have passed since the last seal or change of control leader"
+        "%s %d ms have passed since the last write pause or change of control leader"
             .formatted(elapsed ? "at least" : "less than", interval.toMillis()));
   }
 

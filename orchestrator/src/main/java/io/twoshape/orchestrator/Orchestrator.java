@@ -121,7 +121,7 @@ final class Orchestrator {
     epochs.onStateChanged();
     work.onStateChanged();
     seals.onStateChanged();
-    cutoverGates.onStateChanged();
+
     goals.onStateChanged();
     makeProgress();
   }
@@ -143,6 +143,7 @@ final class Orchestrator {
   }
 
   private void makeProgress() {
+    cutoverGates.observeEpoch(epochs.isActive());
     if (context.getEpoch().sealed()) {
       // Commands wait for the decision, so nothing can delay or reinterpret it.
       seals.handOverIfDrained();

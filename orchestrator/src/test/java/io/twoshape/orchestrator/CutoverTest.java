@@ -18,7 +18,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The scripted store fails any test in which both sites are writable. */
 class CutoverTest {
@@ -64,15 +63,13 @@ class CutoverTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void keepsWritesOpenForThePauseBoundBetweenSeals(boolean firstAborts) {
+  @EnumSource(names = {"PARTLY_OPENED", "PARTLY_REOPENED"})
+  void nextSealWaitsForThePauseBoundAfterALateOpening(CrashPoint point) {
     cluster.startCommand(SWITCH);
-    if (firstAborts) {
-      runToCrashPoint(CrashPoint.PARTLY_DRAINED);
-    }
-    cluster.waitUntil(() -> cluster.getEpoch().number() > sealNumber);
+    runToCrashPoint(point);
+    cluster.world.runFor(Duration.ofSeconds(3));
     store.releaseShards();
-    if (!firstAborts) {
+    if (point == CrashPoint.PARTLY_OPENED) {
       cluster.runCommand(SWITCH);
       cluster.startCommand(SWITCH_BACK);
     }
