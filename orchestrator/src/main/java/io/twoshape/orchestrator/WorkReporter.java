@@ -45,7 +45,9 @@ final class WorkReporter {
     long byteCount = sumCounts(shards, shard -> shard.work().estimatedBytes());
     Progress rewrite =
         estimateProgress(
-            "rewrite", sumCounts(rewrites, ShardStatus.Rewrite::scannedCount), rowCount);
+            "rewrite",
+            sumCounts(rewrites, ShardStatus.Rewrite::scannedCount),
+            sumCounts(shards, shard -> shard.work().tableRowCount()));
     String throttleReason =
         pacing.paused()
             ? "paused by the operator"

@@ -124,7 +124,8 @@ final class ScriptedStore {
         shard.epoch.number(),
         shard.position,
         replication,
-        new ShardStatus.Work(SHARD_ROW_COUNT, 0, shard.rewrite, shard.verification, ""));
+        new ShardStatus.Work(
+            SHARD_ROW_COUNT, SHARD_ROW_COUNT, 0, shard.rewrite, shard.verification, ""));
   }
 
   private void scheduleStep(SimWorld world) {

@@ -17,12 +17,14 @@ import io.twoshape.core.row.Row;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.core.schema.Table;
 import io.twoshape.orchestrator.api.Command;
+import io.twoshape.orchestrator.api.Status;
 import io.twoshape.rpc.message.Operation;
 import io.twoshape.rpc.message.Result;
 import io.twoshape.simruntime.SimProcess;
 import io.twoshape.simruntime.SimWorld;
 import io.twoshape.simulator.cluster.ClusterSettings;
 import io.twoshape.simulator.cluster.Draws;
+import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.workload.Submission;
 import java.time.Duration;
@@ -64,6 +66,23 @@ class SeveralTablesTest {
     runCommand(new Command.Advance(Phase.CONTRACT, true));
 
     assertRowsMatchWrites();
+  }
+
+  @Test
+  void backfillAndPurgeTotalsCoverOnlyTheMigratedTable() {
+    startCluster(1);
+    createTable("orders");
+    createTable("parcels");
+
+    startMigration("parcels");
+    harness.world.runFor(Duration.ofSeconds(10));
+
+    Status.BackgroundWork work =
+        harness.cluster.findLeader(Group.CONTROL).findControl().getStatus().work();
+    int parcelCount = labelsByTable.get("parcels").size();
+    assertThat(work.backfill().totalCount()).isEqualTo(parcelCount);
+    assertThat(work.purge().totalCount()).isEqualTo(parcelCount);
+    assertThat(work.rowCount()).isGreaterThan(parcelCount);
   }
 
   @ParameterizedTest

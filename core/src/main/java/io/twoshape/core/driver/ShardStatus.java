@@ -42,10 +42,12 @@ public record ShardStatus(
   /**
    * Background work.
    *
+   * @param tableRowCount the rows of the {@link WorkOrder}'s table; {@code rowCount} covers all
    * @param throttleReason why work is slowed or stopped; empty if it is not
    */
   public record Work(
       long rowCount,
+      long tableRowCount,
       long estimatedBytes,
       Rewrite rewrite,
       Verification verification,

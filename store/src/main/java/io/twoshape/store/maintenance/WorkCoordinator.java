@@ -76,15 +76,16 @@ public final class WorkCoordinator {
   public ShardStatus.Work getStatus() {
     Collection<TableStorage> tables = state.getStorage().getTables();
     Digest digest = worker.getDigest();
-    long verificationId = shard.node().control().getWorkOrder().verificationId();
+    WorkOrder order = shard.node().control().getWorkOrder();
     return new ShardStatus.Work(
         state.getRowCount(),
+        state.getRowCount(order.tableId()),
         tables.stream().mapToLong(TableStorage::estimateBytes).sum(),
         state.getRewrite().done() ? state.getRewrite() : describeRewrite(false),
         verification == null || digest == null
             ? state.getVerification()
             : new ShardStatus.Verification(
-                verificationId, false, digest.rowCount(), digest.unparsedCount(), ""),
+                order.verificationId(), false, digest.rowCount(), digest.unparsedCount(), ""),
         throttleReason);
   }
 

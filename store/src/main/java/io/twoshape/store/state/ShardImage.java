@@ -2,13 +2,14 @@ package io.twoshape.store.state;
 
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.epoch.Epoch;
+import java.util.Map;
 
 /**
  * A {@link ShardState} without its rows, as it is kept in checkpoints, snapshots and site copies.
  */
 public record ShardImage(
     long position,
-    long rowCount,
+    Map<Integer, Long> rowCountsByTable,
     Epoch epoch,
     SessionTable.Image sessions,
     ShardStatus.Rewrite rewrite,
@@ -17,7 +18,7 @@ public record ShardImage(
   public static final ShardImage EMPTY =
       new ShardImage(
           0,
-          0,
+          Map.of(),
           Epoch.INITIAL,
           SessionTable.Image.EMPTY,
           ShardStatus.Rewrite.NONE,

@@ -7,13 +7,15 @@ import io.twoshape.store.storage.ShardStorage;
 import io.twoshape.store.storage.SortedStore;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** The committed state of one shard replica: the result of its changes up to a position. */
 public final class ShardState {
   private final ShardStorage storage;
   private final Catalog.Cache catalogs;
   private long position;
-  private long rowCount;
+  private Map<Integer, Long> rowCountsByTable;
   private Catalog catalog;
   private SessionTable sessions;
   private ShardStatus.Rewrite rewrite;
@@ -29,7 +31,7 @@ public final class ShardState {
   /** Replaces everything but the rows, which the caller has replaced in storage. */
   public final void restoreImage(ShardImage image) {
     position = image.position();
-    rowCount = image.rowCount();
+    rowCountsByTable = new TreeMap<>(image.rowCountsByTable());
     catalog = catalogs.getCatalog(image.epoch());
     sessions = new SessionTable(image.sessions());
     rewrite = image.rewrite();
@@ -40,7 +42,7 @@ public final class ShardState {
   public ShardImage createImage() {
     return new ShardImage(
         position,
-        rowCount,
+        new TreeMap<>(rowCountsByTable),
         getEpoch(),
         sessions.createImage(),
         rewrite,
@@ -73,7 +75,11 @@ public final class ShardState {
 
   /** Returns the number of rows in all tables. */
   public long getRowCount() {
-    return rowCount;
+    return rowCountsByTable.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  public long getRowCount(int tableId) {
+    return rowCountsByTable.getOrDefault(tableId, 0L);
   }
 
   public Catalog getCatalog() {
@@ -106,7 +112,9 @@ public final class ShardState {
   }
 
   private void applyWrite(Change.Write write) {
-    rowCount += write.rowCountDelta();
+    if (write.rowCountDelta() != 0) {
+      rowCountsByTable.merge(write.tableId(), (long) write.rowCountDelta(), Long::sum);
+    }
     sessions.addReceipt(write.receipt());
     List<Change.RowChange> rows = write.rows();
     if (rows.size() == 1) {

@@ -84,7 +84,8 @@ final class LinkedCluster {
       var replication =
           new ShardStatus.Replication(ShardStatus.Replication.State.STREAMING, 30, true, 0);
       var progress =
-          new ShardStatus.Work(0, 0, ShardStatus.Rewrite.NONE, ShardStatus.Verification.NONE, "");
+          new ShardStatus.Work(
+              0, 0, 0, ShardStatus.Rewrite.NONE, ShardStatus.Verification.NONE, "");
       return termsByShard.entrySet().stream()
           .map(
               entry ->
