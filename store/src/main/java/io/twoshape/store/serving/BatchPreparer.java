@@ -1,12 +1,9 @@
 package io.twoshape.store.serving;
 
-import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.rpc.message.Operation;
 import io.twoshape.store.shard.ShardContext;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -41,28 +38,11 @@ public final class BatchPreparer {
         .loop()
         .offload(
             EventLoop.Pool.PREFETCH,
-            () ->
-                call.withPreparedWrite(
-                    copyKeys(write), PreparedPuts.buildRecords(target, write.mutations())),
-            prepared -> {
+            () -> PreparedPuts.buildRecords(target, write.mutations()),
+            puts -> {
               pendingCallCount--;
-              onPrepared.accept(prepared);
+              onPrepared.accept(call.withPreparedPuts(puts));
             });
     return true;
-  }
-
-  /**
-   * Returns an equal write whose keys are adjacent in memory. Decoded keys lie between the rows, so
-   * each of the event loop's passes over them would miss the cache once per key.
-   */
-  private static Operation.Write copyKeys(Operation.Write write) {
-    List<Mutation> mutations = new ArrayList<>(write.mutations().size());
-    for (Mutation mutation : write.mutations()) {
-      String key = new String(mutation.key().toCharArray());
-      mutations.add(
-          new Mutation(mutation.kind(), key, mutation.columns(), mutation.expectedVersion()));
-    }
-    return new Operation.Write(
-        write.session(), write.sequence(), write.completedBelow(), mutations);
   }
 }

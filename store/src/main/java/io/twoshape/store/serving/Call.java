@@ -28,21 +28,8 @@ public record Call(
     this(client, request, arrivalNanos, replier, PreparedPuts.NONE);
   }
 
-  Call withPreparedWrite(Operation.Write write, PreparedPuts puts) {
-    return new Call(
-        client,
-        new ClientMessage.Request(
-            request.callId(),
-            request.shard(),
-            request.epoch(),
-            request.table(),
-            request.shape(),
-            write,
-            request.callerName(),
-            request.ageMillis()),
-        arrivalNanos,
-        replier,
-        puts);
+  Call withPreparedPuts(PreparedPuts puts) {
+    return new Call(client, request, arrivalNanos, replier, puts);
   }
 
   void reply(Result result) {

@@ -3,7 +3,6 @@ package io.twoshape.store.serving;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.schema.RecordMapper;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +40,6 @@ public final class PreparedPuts {
       // The evaluation decides whether this refusal applies, and whether an earlier one precedes
       // it.
     }
-    // The copies are adjacent in memory, so the event loop reads them sequentially.
-    Arrays.setAll(records, i -> records[i] == null ? null : records[i].clone());
     return new PreparedPuts(target.mapper(), records);
   }
 
