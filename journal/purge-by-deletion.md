@@ -61,3 +61,12 @@ and that is the specified answer. The test now writes from a client that has the
 A node erased its Raft log only if it was running when the purge ended. With a purge of a few seconds, one restart is enough to miss that, and the old addresses then stayed in the log
 until new writes replaced them. Each replica now also starts the erasure when its own state passes the end of a purge, by log or by snapshot.
 `nodeThatWasDownDuringThePurgeErasesItsLog` fails without that.
+
+## A restart during the erasure
+
+Which segments were expired was known only in memory. A node that had checkpointed past the purge, and stopped before the last deletion, never repeated the request.
+The request is now a record, `SegmentsExpired`, in the last expired segment. Segments go oldest first, so the record lasts exactly as long as there is something to erase. No checkpoint or snapshot starts while it is unsynced.
+
+Two options lost. A marker file needs two fsyncs on the event loop to precede the checkpoint. Erasing at every start needs no state, but discards the log that lagging followers need, after every restart.
+
+**Wrong guess:** that a power loss 0 to 500 ms after the purge would hit the window. All five delays passed without the fix. The test now fails the disk after 0 to 80 operations, and one of its twelve cases fails without the fix.

@@ -30,7 +30,7 @@ Nothing logged leader changes or copies, which cost one run. Both are logged now
 
 The likely cause of the elections is two windows of 4 MB ahead of the heartbeats in one network queue. `CongestionWindow` limits that
 queue to about 40 ms. `ReceivedCopy` outlives a term, and the primary waits for the old leader to return. Their separate gains were not measured.
-A copy still starts from zero if the primary's leader changes.
+A copy still started from zero if the primary's leader changed, until it could [resume](copy-resume.md).
 
 ## A shard larger than memory
 
@@ -165,7 +165,7 @@ The first run of 31 million rows, at e0e2ac6, had 2 cores and `memory_mib: 2048`
 3. At that time, the heap held 924 MB after collection, and the young generation is fixed at 418 of 1,392 MB. Evacuation failed, and a full collection took 503 ms. Only 585 MB was live.
 4. The node lost the shard and took it back 2 s later. The copy started from zero.
 
-**Not fixed:** a copy does not resume, and the heap has no reserve when both budgets are full. [Capacity](../docs/capacity.md#memory) gives the sizing rule.
+A copy now [resumes](copy-resume.md), and the heap [keeps its reserve](node-memory.md#full-collections-under-g1). [Capacity](../docs/capacity.md#memory) gives the sizing rule for the retained changes.
 
 **Wrong guess:** that the previous machines would do. The run of 3 million rows just before had copied at 12 MB/s, from which the overflow could have been computed.
 
@@ -193,7 +193,7 @@ select the serial collector, so the run says nothing about G1.
 - **Resident memory was not flat.** A standby node that never restarted grew from 272 to 724 MiB between minutes 9 and 59, with no collection of its old generation. One node did reach the heap limit, and
   its collection went from 612 to 160 MB.
 - **The live heap is not shown to be flat.** In a 10-minute soak with forced collections, a standby's grew by about 2 MB a minute. Class histograms at minutes 2 and 4 of another run put 8 of 10 MB in
-  `byte[]` and `long[]`, and under 0.3 MB in session objects. That fits memtables and the indexes of a log and of row files that were still growing, but the arrays' owners were not identified.
+  `byte[]` and `long[]`, and under 0.3 MB in session objects. That fits memtables and the indexes of a log and of row files that were still growing, but the arrays' owners were not identified. [A later analysis](node-memory.md) has the causes.
 - **Latency doubled from minute 30.** The time that the virtual machine waited for its host rose at the same moment, from 1-12% of a core to 25-45%.
 - **New nodes stall writes.** All four windows with writes over 1 s, up to 2.8 s, came 5-9 s after a node was added at the primary. Likewise, a rebuilt replica on 2 cores took its shard back
   before its rehearsal, and writes took up to 1.6 s. The likely cause is a leader with a cold JVM. Leader transfers do not wait for the warm-up.
