@@ -90,6 +90,74 @@ so their separate effects come from single profiles:
 Not built: keeping the parsed rows between the two passes, since the second pass waits for the nodes anyway. Reaching 500,000 rows/s on one disk needs a load that
 writes each row once per replica, bypassing the log.
 
+## Fourth attempt
+
+The goal is still missed. Figures are from a shared 32-core virtual machine with other work suspended, except for a soak test on 4 to 7 cores during most single runs.
+The same code's event loop took 1.6 to 2.3 µs per row at different times of one hour, so only neighbouring runs compare.
+
+### Roofline
+
+| Limit, with three nodes per site | Cost | Bound |
+| --- | --- | --- |
+| Each node's event loop applies every row and evaluates a third | 1.9 to 2.2 µs per row, mostly cache misses | 450,000 to 530,000 rows/s |
+| One disk takes the logs, flushes and compactions of three replicas | 2.5 kB per row, at 1.7 to 2.1 GB/s (`dd`) | 680,000 to 840,000 rows/s |
+| The command's start and exit | 0.9 s | |
+| A file's validation pass | About 1.5 s for 2 million rows, 4 s for 10 million | |
+| The first 5 to 9 s after `cluster start` | Six rehearsals and their compilers use about 15 cores | |
+
+500,000 rows/s allows 4 s for 2 million rows, and a file spends 2.4 s of them before its first write. The disk would need 2.4 s for the rest. So at that size the
+goal is out of reach for a file, whatever the loop costs. For 10 million rows it needs a loop of about 1.2 µs per row.
+
+### Result
+
+Three alternating runs of 2 million rows, a844321 against fd098f6's code, each on a new cluster and in this order:
+
+| | Before | After | Loop per row, before; after |
+| --- | --- | --- | --- |
+| `--generate`, right after `cluster start` | 8.7, 9.1, 8.6 s | 9.2, 8.5, 8.3 s | 2.1-2.2; 1.8-2.0 µs |
+| JSON Lines, replacing | 9.2, 9.1, 8.7 s | 7.9, 7.3, 7.9 s | 2.1-2.4; 1.9-2.0 µs |
+| CSV, replacing | 8.8, 8.5, 8.4 s | 7.4, 7.9, 7.7 s | 2.1-2.2; 1.9-2.0 µs |
+| `--generate`, replacing | 6.7, 7.0, 6.9 s | 6.3, 5.9, 5.6 s | 2.2-2.3; 1.9-2.1 µs |
+
+The gain costs CPU time: 0.5 µs per row on each node's pool, against 0.3 saved on its loop, and a quarter to a half more in the command for a file.
+
+10 million rows were timed once, without a baseline, on an intermediate build and while the machine was faster: 21.2 s for `--generate` on a new cluster (471,000 rows/s), and 26.7 s for
+JSON Lines that replaced them (374,000).
+
+### Each change
+
+| Change | Effect, from single runs and profiles |
+| --- | --- |
+| A pool builds the records of a write of 16 or more rows | Building them fell from 21% of the loop to 7%. With the next change, 3 million rows took 5.4 and 6.1 s instead of 6.9 and 7.0 s |
+| Uncommitted rows are in hash chains that end at the commit | 6.3% of the loop to 2.3% |
+| The reader splits bytes into blocks, and workers decode them | Serial CPU time per row fell from 0.85 µs (decoding) and 0.4 µs (lines), on two threads, to 0.2 µs on one |
+| 16 threads validate, and search for duplicate keys in parallel | Validating 2 million CSV rows: 2.8 s to 2.3 s with start-up. 24 threads were no faster than 12 |
+| A worker waits for any answer, not the oldest | Not measurable |
+| Not kept: copying a batch's keys and records into adjacent memory (in ddccef1) | The loop took 4.5 and 4.4 s with it, and 4.0 and 4.5 s without, for 2.5 million rows |
+| Not kept: the leader applies from the encoded change, as followers do | 4.0 and 4.6 s, against 4.5 and 4.4 s |
+| Not kept: a window of 256 or 288 batches instead of 96, or batches four times as large | No gain |
+| Not kept: the commands' AOT cache for import | 0.15 s, which did not justify a second set of JVM options for that cache |
+
+The wrong guess was that the profile's shares would add up. Much of a stage's time is the first cache miss on a key or record, which moves to the next stage that touches it.
+
+What remains on the loop is applying rows (about 27%), reading the replaced record for the exact row count (about 19%), and moving log entries. Applying from the entry's bytes without
+an object per row was not built. Nor was applying on other threads, which the remaining factor probably needs.
+
+## HTTP and the blocking client
+
+The lower figures at d0a3355 came from its machine. Three alternating runs on one machine, with 1 million rows, in thousands per second:
+
+| | 5c9d8ba | a844321 |
+| --- | --- | --- |
+| HTTP PATCH, 256 connections | 58, 61, 62 | 59, 61, 57 |
+| Blocking client, 256 threads | 64, 63, 69 | 62, 66, 57 |
+
+About half of the HTTP threads' time is in the kernel, and they use three of their four cores at most, so the gateway was left alone.
+
+The blocking client's one loop spent 55% of its time waking callers. Beyond 32 blocked threads, four other threads now do that. On 32 cores, 62, 67 and 38 became 105 and 62;
+the last run of each overlapped other load. Two threads reached 92. On 8 cores shared with the nodes there was no difference: 60, 55 and 72 against 62, 69 and 64. So the gain needs spare cores, and
+rests on few runs.
+
 ## Translation per row
 
 `benchmarks/Translation.java` measures 1.16 to 1.35 µs per record for backfill, 1.15 to 1.31 for
