@@ -108,3 +108,12 @@ The goal for the p99 is missed. `dovetail-local` runs unpinned, since that is th
 
 With 12 nodes on 12 cores, this governor slowed the migration from 16 s to 22-47 s, and halved the write p99 in backfill. A minimum of 0.8 instead of 0.5 threads was then tried in
 two alternating rounds on a busy machine, without contract: 37 and 31 s against 40 and 36 s, and a worst write p99 of 48 and 33 ms against 19 and 22. That gain did not justify the change.
+
+## The same code on another host
+
+The governor was left unchanged. On another virtual machine of the same type, `postgres-match` backfilled in 22 s with a worst write p99 of 2.5 times the one before, which is the closest that any setting came to both targets.
+`dovetail-local` backfilled in 48 s as the machine's first run, and in 37 and 41 s later. The stores took 10.1 to 13.0 cores for the same load within one hour, and two commits that alternated differed by 0.1 core.
+So the host decides more than the pacing does.
+
+Five to six cores still stay idle while over 20 threads wait. The guest kernel has a boot option named `sched_vcpu_pack=15`, and 15% of 32 cores is 4.8. We did not test that connection.
+A profile of backfill was as flat as before: the largest items are the kernel's sockets (about 70% of the I/O threads and half of the generator) and row lookups (17% of the event loops).

@@ -52,3 +52,20 @@ A wrong guess: that cold code in the control leader would add several millisecon
 Timers on real processes (three clusters, three switches each, on a busy 32-core machine) showed
 1.5 to 1.7 ms to propose a process's first handover, with one outlier of 4.1 ms, against 0.7 to 1.0 ms for
 its second. Applying the decision took 0.3 to 0.4 ms. Encoding the decision ahead of time was not built.
+
+## An interval between seals
+
+The [audit](independent-audit.md) found a write of 2.012 s that met five switches, 200 ms apart. None of its attempts took over 0.92 s, but each arrived after the next epoch.
+An HTTP caller names its epoch, and P3 requires the refusal, so such a write can starve for as long as an operator or a script keeps switching.
+
+| Option | Verdict |
+| --- | --- |
+| State that the bound is for one switch | Tried first. It describes the failure and does not fix it |
+| The gateway restamps a refused write | The caller's epoch is its fence |
+| Keep writes open for 2 s between seals | **Chosen.** A write that keeps the bound in one switch has ended before the next |
+
+An immediate rollback now waits up to 2 s. The control leader changes after every cutover, so a new leader counts from its own start instead of comparing clocks.
+
+The first version counted from the decision's commit. The audit's review pointed out that a target can open over a second later, so it now counts from the moment that the epoch is active.
+Three in four simulator seeds set the interval to 0, since switches in quick succession are the harder test of safety. The speed scenarios' drills are now 2.5 s apart instead of 1 s,
+because a switch's pause would otherwise include the ordinary writes during its wait.

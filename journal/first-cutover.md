@@ -152,3 +152,26 @@ Every node now loads these once it is ready. With the plan preloaded, that wait 
 So on 14 cores the preload does not shorten the command. The nodes use 11.4 of them before expand, and 96 site copies then overload the machine, the control leader and the generator included.
 Holding the copies until expand is active gained nothing, and was dropped. `migrate pause` before `migrate start` keeps the copies out of the epoch change.
 The second row already had a write p99 of 80 ms before expand, against 7 ms in the first, and that is not explained.
+
+## What the rehearsal did not compile
+
+At the full load the first switch was still the worst: 128, 132, 143 and 188 ms in four runs, against 81 to 173 ms for the later ones. In a trace, the target's leaders had the decision
+after 71-74 ms, but committed the handover after 85-131 ms. A warm switch takes 5 ms for that. `-Xlog:deoptimization` named the methods that most of the six target nodes discarded in that switch:
+
+| Discarded | Why the branch was new | Change |
+| --- | --- | --- |
+| The tokenizer, the lexicon and the street and postal code grammars | The standby receives converted rows, so it had translated only the rehearsal's addresses | Every replica inspects its first 5,000 rows during verification |
+| `SessionTable.findResult` and `addReceipt` | The rehearsal's clients had all written before the compiler began to profile | Each step adds two clients |
+| `EntryCache.append`; `ClientOutputQueue.addFrame`; Netty's allocator | The burst grows a ring, fills a batch and takes large buffers | A larger first ring, and scans of 1,000 rows. Not traced again |
+| `PacedTask.requestRun` | No rehearsal or stream had reached the rate limit | None |
+
+After the first two changes, the translator and the session table were no longer in the list, and two runs had first pauses of 112 and 113 ms, against 97 to 121 ms for later ones.
+Another cluster took three cores during most of these runs, so the list is better evidence than the pauses. The sample also covers a plan's own expressions, which the rehearsal cannot know.
+
+Without effect, in one run each:
+
+- **No traps in the load generator** (`PerMethodTrapLimit=0`): its seven deoptimizations were gone, and the first pause was 132 ms against 128.
+- **`PerMethodTrapLimit=1`** in every JVM: about as many deoptimizations, and 112 against 113 ms.
+- **Rehearsal clients at the other site.** The branch that they were meant for belongs to clients with no site, and the rehearsal took 14-15 s instead of 13.
+
+**Wrong guess:** that the preflight's garbage collections, 22 to 43 ms after a backfill, left a backlog at the seal. They ended 73 ms or more before it.

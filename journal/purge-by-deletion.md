@@ -70,3 +70,17 @@ The request is now a record, `SegmentsExpired`, in the last expired segment. Seg
 Two options lost. A marker file needs two fsyncs on the event loop to precede the checkpoint. Erasing at every start needs no state, but discards the log that lagging followers need, after every restart.
 
 **Wrong guess:** that a power loss 0 to 500 ms after the purge would hit the window. All five delays passed without the fix. The test now fails the disk after 0 to 80 operations, and one of its twelve cases fails without the fix.
+
+## Erasing the log delayed writes for longer than the purge did
+
+For 8 s or more after a purge at the full load, the per-second write p99 was 80 to 190 ms while that of reads was 12 to 45 ms. The disk discarded 400 MB/s throughout.
+Each node was deleting its 24 log segments and its spare files. So it appended to new files, whose every fsync needs a journal commit, beside the discards. The two causes were not separated.
+
+A full expired segment is now overwritten with zeros and kept as a spare, since the log regrows to the same size. Shorter ones are still deleted: a purge closes the current segment once per replica, and extending each to 16 MiB would take more disk than the log.
+
+| The seconds after the purge, one run each | Write p99 | Read p99 |
+| --- | --- | --- |
+| Deleting; a quiet host | 80-192 ms | 12-45 ms |
+| Overwriting; a busier host | 28-62 ms | 18-30 ms |
+
+The price is about 400 MB of writes per node, and a lagging follower's reads of the log wait while one file is overwritten.
