@@ -20,6 +20,7 @@ misreadings. A model that wrote none of them built [audit/](../audit/README.md) 
 | Each phase's readable, writable and default shapes | Yes. |
 | A scan returns each row once; no row file keeps a purged address | Yes, since the [second audit](#second-audit-after-the-new-storage-engine). |
 | A cut-off client is relayed; no file at all keeps a purged address; the row count is exact; memory stays in its budget | Yes, since the [third audit](#third-audit-after-companion-files-and-relaying). |
+| Seals are `switch_interval_ms` apart; an interrupted site copy continues | Yes, since the [fourth audit](#fourth-audit-after-resumable-copies-and-the-switch-interval). |
 | Unparsed addresses, failed translations, other plan operations, evicted keys | No. |
 
 ## Design
@@ -255,3 +256,76 @@ took 12 s before any fault. Alone on those cores, the same seed's first 21 switc
 | `LsmModelTest` turns some single writes into batches; `SessionTableTest` adds refusals | Stricter |
 | `LatencyGovernorTest`, `DutyCycleTest`, `HeldRequestsTest`, `PlacementTest` | They follow the new pacing and ordering. The changed cases inject no fault. |
 | The fault scenarios and the checker's rules | Unchanged |
+
+## Fourth audit: after resumable copies and the switch interval
+
+After a844321, site copies became resumable, the log's erasure became durable and began to overwrite files, large writes were encoded off the event loop,
+and a gate kept seals 2 s apart. P5 no longer limits its bound to one switch. A model that wrote none of this read the changes and extended the audit.
+
+### New faults and checks
+
+| Added | Why |
+| --- | --- |
+| The first copy runs at 16 Mbit/s per node. After 6.5 MB of each shard, a leader at each site is killed and the link is cut for 6 s. | A resumed copy repeats about 10 MB. The audit's shards had 6.5 MB, so each would have resumed from its first key. |
+| 2,400 rows of 60 KB that do not change until they are read at site B | The clients keep rewriting the other rows, so the stream could hide a row that a resumed copy omitted. |
+| `unresumed_copy` | It fails a run whose faults caused no resumption. It trusts the nodes' logs. |
+| `short_switch_interval` | It compares the times in `migrate history`. They show a decision and not the opening, so it checks less than the gate does. |
+| `--switch-interval-ms 0` | The gate cuts a run from about 150 switches to 39, and none is back to back. |
+
+With `--switch-interval-ms 0`, **the 2 s bound is neither promised nor checked for a write that overlaps several switches.** It still applies to a write in one switch, and
+every safety check is the same. With the default, no limit or check was loosened. Two became stricter: a switch command now includes its wait at the gate, so
+more writes are checked for the pause, and the documents no longer excuse log files that a killed node leaves.
+
+`plant.py` has 22 violations, and the audit reports all of them in the first history below. Its long pause now has a switch of its own, so that it applies to either setting.
+The new checks were not tried against a broken build.
+
+### Runs
+
+These are all the full runs of 1158094, each about 7 minutes on 12 cores of their own. A fault scenario and the simulator used the other cores and the same disk.
+
+| `switch_interval_ms` | Shards | Requests | Faults | Resumed transfers | Switches (aborted) | Writes checked for the pause | Slowest | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Default | 6 | 812,735 | 158 | 4 | 39 (4) | 99,007 | 1.19 s | 0 |
+| Default | 8 | 673,744 | 167 | 8 | 39 (4) | 82,800 | 1.00 s | 0 |
+| 0 | 6 | 781,901 | 164 | 6 | 149 (4) | 55,743 | 1.15 s | 0 |
+
+No copy started again, and site B returned all 2,400 unchanged rows in each run. Of 216 to 243 files with a `v1` address, none was left after the purge.
+Peak memory was 428 to 443 MiB of 512. A decision and the next seal were at least 2,118 ms apart by default, and 380 ms without the gate.
+
+Without the gate, 353 more writes overlapped several switches, and the slowest took 1.21 s. So these runs do not show that the gate ended the third audit's long pauses:
+the machine was also less loaded, and served about four times the requests of most of those runs.
+
+### Findings
+
+| Finding, by reading | Result |
+| --- | --- |
+| The switch interval began when the decision committed. After a late opening, such as after a link cut, the next seal could follow at once, and a write could meet both. | Since 2152e88 it begins when every shard has opened. |
+| The log's reads wait in one queue with its removals, and a removal now includes overwriting 16 MiB in 64 fsyncs. A lagging follower waits that long for each erased file. | Not measured and not changed. It can cost only time. |
+
+Doubts that reading did not confirm:
+
+| Doubt | Why it does not apply |
+| --- | --- |
+| A resumed transfer's rows are newer than a verification's mark, or are rewritten twice | A leader resumes no copy from before it last streamed, a new leader logs its own mark, and a later rewrite starts the copy again. |
+| A follower resumes past rows that it lacks | It refuses a cursor beyond its own, and then gets the leader's staged files. |
+| An interrupted copy keeps purged addresses, or blocks a purge, for its 10 minutes | It is deleted once the replica's position advances or another copy starts. |
+| A crash between a segment's rename and its overwrite keeps its records | Every spare file is deleted at start-up. |
+| A record that was prepared off the event loop outlives its epoch, or ignores the row that it replaces | It needs the same mapper, and an absent row or a table without a migration or constraints. |
+| Standby replicas now inspect 5,000 rows, so their digests differ from the leader's | Only the row count and the hash are compared. |
+
+The audit sends no batch, imports no file and uses one table. Those changes were only read.
+
+### Review of changed tests
+
+| Change | Verdict |
+| --- | --- |
+| The simulator draws a switch interval of 0 for three seeds in four, and the default for the rest | As strict for safety: most seeds keep back-to-back switches. The extra draw changes every seed's schedule, but the regression tests are scripted. |
+| The drills of `dovetail`, `dovetail-local`, `hundred-processes` and `postgres-match` wait 2.5 s, not 1 s | Needed, because the gate would delay each drill. The count and the limits are the same. Each switch has 1.5 s more to recover from the last, so earlier figures are not strictly comparable. |
+| `switch-faults` and `switch-minority-faults` | The files are unchanged. The gate can now delay a seal beyond their interval of 200 ms, as it would for a user. |
+| `ControlCluster` and `ControlScaleTest` use the default interval | The same assertions |
+| `CutoverTest`'s test of the interval holds the opening for 3 s | Stricter: it adds the schedule of the finding above. |
+| The simulator stalls protocols up to id 8; `add-node` fails if the node never listens | Stricter |
+| `PendingRowsTest` uses writes of several rows and colliding keys; `SeveralTablesTest` adds plans and detach | Stricter |
+| `ReadAheadReaderTest` was deleted with its class | As strict: `BlockReaderTest` covers text of several buffers and an invalid byte in a later block. |
+| `RowFormatTest`, `NodeLogTest`, `LauncherTest`, `BenchIT`, `NodeFailureIT`, `RelayScheduleTest`, `CompanionPurgeScheduleTest` | New cases, new names or a changed API; no assertion was removed. |
+| The checker's rules | Unchanged |
