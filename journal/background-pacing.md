@@ -117,3 +117,6 @@ So the host decides more than the pacing does.
 
 Five to six cores still stay idle while over 20 threads wait. The guest kernel has a boot option named `sched_vcpu_pack=15`, and 15% of 32 cores is 4.8. We did not test that connection.
 A profile of backfill was as flat as before: the largest items are the kernel's sockets (about 70% of the I/O threads and half of the generator) and row lookups (17% of the event loops).
+
+Three runs of ce6a19d on the earlier machine had migrated in 57, 83 and 74 s, with worst pauses of 119, 203 and 117 ms, always in the first switch. There the disk's flush time rose to 14 ms during backfill, and write latency followed it.
+The later series was on another machine, so its shorter migrations are not a gain of the code.

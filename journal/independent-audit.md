@@ -244,6 +244,10 @@ seven switches ran alternately on 5792bd0 and d0a3355. The worst pauses were 835
 
 A run of 25 switches at d0a3355 violated P5 too, with 11,112 violations and a worst pause of 4.4 s. By mistake it shared its 12 cores with the last audit run, and its median write
 took 12 s before any fault. Alone on those cores, the same seed's first 21 switches paused for at most 546 ms (839266d).
+A `bench` run without faults at d0a3355 also violated P5, while the virtual CPUs waited 740 s for the host. Its generator was 7.5 s behind, and 39,900 writes in the switch took up to 9.0 s.
+
+To separate cold code from lack of CPU time, the first four switches later ran without faults on 6 cores of a quieter host, twice. The first paused for 210 and 214 ms, and the fourth for 84 and 73 ms,
+with a write p99 of 6 to 9 ms beforehand. So cold code explains about 130 ms, and not the 1.5 s. The whole scenario passed at 1158094, but on 12 cores; it was not repeated on 6.
 
 ### Review of changed tests
 

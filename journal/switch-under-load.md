@@ -103,3 +103,11 @@ Varied inside one run of 32 switches, with no difference: batches of 16 writes, 
 
 Rejected on paper: deciding at the target site would save one round trip, but the source could then not abort a cutover whose link is cut. Replicating held writes tentatively before the
 decision would save about 8 ms, and put undecided rows into logs and checkpoints.
+
+## A leader that fails at the full load
+
+`peak-faults.yaml` freezes or kills a leader outside and inside a switch. At 75% of the load, the three switches paused for 578, 241 and 246 ms, and a restarted node rejoined with a write p99 of 99 ms.
+From that run we concluded that the staggered return of leadership was enough, and did not build a wait for the restarted node's rehearsal.
+
+That was too early. At the full load the pauses were 697, 319 and 210 ms, but one of the two restarted store nodes delayed writes by 1,368 ms as it rejoined. It was not traced.
+The likely fix is to return a shard only after the node's rehearsal, or the hottest shard last.
