@@ -120,3 +120,7 @@ A profile of backfill was as flat as before: the largest items are the kernel's 
 
 Three runs of ce6a19d on the earlier machine had migrated in 57, 83 and 74 s, with worst pauses of 119, 203 and 117 ms, always in the first switch. There the disk's flush time rose to 14 ms during backfill, and write latency followed it.
 The later series was on another machine, so its shorter migrations are not a gain of the code.
+
+`postgres-match` shows the same drift. At ce6a19d it migrated in 22, 28 and 47 s against PostgreSQL's 67, 59 and 62 s, with worst pauses of 26, 20 and 35 ms. On the second machine, the 22 s backfill above became 37 to 42 s
+two hours later, and PostgreSQL took 100 to 108 s. The commits in between were not alternated on this scenario, so a regression is not excluded. At `dovetail-local`, the stores took 11.9 and 12.1 cores with both sites
+streaming at d0a3355, in `load-only`, and 14.1 to 14.4 in the later series.
