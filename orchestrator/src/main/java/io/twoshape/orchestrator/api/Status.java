@@ -92,7 +92,7 @@ public record Status(
   /**
    * One task over all shards, counted in rows, or in bytes for the site copy.
    *
-   * @param totalCount an estimate until the task is done, which includes every table
+   * @param totalCount an estimate until the task is done
    * @param etaSeconds the remaining time, or {@link #UNKNOWN}
    */
   public record Progress(State state, long completedCount, long totalCount, long etaSeconds) {
