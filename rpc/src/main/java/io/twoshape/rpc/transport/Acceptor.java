@@ -11,22 +11,26 @@ import io.twoshape.rpc.loop.NettyEventLoop;
 import io.twoshape.rpc.security.NodeCredentials;
 import io.twoshape.rpc.security.TlsIdentity;
 import java.net.InetSocketAddress;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** Sets up the connections that a node accepts. */
 @SuppressWarnings(
     "FutureReturnValueIgnored") // Nothing depends on the close of a surplus connection.
 final class Acceptor extends ChannelInitializer<Channel> {
-  private static final int CONNECTION_COUNT_MAX = 20_000;
+  static final int CONNECTION_COUNT_MAX = 20_000;
 
   private final ConnectionGroup group;
   private final int nodeId;
   private final NodeCredentials credentials;
   private final @Nullable SslContext tlsContext;
-  private int connectionCount;
+
+  /** A client's connection moves to an I/O thread, which releases its permit. */
+  private final Semaphore connectionPermits = new Semaphore(CONNECTION_COUNT_MAX);
+
   private int lastClientId;
 
-  private Acceptor(ConnectionGroup group, int nodeId, NodeCredentials credentials) {
+  Acceptor(ConnectionGroup group, int nodeId, NodeCredentials credentials) {
     this.group = group;
     this.nodeId = nodeId;
     this.credentials = credentials;
@@ -66,12 +70,11 @@ final class Acceptor extends ChannelInitializer<Channel> {
 
   @Override
   protected void initChannel(Channel channel) {
-    if (connectionCount == CONNECTION_COUNT_MAX) {
+    if (!connectionPermits.tryAcquire()) {
       channel.close();
       return;
     }
-    connectionCount++;
-    channel.closeFuture().addListener(closed -> connectionCount--);
+    channel.closeFuture().addListener(closed -> connectionPermits.release());
     if (tlsContext != null) {
       channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
     }

@@ -14,7 +14,7 @@ import io.twoshape.core.runtime.Protocol;
 import org.junit.jupiter.api.Test;
 
 class ConnectionTest extends NetworkFixture {
-  private static final class IdleListener implements Connection.Listener {
+  static final class IdleListener implements Connection.Listener {
     @Override
     public void onAuthenticated(Connection connection, Remote remote) {}
 
