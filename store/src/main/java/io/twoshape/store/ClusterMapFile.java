@@ -13,7 +13,7 @@ import java.util.Objects;
  * down.
  */
 final class ClusterMapFile {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final Codec<ClusterMap> CODEC = Codecs.derive(ClusterMap.class);
 
   private final VersionedFile<ClusterMap> file;
@@ -22,7 +22,7 @@ final class ClusterMapFile {
   private boolean writing;
 
   ClusterMapFile(Disk disk, EventLoop loop, ClusterMap initialMap) {
-    this.file = new VersionedFile<>(disk, "cluster.map", FORMAT_VERSION, CODEC);
+    this.file = new VersionedFile<>(disk, "cluster.map", 1, FORMAT_VERSION, CODEC);
     this.loop = loop;
     this.map = Objects.requireNonNullElse(file.read(), initialMap);
   }

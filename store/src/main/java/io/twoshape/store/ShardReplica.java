@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 public final class ShardReplica implements StateMachine {
   record Checkpoint(byte[] raftMetadata, ShardImage image) {}
 
-  private static final Codec<Checkpoint> CHECKPOINT_CODEC = Codecs.derive(Checkpoint.class);
+  private static final Codec<Checkpoint> CHECKPOINT_CODEC =
+      Codec.addEscapedVersion(Codecs.derive(Checkpoint.class), ShardImage.FORMAT_VERSION);
   private static final Codec<ShardImage> IMAGE_CODEC = Codecs.derive(ShardImage.class);
 
   private final ShardStorage storage;

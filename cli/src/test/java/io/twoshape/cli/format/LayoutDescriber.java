@@ -1,5 +1,6 @@
 package io.twoshape.cli.format;
 
+import io.twoshape.core.codec.Since;
 import io.twoshape.core.codec.Tag;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -66,7 +67,11 @@ final class LayoutDescriber {
 
   private String describeComponent(RecordComponent component) {
     boolean optional = component.getAnnotatedType().isAnnotationPresent(Nullable.class);
-    return addType(component.getGenericType()) + (optional ? "? " : " ") + component.getName();
+    Since since = component.getAnnotation(Since.class);
+    return addType(component.getGenericType())
+        + (optional ? "? " : " ")
+        + component.getName()
+        + (since == null ? "" : " since " + since.value());
   }
 
   private static Stream<Class<?>> streamVariants(Class<?> type) {

@@ -6,9 +6,12 @@ import java.util.Arrays;
 
 /** A bounds-checked input buffer. Invalid input throws {@link MalformedDataException}. */
 public final class ByteReader {
+  private static final byte[] ZEROS = new byte[256];
+
   private final byte[] buffer;
   private final int limit;
   private int offset;
+  private int formatVersion = Integer.MAX_VALUE;
 
   public ByteReader(byte[] buffer) {
     this(buffer, 0, buffer.length);
@@ -20,9 +23,29 @@ public final class ByteReader {
     this.limit = offset + length;
   }
 
+  /** Declares the format version of the remaining input. The default is the current version. */
+  public ByteReader setFormatVersion(int version) {
+    formatVersion = version;
+    return this;
+  }
+
+  /** Returns the input from which to read a component that {@link Since} annotates. */
+  public ByteReader selectInput(int sinceVersion) {
+    return formatVersion >= sinceVersion ? this : new ByteReader(ZEROS);
+  }
+
   /** Reads one unsigned byte. */
   public int readByte() {
     return buffer[skip(1)] & 0xff;
+  }
+
+  /** Consumes the next byte if it is zero, and returns whether it was. */
+  boolean skipZeroByte() {
+    boolean zero = offset < limit && buffer[offset] == 0;
+    if (zero) {
+      offset++;
+    }
+    return zero;
   }
 
   public boolean readBoolean() {

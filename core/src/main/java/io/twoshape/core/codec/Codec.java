@@ -28,11 +28,11 @@ public interface Codec<T extends @Nullable Object> {
   }
 
   /**
-   * Prefixes each value with the byte {@code version}. Reading any other version throws the result
-   * of {@code onMismatch}.
+   * Prefixes each value with the byte {@code version}. Reading a later version, or one before
+   * {@code oldestVersion}, throws the result of {@code onMismatch}.
    */
   static <T> Codec<T> addVersion(
-      Codec<T> codec, int version, IntFunction<RuntimeException> onMismatch) {
+      Codec<T> codec, int oldestVersion, int version, IntFunction<RuntimeException> onMismatch) {
     return of(
         (output, value) -> {
           output.writeByte(version);
@@ -40,11 +40,36 @@ public interface Codec<T extends @Nullable Object> {
         },
         input -> {
           int foundVersion = input.readByte();
-          if (foundVersion != version) {
+          if (foundVersion < oldestVersion || foundVersion > version) {
             throw onMismatch.apply(foundVersion);
           }
-          return codec.read(input);
+          return codec.read(input.setFormatVersion(foundVersion));
         });
+  }
+
+  /**
+   * Versions a format whose version 1 has no version field and never starts with a zero byte. Later
+   * versions start with a zero byte and the byte {@code version}.
+   */
+  static <T> Codec<T> addEscapedVersion(Codec<T> codec, int version) {
+    Codec<T> versioned =
+        addVersion(
+            codec,
+            2,
+            version,
+            foundVersion ->
+                new MalformedDataException(
+                    "format version is "
+                        + foundVersion
+                        + "; this release reads versions 1 to "
+                        + version));
+    return of(
+        (output, value) -> {
+          output.writeByte(0);
+          versioned.write(output, value);
+        },
+        input ->
+            input.skipZeroByte() ? versioned.read(input) : codec.read(input.setFormatVersion(1)));
   }
 
   static <T> Codec<T> of(BiConsumer<ByteWriter, T> writer, Function<ByteReader, T> reader) {

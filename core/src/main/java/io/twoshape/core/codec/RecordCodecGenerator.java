@@ -174,13 +174,23 @@ final class RecordCodecGenerator {
     Primitive primitive = PRIMITIVES.get(component.getType());
     if (primitive == null) {
       emitCodecLoad(code, component);
-      code.visitVarInsn(ALOAD, 1);
+      emitInputLoad(code, component);
       code.visitMethodInsn(INVOKEINTERFACE, CODEC, "read", READ_DESCRIPTOR, true);
       code.visitTypeInsn(CHECKCAST, Type.getInternalName(component.getType()));
     } else {
-      code.visitVarInsn(ALOAD, 1);
+      emitInputLoad(code, component);
       code.visitMethodInsn(
           INVOKEVIRTUAL, READER, primitive.readMethod, describeMethod(component.getType()), false);
+    }
+  }
+
+  private static void emitInputLoad(MethodVisitor code, RecordComponent component) {
+    code.visitVarInsn(ALOAD, 1);
+    Since since = component.getAnnotation(Since.class);
+    if (since != null) {
+      code.visitLdcInsn(since.value());
+      code.visitMethodInsn(
+          INVOKEVIRTUAL, READER, "selectInput", describeMethod(ByteReader.class, int.class), false);
     }
   }
 

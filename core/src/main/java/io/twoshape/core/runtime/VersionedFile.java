@@ -9,9 +9,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * A small file that is replaced atomically: a 4-byte CRC-32C of the rest, a 4-byte format version,
  * and one encoded value.
+ *
+ * @param oldestVersion the oldest format version that can be read
  */
-public record VersionedFile<T>(Disk disk, String name, int formatVersion, Codec<T> codec) {
+public record VersionedFile<T>(
+    Disk disk, String name, int oldestVersion, int formatVersion, Codec<T> codec) {
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+  public VersionedFile(Disk disk, String name, int formatVersion, Codec<T> codec) {
+    this(disk, name, formatVersion, formatVersion, codec);
+  }
 
   /** Returns the value, or null if the file is missing or corrupt. */
   public @Nullable T read() {
@@ -27,16 +34,20 @@ public record VersionedFile<T>(Disk disk, String name, int formatVersion, Codec<
       return null;
     }
     int storedVersion = header.getInt();
-    if (storedVersion != formatVersion) {
+    if (storedVersion < oldestVersion || storedVersion > formatVersion) {
       throw new IllegalStateException(
           "file "
               + name
               + " has format version "
               + storedVersion
-              + "; this release reads version "
+              + "; this release reads versions "
+              + oldestVersion
+              + " to "
               + formatVersion);
     }
-    return codec.read(new ByteReader(content, HEADER_BYTES, content.length - HEADER_BYTES));
+    return codec.read(
+        new ByteReader(content, HEADER_BYTES, content.length - HEADER_BYTES)
+            .setFormatVersion(storedVersion));
   }
 
   public void write(T value) {

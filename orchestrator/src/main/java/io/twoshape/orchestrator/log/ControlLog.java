@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /** The state machine of the control group. The state is small, so a checkpoint is one file. */
 public final class ControlLog implements StateMachine {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final String CHECKPOINT_FILE = "control-state";
   private static final Logger LOG = LoggerFactory.getLogger(ControlLog.class);
 
@@ -30,12 +30,13 @@ public final class ControlLog implements StateMachine {
   private static final Codec<Entry> ENTRY_CODEC =
       Codec.addVersion(
           Codecs.derive(Entry.class),
+          1,
           FORMAT_VERSION,
           version ->
               new MalformedDataException(
                   "the control log has format version "
                       + version
-                      + ", expected "
+                      + ", expected at most "
                       + FORMAT_VERSION));
   private static final Codec<Checkpoint> CHECKPOINT_CODEC = Codecs.derive(Checkpoint.class);
 
@@ -57,7 +58,8 @@ public final class ControlLog implements StateMachine {
 
   public ControlLog(ClusterMap initialMap, EventLoop loop, Disk disk, Listener listener) {
     this.loop = loop;
-    checkpointFile = new VersionedFile<>(disk, CHECKPOINT_FILE, FORMAT_VERSION, CHECKPOINT_CODEC);
+    checkpointFile =
+        new VersionedFile<>(disk, CHECKPOINT_FILE, 1, FORMAT_VERSION, CHECKPOINT_CODEC);
     this.listener = listener;
     state = new ControlState(initialMap);
     if (disk.exists(CHECKPOINT_FILE)) {

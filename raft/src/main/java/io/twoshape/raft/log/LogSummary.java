@@ -13,6 +13,7 @@ public record LogSummary(LogPosition position, Configuration configuration) {
       Codec.addVersion(
           Codecs.derive(LogSummary.class),
           FORMAT_VERSION,
+          FORMAT_VERSION,
           version ->
               new MalformedDataException("unsupported checkpoint metadata version " + version));
 

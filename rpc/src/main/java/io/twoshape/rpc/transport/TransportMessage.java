@@ -20,11 +20,12 @@ sealed interface TransportMessage {
    * The version of the framing and of every protocol's messages. It precedes each transport
    * message.
    */
-  int WIRE_VERSION = 1;
+  int WIRE_VERSION = 2;
 
   Codec<TransportMessage> CODEC =
       Codec.addVersion(
           Codecs.derive(TransportMessage.class),
+          WIRE_VERSION,
           WIRE_VERSION,
           version ->
               new RefusalException(

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One step of a shard's history. Each takes the next position, and is the same at both sites. */
 public sealed interface Change {
-  Codec<Change> CODEC = Codecs.derive(Change.class);
+  Codec<Change> CODEC =
+      Codec.addEscapedVersion(Codecs.derive(Change.class), ShardImage.FORMAT_VERSION);
 
   /** A row's new record, or null if the row is deleted. */
   record RowChange(String key, byte @Nullable [] record) {}

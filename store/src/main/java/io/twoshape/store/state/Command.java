@@ -10,7 +10,8 @@ import java.util.List;
  * site.
  */
 public sealed interface Command {
-  Codec<Command> CODEC = Codecs.derive(Command.class);
+  Codec<Command> CODEC =
+      Codec.addEscapedVersion(Codecs.derive(Command.class), ShardImage.FORMAT_VERSION);
 
   /**
    * Consecutive encoded {@link Change}s.

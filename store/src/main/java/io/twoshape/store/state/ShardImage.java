@@ -15,6 +15,12 @@ public record ShardImage(
     ShardStatus.Rewrite rewrite,
     long rewritePosition,
     ShardStatus.Verification verification) {
+  /**
+   * Also the version of {@link Command} and {@link Change}. Each stored value carries its version,
+   * because replicas exchange log entries that an earlier release wrote.
+   */
+  public static final int FORMAT_VERSION = 2;
+
   public static final ShardImage EMPTY =
       new ShardImage(
           0,

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ShardStorage {
   private static final Logger LOG = LoggerFactory.getLogger(ShardStorage.class);
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final Codec<Manifest> MANIFEST_CODEC = Codecs.derive(Manifest.class);
 
   private final SortedStores stores;
@@ -51,7 +51,8 @@ public final class ShardStorage {
     this.loop = loop;
     this.registry = new GenerationRegistry(shard, stores, loop);
     VersionedFile<Manifest> file =
-        new VersionedFile<>(disk, "shard-" + shard + ".manifest", FORMAT_VERSION, MANIFEST_CODEC);
+        new VersionedFile<>(
+            disk, "shard-" + shard + ".manifest", 1, FORMAT_VERSION, MANIFEST_CODEC);
     Manifest stored = Objects.requireNonNullElse(file.read(), Manifest.EMPTY);
     registry.retain(stored.listGenerations());
     if (!registry.prepareOpen(stored.listLayouts()).getAsBoolean()) {
