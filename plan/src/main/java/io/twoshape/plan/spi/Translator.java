@@ -1,6 +1,7 @@
 package io.twoshape.plan.spi;
 
 import io.twoshape.core.codec.ByteSlice;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -49,4 +50,22 @@ public interface Translator {
 
   /** Returns the text for {@code fields}, of which at least one is not null. */
   String join(@Nullable String[] fields);
+
+  /**
+   * Returns whether {@code joinedText}, the join of the fields of {@code text}, holds all the
+   * information in {@code text}. A row for which it does not is lossy, and blocks contract.
+   */
+  default boolean isEquivalent(String text, String joinedText) {
+    return text.equals(joinedText);
+  }
+
+  /**
+   * As {@link #isEquivalent}, for UTF-8 {@code text} and the {@code fields} that {@link #splitUtf8}
+   * returned for it. {@code fields} may hold further values after those. Verification calls it for
+   * every split row, so an override that builds no String shortens it.
+   */
+  default boolean isRecoverable(ByteSlice text, TextFields fields) {
+    return isEquivalent(
+        text.decodeUtf8(), join(Arrays.copyOf(fields.toStrings(), getFieldNames().size())));
+  }
 }
