@@ -323,6 +323,7 @@ components:
         to: {$ref: "#/components/schemas/Phase", description: "advance, rollback"}
         force: {type: boolean, description: "advance, rollback, discard"}
         allow_saturated: {type: boolean, description: "advance, rollback"}
+        accept_loss: {type: boolean, description: advance}
         rows_per_second_max: {type: integer, description: throttle}
         schema_text: {type: string, description: create_tables}
         node: {type: object, description: add_node; use the node add command.}

@@ -66,7 +66,10 @@ final class StepPlanner {
     return switch (command) {
       case Command.Advance advance when advance.to() == null ->
           new Command.Advance(
-              Transitions.getNextPhase(epoch), advance.force(), advance.allowSaturated());
+              Transitions.getNextPhase(epoch),
+              advance.force(),
+              advance.allowSaturated(),
+              advance.acceptLoss());
       case Command.Rollback rollback when rollback.to() == null ->
           new Command.Rollback(
               Transitions.getPreviousPhase(epoch), rollback.force(), rollback.allowSaturated());

@@ -60,8 +60,15 @@ public final class MigrateCommand {
           @Nullable Phase to,
       @Mixin ForceOptions force,
       @Mixin SwitchOptions siteSwitch,
+      @Option(
+              names = "--accept-loss",
+              description = "Let contract delete values that the new shape cannot reproduce.")
+          boolean acceptLoss,
       @Mixin StepOptions step) {
-    runGoal(new Advance(to, force.force, siteSwitch.allowSaturated), step, force.isConfirmed());
+    runGoal(
+        new Advance(to, force.force, siteSwitch.allowSaturated, acceptLoss),
+        step,
+        force.isConfirmed());
   }
 
   @Command(

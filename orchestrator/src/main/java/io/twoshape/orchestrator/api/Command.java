@@ -1,6 +1,7 @@
 package io.twoshape.orchestrator.api;
 
 import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.codec.Since;
 import io.twoshape.core.codec.Tag;
 import io.twoshape.core.epoch.Phase;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,10 @@ public sealed interface Command {
   default String formatCommandLine() {
     return switch (this) {
       case Start start -> "migrate start " + start.fileName();
-      case Advance advance -> "migrate advance" + formatOptions(advance);
+      case Advance advance ->
+          "migrate advance"
+              + formatOptions(advance)
+              + (advance.acceptLoss() ? " --accept-loss" : "");
       case Rollback rollback -> "migrate rollback" + formatOptions(rollback);
       case Verify _ -> "migrate verify";
       case Detach _ -> "migrate detach";
@@ -60,11 +64,17 @@ public sealed interface Command {
   @Tag(1)
   record Start(String fileName, String planText) implements Goal {}
 
-  /** Moves forward. */
+  /**
+   * Moves forward.
+   *
+   * @param acceptLoss whether contract may delete values that the new shape cannot reproduce
+   */
   @Tag(2)
-  record Advance(@Nullable Phase to, boolean force, boolean allowSaturated) implements PhaseChange {
+  record Advance(
+      @Nullable Phase to, boolean force, boolean allowSaturated, @Since(2) boolean acceptLoss)
+      implements PhaseChange {
     public Advance(@Nullable Phase to, boolean force) {
-      this(to, force, false);
+      this(to, force, false, false);
     }
   }
 
