@@ -85,3 +85,49 @@ The gazetteer is not consulted for a listed city after a comma or an unambiguous
 3, three alternating runs took 489, 512 and 504 ns per address before, and 510, 512 and 502 ns after
 the fourth fix. Loading it costs about 60 ms, once. Other timings are in
 [record-layout.md](record-layout.md).
+
+## Version 3
+
+Version 2 shipped in 0.1.0. Addresses from outside the six sets then showed five kinds of wrong result:
+a signed road number became the unit, a country code became a state, a postal code of another state
+was accepted, `North` went to a large city without evidence, and `join` wrote continental addresses
+in an order that `split` declined.
+
+**Keeping version 2.** A replica upgraded during a backfill must derive the same values as before.
+A frozen copy of the package would be 1,700 duplicate lines. A filter over version 2's output can
+decline, but cannot split anything new. So the grammars branch on `Tokens.isVersion2()`, and the
+lexicon has one mask array per version. A digest over 202,000 texts, taken from the released jar,
+pins version 2's `split` and `join`.
+
+**Evaluation.** The real addresses are the npm package `rrad` 1.1.0, and the city and ZIP code pairs
+are `zipcodes` 8.0.0. Neither is in the repository. Rules were fitted to one half of each. The table
+has the first run on the other half, as right / wrong; the rest were declined.
+
+| Set | Size | Version 2 | Version 3 |
+| --- | --- | --- | --- |
+| Real US addresses | 1,599 | 1,505 / 0 | 1,561 / 0 |
+| The same without commas | 1,599 | 1,491 / 1 | 1,520 / 1 |
+| The same with commas, without the state | 1,599 | 0 / 0 | 1,446 / 0 |
+| Every ZIP code's city, after a real street | 20,868 | 20,098 / 0 | 20,240 / 0 |
+| The same without commas | 20,868 | 19,218 / 7 | 19,138 / 4 |
+| Model-labelled, written to provoke wrong splits (set 7) | 70 | 10 / 21 | 30 / 13 |
+
+The 4 were cities such as `O Fallon`, and 10 of the 13 were road classes and country codes; all are
+fixed. Still wrong, because the text does not say: `63rd Lane E Arvada` (unit E),
+`Wellington Road #7` (a road number), `10 Royal Oak Park IL` (cut short) and `29015 Vitoria ES` (Brazil).
+
+The round-trip property found a kind that no label had: `148 Gold Flat Rd, Nevada City` gave the unit
+`Flat Rd`. The set had that address only without its comma.
+
+**Wrong guesses.**
+
+- *A street with a leading direction has no trailing one, so `West` starts the city.* Houston has
+  W Sam Houston Pkwy South. Any direction that two cities can claim is now declined, which costs
+  20 of the 2,148 older labelled texts, such as `301 Clematis St West Palm Beach FL`.
+- *A country code needs no comma before it.* That read `10115 Berlin BE` as Belgium. The postal
+  code must now have that country's form.
+
+**Speed,** in ns of CPU per generated address, three alternating runs on a busy machine: `split` took
+506, 455 and 552 in 0.1.0, and 520, 513 and 511 now; `join` 120, 140 and 134, and 127, 135 and 134.
+The first draft took 611 and 778 to split and 187 to join. It looked each region up in a boxed hash
+map, and tokenized the region in every `join`. `isRecoverable` adds about 100 ns to a split.

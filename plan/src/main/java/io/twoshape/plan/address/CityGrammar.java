@@ -12,6 +12,7 @@ import static io.twoshape.plan.address.TokenClass.GENERIC_PLACE;
 import static io.twoshape.plan.address.TokenClass.PARENTHESIZED;
 import static io.twoshape.plan.address.TokenClass.QUADRANT;
 import static io.twoshape.plan.address.TokenClass.REMARK_NOUN;
+import static io.twoshape.plan.address.TokenClass.SAINT;
 import static io.twoshape.plan.address.TokenClass.US_REGION;
 
 import io.twoshape.plan.address.StreetGrammar.Match;
@@ -22,6 +23,8 @@ import io.twoshape.plan.address.StreetGrammar.Match;
 final class CityGrammar {
   static final int NOT_FOUND = -1;
 
+  private static final int SAINT_STEM_LENGTH = 4;
+
   private CityGrammar() {}
 
   static boolean isCity(Tokens tokens, int start, int end) {
@@ -29,7 +32,7 @@ final class CityGrammar {
       return false;
     }
     if (tokens.isPhrase(start, end, CITY) || Gazetteer.contains(tokens, start, end)) {
-      return true;
+      return tokens.isVersion2() || !mayEndUnit(tokens, start, end);
     }
     if (!isPlausibleName(tokens, start, end)) {
       return false;
@@ -45,6 +48,13 @@ final class CityGrammar {
         || (!tokens.hasClass(start, DIRECTION)
             && (mayHaveSuffix || tokens.hasClass(start, CITY_PREFIX))
             && isOneName(tokens, start, end));
+  }
+
+  /** In "Apt 4 E Rochester NY", the letter may belong to the unit or to the city. */
+  private static boolean mayEndUnit(Tokens tokens, int start, int end) {
+    return tokens.getLength(start) == 1
+        && !tokens.hasClass(start, DELIMITED)
+        && Gazetteer.contains(tokens, start + 1, end);
   }
 
   /** Only a typical prefix or suffix shows that several unlisted words are one name. */
@@ -76,7 +86,12 @@ final class CityGrammar {
     if (start == end) {
       return findUnlistedStart(tokens, nameStart, end);
     }
-    if (tokens.hasClass(start, DIRECTION) && !includesDirection(tokens, start, end)) {
+    if (tokens.hasClass(start, DIRECTION)
+        && !includesDirection(tokens, start, end)
+        && (tokens.isVersion2() || !tokens.hasClass(start - 1, QUADRANT))) {
+      return NOT_FOUND;
+    }
+    if (!followsType && !tokens.isVersion2() && hasLaterStart(tokens, nameStart, start, end)) {
       return NOT_FOUND;
     }
     boolean followsLetter = start == listedStart && tokens.getLength(start - 1) == 1;
@@ -86,22 +101,36 @@ final class CityGrammar {
         : NOT_FOUND;
   }
 
+  /** "Forest Park Ridge" divides in two ways where both Park Ridge and Ridge are cities. */
+  private static boolean hasLaterStart(Tokens tokens, int nameStart, int start, int end) {
+    for (int later = start + 1; later < end; later++) {
+      if (StreetGrammar.matchName(tokens, nameStart, later) != Match.NONE
+          && Gazetteer.contains(tokens, later, end)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /**
-   * In "Harbor Dr South Venice FL", both "South Venice" and "Venice" exist. The direction then
-   * belongs to the city only if that city is listed as a large one, and is in this state.
+   * In "Harbor Dr South Venice FL", both "South Venice" and "Venice" exist, so the direction may
+   * belong to either field. Version 2 gave it to a large city.
    */
   private static boolean includesDirection(Tokens tokens, int start, int end) {
     boolean isCityWithout =
         tokens.isPhrase(start + 1, end, CITY) || Gazetteer.contains(tokens, start + 1, end);
     return !isCityWithout
-        || (tokens.isPhrase(start, end, CITY) && Gazetteer.contains(tokens, start, end));
+        || (tokens.isVersion2()
+            && tokens.isPhrase(start, end, CITY)
+            && Gazetteer.contains(tokens, start, end));
   }
 
   /** Many US postal names such as "North Chelmsford" are in no list, although "Chelmsford" is. */
   private static boolean followsAmbiguousDirection(
       Tokens tokens, int nameStart, int start, int end) {
     return tokens.hasClass(start - 1, DIRECTION)
-        && tokens.skipPhrase(end, US_REGION) > end
+        && (tokens.skipPhrase(end, US_REGION) > end
+            || (!tokens.isVersion2() && tokens.countLeadingDigits(end) > 0))
         && StreetGrammar.matchName(tokens, nameStart, start - 1) != Match.NONE;
   }
 
@@ -110,13 +139,30 @@ final class CityGrammar {
     for (int start = nameStart + 1; start < end; start++) {
       if (StreetGrammar.matchName(tokens, nameStart, start) == Match.TERMINATED
           && isPlausibleName(tokens, start, end)) {
-        if (found != NOT_FOUND) {
+        if (found != NOT_FOUND
+            || (!tokens.isVersion2() && mayFollowPrefix(tokens, nameStart, start))) {
           return NOT_FOUND;
         }
         found = start;
       }
     }
     return found;
+  }
+
+  /**
+   * The last token of the street may start the city instead: "Main St O Fallon", or "Harbor Pkwey
+   * St Peterburg" with its misspelled street type.
+   */
+  private static boolean mayFollowPrefix(Tokens tokens, int nameStart, int cityStart) {
+    if (tokens.hasClass(cityStart - 1, QUADRANT) && tokens.getLength(cityStart - 1) == 1) {
+      return true;
+    }
+    int firstWord = StreetGrammar.isDirection(tokens, nameStart) ? nameStart + 1 : nameStart;
+    return StreetGrammar.mayBeSaint(tokens, cityStart - 1)
+        && (cityStart - firstWord > 2
+            || tokens.hasClass(cityStart, SAINT)
+            || tokens.hasPart(
+                cityStart, 0, Math.min(SAINT_STEM_LENGTH, tokens.getLength(cityStart)), SAINT));
   }
 
   private static boolean endsStreet(Tokens tokens, int nameStart, int cityStart) {
@@ -127,7 +173,11 @@ final class CityGrammar {
       case OPEN ->
           !StreetGrammar.isStrongType(tokens, cityStart)
               && !tokens.hasClass(cityStart, DIRECTION)
-              && !tokens.hasClass(cityStart - 1, CITY_PREFIX);
+              && !tokens.hasClass(cityStart - 1, CITY_PREFIX)
+              // "30 W Madison Ct 06443" has no city.
+              && (tokens.isVersion2()
+                  || cityStart > nameStart + 1
+                  || !StreetGrammar.isDirection(tokens, nameStart));
     };
   }
 

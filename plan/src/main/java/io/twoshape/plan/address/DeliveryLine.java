@@ -4,11 +4,13 @@ import static io.twoshape.plan.address.TokenClass.DELIMITED;
 import static io.twoshape.plan.address.TokenClass.DELIMITED_UNIT;
 import static io.twoshape.plan.address.TokenClass.NUMERIC;
 import static io.twoshape.plan.address.TokenClass.QUADRANT;
+import static io.twoshape.plan.address.TokenClass.ROUTE;
 import static io.twoshape.plan.address.TokenClass.UNIT;
 
 import com.google.common.primitives.Ints;
 import io.twoshape.plan.address.StreetGrammar.Match;
 import io.twoshape.plan.spi.TextFields;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,10 @@ record DeliveryLine(int streetStart, int streetEnd, int unitStart, int unitEnd, 
   /** In "12-14 King St", numbers this close may be a range of houses instead of unit and house. */
   private static final int HOUSE_RANGE_MAX = 10;
 
+  /** Both parts must be recognizable apart too, which a unit named as a direction is not. */
+  private static final Pattern UNIT_AND_HOUSE_NUMBER =
+      Pattern.compile("(?i)#?(?:(?=[a-z]*\\d)[a-z\\d]{1,4}|[a-z&&[^enosw]])[-–]\\d{1,6}[a-z]?");
+
   /**
    * Parses the tokens before {@code cityEnd}, or returns null.
    *
@@ -29,10 +35,15 @@ record DeliveryLine(int streetStart, int streetEnd, int unitStart, int unitEnd, 
   static @Nullable DeliveryLine parse(Tokens tokens, int cityEnd, boolean hyphenMarksUnit) {
     int boxEnd = BoxGrammar.skipBox(tokens);
     if (boxEnd > 0) {
-      return new DeliveryLine(0, boxEnd, 0, 0, 0);
+      int unitEnd = tokens.isVersion2() ? boxEnd : UnitGrammar.skipUnits(tokens, boxEnd, cityEnd);
+      return new DeliveryLine(0, boxEnd, boxEnd, unitEnd, 0);
     }
     boolean hasSpacedUnit =
-        hyphenMarksUnit && tokens.followsHyphen(1) && UnitGrammar.isNumericIdentifier(tokens, 0);
+        hyphenMarksUnit
+            && tokens.followsHyphen(1)
+            && UnitGrammar.isNumericIdentifier(tokens, 0)
+            && (tokens.isVersion2()
+                || tokens.getLength(0) <= UnitGrammar.BARE_IDENTIFIER_LENGTH_MAX);
     int start = hasSpacedUnit ? 1 : UnitGrammar.skipUnits(tokens, 0, cityEnd);
     int nameStart = StreetGrammar.skipHouseNumber(tokens, start);
     int numberIndex = tokens.hasClass(0, UNIT) ? 1 : 0;
@@ -45,7 +56,10 @@ record DeliveryLine(int streetStart, int streetEnd, int unitStart, int unitEnd, 
     if (line == null || start == 0) {
       return line;
     }
-    return line.hasUnit() ? null : new DeliveryLine(start, line.streetEnd, 0, start, 0);
+    boolean hasSecondUnit =
+        line.hasUnit()
+            || (hyphenMarksUnit && !tokens.isVersion2() && tokens.findNumberHyphen(start) > 0);
+    return hasSecondUnit ? null : new DeliveryLine(start, line.streetEnd, 0, start, 0);
   }
 
   int getCityStart() {
@@ -65,6 +79,13 @@ record DeliveryLine(int streetStart, int streetEnd, int unitStart, int unitEnd, 
     fields.add(designator + unitAndStreet.substring(0, unitHyphen));
   }
 
+  /** Returns whether the street has a house number, and nothing in its name marks its end. */
+  boolean hasOpenStreetName(Tokens tokens) {
+    int nameStart = StreetGrammar.skipHouseNumber(tokens, streetStart);
+    return nameStart > streetStart
+        && StreetGrammar.matchName(tokens, nameStart, streetEnd) == Match.OPEN;
+  }
+
   private boolean hasUnit() {
     return unitStart < unitEnd;
   }
@@ -77,7 +98,9 @@ record DeliveryLine(int streetStart, int streetEnd, int unitStart, int unitEnd, 
       return null;
     }
     int unitEnd = UnitGrammar.skipUnits(tokens, streetEnd, cityEnd);
-    if (unitEnd == streetEnd && isBareUnit(tokens, nameStart, streetEnd)) {
+    if (unitEnd == streetEnd
+        && (isBareUnit(tokens, nameStart, streetEnd)
+            || UnitGrammar.isDelimitedIdentifier(tokens, streetEnd))) {
       unitEnd++;
     }
     return new DeliveryLine(start, streetEnd, streetEnd, unitEnd, 0);
@@ -92,10 +115,15 @@ record DeliveryLine(int streetStart, int streetEnd, int unitStart, int unitEnd, 
       if (delimited
           || UnitGrammar.skipUnits(tokens, end, cityEnd) > end
           || isBareUnit(tokens, nameStart, end)) {
+        if (!tokens.isVersion2() && tokens.skipPhraseBackward(end, ROUTE) < end) {
+          return RouteGrammar.findStreetEnd(tokens, nameStart, end, cityEnd);
+        }
         Match match = StreetGrammar.matchName(tokens, nameStart, end);
         // "Front" in "W Front, ..." is the street's name, not a unit.
         boolean needsType = !delimited && tokens.hasClass(end, DELIMITED_UNIT);
-        return match == Match.NONE || (needsType && match == Match.OPEN)
+        return match == Match.NONE
+                || (needsType && match == Match.OPEN)
+                || (!tokens.isVersion2() && RouteGrammar.mayBeRoadNumber(tokens, nameStart, end))
             ? CityGrammar.NOT_FOUND
             : end;
       }
@@ -130,6 +158,7 @@ record DeliveryLine(int streetStart, int streetEnd, int unitStart, int unitEnd, 
             && second > first
             && second - first <= HOUSE_RANGE_MAX;
     return mayBeHouseRange
+            || !(tokens.isVersion2() || UNIT_AND_HOUSE_NUMBER.matcher(numbers).matches())
         ? null
         : new DeliveryLine(numberIndex, line.streetEnd, 0, numberIndex, hyphen);
   }

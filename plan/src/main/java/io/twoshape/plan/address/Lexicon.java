@@ -37,11 +37,14 @@ final class Lexicon {
 
   private static final long[] HASHES = new long[ENTRY_COUNT_MAX];
   private static final long[] MASKS = new long[ENTRY_COUNT_MAX];
+  private static final long[] VERSION_2_MASKS;
   private static short entryCount = 1;
 
   static {
     loadResource("words.txt");
     loadResource("places.txt");
+    VERSION_2_MASKS = MASKS.clone();
+    loadResource("words-3.txt");
   }
 
   private Lexicon() {}
@@ -57,8 +60,8 @@ final class Lexicon {
     return mixHash(phraseHash, wordHash);
   }
 
-  static long getClassMask(long hash) {
-    return MASKS[SLOTS[findSlot(hash)]];
+  static long getClassMask(long hash, boolean version2) {
+    return (version2 ? VERSION_2_MASKS : MASKS)[SLOTS[findSlot(hash)]];
   }
 
   private static long mixHash(long hash, long value) {

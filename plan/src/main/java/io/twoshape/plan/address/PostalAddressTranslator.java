@@ -1,21 +1,39 @@
 package io.twoshape.plan.address;
 
+import static io.twoshape.plan.address.TokenClass.ITALIAN_TYPE;
+import static io.twoshape.plan.address.TokenClass.US_REGION;
+
+import com.google.common.base.Strings;
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.plan.spi.TextFields;
 import io.twoshape.plan.spi.Translator;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Splits US, Canadian, UK and continental European addresses. Fields keep the customer's spelling.
  * A text is split only if every token belongs to exactly one field; anything else is unparsed.
  */
-public final class PostalAddressTranslator implements Translator {
+public sealed class PostalAddressTranslator implements Translator {
+  private static final List<String> FIELD_NAMES =
+      List.of("street", "unit", "city", "region", "postal_code", "country");
   private static final NumberFirstFormat[] FORMATS = {
     NumberFirstFormat.US, NumberFirstFormat.CANADA, NumberFirstFormat.UK
   };
+
+  /**
+   * The translator of release 0.1.0, with its wrong splits. A migration that started with it must
+   * derive the same values on every replica until it is amended.
+   */
+  public static final class Version2 extends PostalAddressTranslator {
+    @Override
+    public int getVersion() {
+      return 2;
+    }
+  }
 
   @Override
   public String getName() {
@@ -24,12 +42,12 @@ public final class PostalAddressTranslator implements Translator {
 
   @Override
   public int getVersion() {
-    return 2;
+    return 3;
   }
 
   @Override
   public List<String> getFieldNames() {
-    return List.of("street", "unit", "city", "region", "postal_code", "country");
+    return FIELD_NAMES;
   }
 
   @Override
@@ -62,16 +80,20 @@ public final class PostalAddressTranslator implements Translator {
 
   @Override
   public void splitUtf8(ByteSlice text, TextFields fields) {
-    Tokens tokens = Tokenizer.tokenize(text);
+    Tokens tokens = Tokenizer.tokenize(text, getVersion());
     if (tokens == null) {
       return;
     }
     for (NumberFirstFormat format : FORMATS) {
-      if (format.parse(tokens, fields)) {
+      if (format.parse(tokens, false, fields)) {
         return;
       }
     }
-    ContinentalFormat.parse(tokens, fields);
+    if (tokens.isVersion2()
+        || !(NumberFirstFormat.US.parse(tokens, true, fields)
+            || NumberFirstFormat.CANADA.parse(tokens, true, fields))) {
+      ContinentalFormat.parse(tokens, fields);
+    }
   }
 
   @Override
@@ -80,16 +102,71 @@ public final class PostalAddressTranslator implements Translator {
     String region = fields[3];
     String postalCode = fields[4];
     String country = fields[5];
-    String locality =
-        isContinental(country)
-            ? joinParts(" ", postalCode, city, region)
-            : joinParts(", ", city, joinParts(" ", region, postalCode));
+    String locality;
+    if (isContinental(fields[0], city, region, postalCode, country)) {
+      boolean isCode =
+          getVersion() == 2 || (region != null && region.length() == 2 && isItalian(fields[0]));
+      locality = joinParts(isCode ? " " : ", ", joinParts(" ", postalCode, city), region);
+    } else {
+      locality = joinParts(", ", city, joinParts(" ", region, postalCode));
+    }
     return joinParts(", ", fields[0], fields[1], locality, country);
   }
 
-  private static boolean isContinental(@Nullable String country) {
-    Tokens tokens = country == null ? null : Tokenizer.tokenize(encodeUtf8(country));
-    return tokens != null && ContinentalFormat.skipCountryBackward(tokens) < tokens.getCount();
+  /** Texts are equivalent if they differ only in punctuation, spacing and the order of words. */
+  @Override
+  public boolean isEquivalent(String text, String joinedText) {
+    return TextEquivalence.haveSameWords(text, joinedText);
+  }
+
+  @Override
+  public boolean isRecoverable(ByteSlice text, TextFields fields) {
+    return TextEquivalence.consistsOfFields(text, fields, FIELD_NAMES.size())
+        || Translator.super.isRecoverable(text, fields);
+  }
+
+  /** Returns whether the postal code precedes the city. Without a country, the street decides. */
+  private boolean isContinental(
+      @Nullable String street,
+      @Nullable String city,
+      @Nullable String region,
+      @Nullable String postalCode,
+      @Nullable String country) {
+    if (getVersion() == 2 || !Strings.isNullOrEmpty(country)) {
+      return matchesField(
+          country, tokens -> ContinentalFormat.skipCountryBackward(tokens) < tokens.getCount());
+    }
+    // "MI" is Michigan, or Milano after an Italian street.
+    boolean mayBeState =
+        region != null
+            && (region.length() == 2
+                || matchesField(region, tokens -> tokens.skipPhrase(0, US_REGION) > 0));
+    if ((mayBeState && !isItalian(street))
+        || !matchesField(
+            street, tokens -> ContinentalFormat.isStreet(tokens, tokens.getCount(), true))
+        || !matchesField(postalCode, ContinentalFormat::isPostalCode)) {
+      return false;
+    }
+    // "6420 Via Baron" and "Box 12" also exist in the US.
+    if (startsWithDigit(street)) {
+      return matchesField(city, tokens -> ContinentalFormat.isCity(tokens, 0, tokens.getCount()));
+    }
+    return !matchesField(street, tokens -> BoxGrammar.skipBox(tokens) > 0)
+        || !matchesField(postalCode, tokens -> tokens.matchesPattern(0, "99999"));
+  }
+
+  private boolean isItalian(@Nullable String street) {
+    return !startsWithDigit(street)
+        && matchesField(street, tokens -> tokens.hasClass(0, ITALIAN_TYPE));
+  }
+
+  private static boolean startsWithDigit(@Nullable String field) {
+    return field != null && !field.isEmpty() && Character.isDigit(field.charAt(0));
+  }
+
+  private boolean matchesField(@Nullable String field, Predicate<Tokens> predicate) {
+    Tokens tokens = field == null ? null : Tokenizer.tokenize(encodeUtf8(field), getVersion());
+    return tokens != null && predicate.test(tokens);
   }
 
   private static ByteSlice encodeUtf8(String text) {

@@ -2,6 +2,8 @@ package io.twoshape.plan.address;
 
 import static io.twoshape.plan.address.TokenClass.ARTICLE;
 import static io.twoshape.plan.address.TokenClass.CITY_PREFIX;
+import static io.twoshape.plan.address.TokenClass.CITY_QUALIFIER;
+import static io.twoshape.plan.address.TokenClass.CONJUNCTION;
 import static io.twoshape.plan.address.TokenClass.DELIMITED;
 import static io.twoshape.plan.address.TokenClass.DIRECTION;
 import static io.twoshape.plan.address.TokenClass.FINAL_TYPE;
@@ -72,6 +74,9 @@ final class StreetGrammar {
       return matchSingleWord(tokens, first, first > start, last < end - 1);
     }
     int routeStart = findRouteStart(tokens, last);
+    if (isTypedRoute(tokens, first, last)) {
+      return Match.TERMINATED;
+    }
     int typeStart = Math.min(routeStart, last);
     if (routeStart < last || isStrongType(tokens, last)) {
       return isProperName(tokens, first, typeStart) ? Match.TERMINATED : Match.NONE;
@@ -83,7 +88,12 @@ final class StreetGrammar {
     return tokens.hasClass(index, FINAL_TYPE) || tokens.hasClass(index, LIKELY_TYPE);
   }
 
-  private static boolean isDirection(Tokens tokens, int index) {
+  /** "St" is the only street type that also precedes names. */
+  static boolean mayBeSaint(Tokens tokens, int index) {
+    return tokens.hasClass(index, LIKELY_TYPE) && tokens.hasClass(index, CITY_QUALIFIER);
+  }
+
+  static boolean isDirection(Tokens tokens, int index) {
     return tokens.hasClass(index, DIRECTION) || tokens.hasClass(index, QUADRANT);
   }
 
@@ -110,6 +120,14 @@ final class StreetGrammar {
   private static int findRouteStart(Tokens tokens, int last) {
     boolean isRoadNumber = tokens.hasClass(last, NUMERIC) || tokens.getLength(last) == 1;
     return isRoadNumber ? tokens.skipPhraseBackward(last, ROUTE) : last;
+  }
+
+  /** Recognizes a numbered road that has a type too: "FM 1960 Rd", "State Hwy 121 Bypass". */
+  private static boolean isTypedRoute(Tokens tokens, int first, int last) {
+    return tokens.isInteger(last - 1)
+        && !tokens.isVersion2()
+        && tokens.hasClass(last, FINAL_TYPE)
+        && RouteGrammar.isRoadClass(tokens, first, last - 1);
   }
 
   /** Refuses the words before a street type if they hold another street or house number. */
@@ -154,7 +172,10 @@ final class StreetGrammar {
     int wordCount = 0;
     for (int i = start; i < end; i++) {
       boolean isPrefix =
-          wordCount == 0 && (tokens.hasClass(i, ARTICLE) || tokens.hasClass(i, CITY_PREFIX));
+          wordCount == 0
+              && (tokens.hasClass(i, ARTICLE)
+                  || tokens.hasClass(i, CITY_PREFIX)
+                  || (!tokens.isVersion2() && mayBeSaint(tokens, i)));
       wordCount += isPrefix || isDirection(tokens, i) ? 0 : 1;
     }
     return wordCount <= (tokens.hasClass(end, DELIMITED) ? 2 : 1);
@@ -162,6 +183,9 @@ final class StreetGrammar {
 
   private static boolean hasOnlyNameTokens(Tokens tokens, int start, int end) {
     for (int i = start; i < end; i++) {
+      if (tokens.hasClass(i, CONJUNCTION) && joinsNameWords(tokens, i, start, end)) {
+        continue;
+      }
       if (tokens.hasClass(i, REMARK)
           || tokens.isJoinedToNumber(i, LIKELY_TYPE)
           || !(tokens.hasClass(i, WORD) || UnitGrammar.isNumericIdentifier(tokens, i))) {
@@ -169,6 +193,14 @@ final class StreetGrammar {
       }
     }
     return true;
+  }
+
+  /** "Town & Country Ln" is one street; "Elm St & Oak Ln" is two. */
+  private static boolean joinsNameWords(Tokens tokens, int index, int start, int end) {
+    return index == (isDirection(tokens, start) ? start + 2 : start + 1)
+        && index + 2 < end
+        && !isStrongType(tokens, index - 1)
+        && isStrongType(tokens, index + 2);
   }
 
   private static boolean isOrdinal(Tokens tokens, int index) {

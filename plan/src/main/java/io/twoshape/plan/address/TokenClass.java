@@ -28,6 +28,10 @@ enum TokenClass {
   ITALIAN_TYPE,
   /** Precedes a road number. */
   ROUTE,
+  /** A street type that a road number sometimes follows. */
+  ROAD,
+  /** Says who maintains a road, and does not name it: State Highway. */
+  ROUTE_QUALIFIER,
   /** A compass direction that can end a street or start a city. */
   DIRECTION,
   /** A compass direction that starts no city. */
@@ -40,6 +44,9 @@ enum TokenClass {
   ORDINAL,
   /** Precedes a unit identifier. */
   UNIT,
+  /** As UNIT, except inside a name: Dock 4, but Heron Bay N. */
+  FREIGHT_UNIT,
+  CONTINENTAL_UNIT,
   FLOOR,
   /** A unit without an identifier. */
   STANDALONE_UNIT,
@@ -61,7 +68,11 @@ enum TokenClass {
   CITY_SUFFIX,
   /** Is not a city name by itself. */
   GENERIC_PLACE,
+  /** A word that follows "St" in a city name, or its first four letters. */
+  SAINT,
   PARTICLE,
+  /** Joins two words of a street name: Lewis and Clark Blvd. */
+  CONJUNCTION,
   /** Joins a leading type to the name: Avenue of the Americas. */
   ARTICLE,
   /** Ends a continental street name, as a word or as a suffix. */
@@ -72,9 +83,12 @@ enum TokenClass {
   CONTINENTAL_COUNTRY,
   CONTINENTAL_COUNTRY_CODE,
   COUNTRY_OR_REGION,
+  /** A US or Canadian region that is also a country, or a region elsewhere: DE, WA. */
+  FOREIGN_CODE,
   US_REGION,
   CANADIAN_REGION,
   UK_REGION,
+  CONTINENTAL_REGION,
   CITY,
   /** A city whose leading direction is abbreviated, and so may belong to the street instead. */
   ABBREVIATED_CITY;

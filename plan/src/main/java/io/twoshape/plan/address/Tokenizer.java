@@ -30,9 +30,9 @@ final class Tokenizer {
    * Returns tokens that this thread's next call reuses, or null if {@code utf8} is too long to be
    * one address.
    */
-  static @Nullable Tokens tokenize(ByteSlice utf8) {
+  static @Nullable Tokens tokenize(ByteSlice utf8, int translatorVersion) {
     Tokens tokens = TOKENS.get();
-    DecodedText text = tokens.clear();
+    DecodedText text = tokens.clear(translatorVersion);
     if (!text.decode(utf8) || !addTokens(text.getCharacters(), text.getLength(), tokens)) {
       return null;
     }

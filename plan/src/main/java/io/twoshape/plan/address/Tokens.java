@@ -30,9 +30,11 @@ final class Tokens {
   private final int[] lengths = new int[INDEX_MASK + 1];
   private final long[] masks = new long[INDEX_MASK + 1];
   private int count;
+  private boolean version2;
 
   /** Removes the tokens, and returns the text for the next ones. */
-  DecodedText clear() {
+  DecodedText clear(int translatorVersion) {
+    version2 = translatorVersion == 2;
     Arrays.fill(masks, 0);
     Arrays.fill(lengths, 0);
     count = 0;
@@ -55,8 +57,13 @@ final class Tokens {
   /** Adds the classes that the lexicon lists. In a pass of their own, the cache misses overlap. */
   void lookUpWords() {
     for (int i = 0; i < count; i++) {
-      masks[i] |= Lexicon.getClassMask(hashes[i]);
+      masks[i] |= Lexicon.getClassMask(hashes[i], version2);
     }
+  }
+
+  /** Returns whether the grammars must reproduce {@link PostalAddressTranslator.Version2}. */
+  boolean isVersion2() {
+    return version2;
   }
 
   int getCount() {
@@ -127,7 +134,7 @@ final class Tokens {
       return end - start == 1 && hasClass(start, tokenClass);
     }
     return !containsClass(start + 1, end, DELIMITED)
-        && (Lexicon.getClassMask(hashPhrase(start, end)) & tokenClass.getMask()) != 0;
+        && (Lexicon.getClassMask(hashPhrase(start, end), version2) & tokenClass.getMask()) != 0;
   }
 
   long hashPhrase(int start, int end) {
@@ -143,7 +150,7 @@ final class Tokens {
    */
   boolean hasPart(int index, int from, int to, TokenClass tokenClass) {
     long hash = Lexicon.hashWord(characters, starts[index] + from, starts[index] + to);
-    return (Lexicon.getClassMask(hash) & tokenClass.getMask()) != 0;
+    return (Lexicon.getClassMask(hash, version2) & tokenClass.getMask()) != 0;
   }
 
   /** Returns whether the token is a word of the class joined to a number, such as "Apt.4". */
@@ -200,14 +207,27 @@ final class Tokens {
     return hasClass(index, NUMERIC) && countLeadingDigits(index) == getLength(index);
   }
 
+  /** Returns the value of the token's first {@code digitCount} characters, which are digits. */
+  int parseDigits(int index, int digitCount) {
+    int value = 0;
+    for (int i = 0; i < digitCount; i++) {
+      value = value * 10 + getCharacter(index, i) - '0';
+    }
+    return value;
+  }
+
   /** Adds the range's {@link #getText} as the next field; null if the range is empty. */
   void addField(int start, int end, TextFields fields) {
     addShortenedField(start, end, 0, fields);
   }
 
+  /** As {@link #addField}, for a range whose last token has a letter or a digit. */
   void addFieldWithoutFinalPeriod(int start, int end, TextFields fields) {
-    addShortenedField(
-        start, end, start < end && characters[ends[end - 1] - 1] == '.' ? 1 : 0, fields);
+    int periodCount = 0;
+    while (start < end && characters[ends[end - 1] - 1 - periodCount] == '.') {
+      periodCount++;
+    }
+    addShortenedField(start, end, version2 ? Math.min(1, periodCount) : periodCount, fields);
   }
 
   private void addShortenedField(int start, int end, int removedLength, TextFields fields) {

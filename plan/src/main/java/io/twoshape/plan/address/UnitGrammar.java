@@ -4,15 +4,22 @@ import static io.twoshape.plan.address.TokenClass.DELIMITED;
 import static io.twoshape.plan.address.TokenClass.DELIMITED_UNIT;
 import static io.twoshape.plan.address.TokenClass.DIRECTION;
 import static io.twoshape.plan.address.TokenClass.FLOOR;
+import static io.twoshape.plan.address.TokenClass.FREIGHT_UNIT;
 import static io.twoshape.plan.address.TokenClass.NUMBER_SIGN;
 import static io.twoshape.plan.address.TokenClass.NUMERIC;
 import static io.twoshape.plan.address.TokenClass.ORDINAL;
 import static io.twoshape.plan.address.TokenClass.STANDALONE_UNIT;
 import static io.twoshape.plan.address.TokenClass.UNIT;
+import static io.twoshape.plan.address.TokenClass.US_REGION;
+import static io.twoshape.plan.address.TokenClass.WEAK_TYPE;
 
 /** Recognizes units such as "Apt 4B", "#12", "3rd Floor" and "Bldg 2, Suite 100". */
 final class UnitGrammar {
   private static final int IDENTIFIER_LENGTH_MAX = 7;
+  static final int BARE_IDENTIFIER_LENGTH_MAX = 4;
+
+  /** A longer number after "Gate" or "Door" is more often an access code. */
+  private static final int FREIGHT_DIGITS_MAX = 3;
 
   private UnitGrammar() {}
 
@@ -51,11 +58,34 @@ final class UnitGrammar {
     return tokens.hasClass(index, NUMERIC) && tokens.getLength(index) <= IDENTIFIER_LENGTH_MAX;
   }
 
+  /** Recognizes "305" in "1 Elm St, 305, Salem", the join of a unit that has no designator. */
+  static boolean isDelimitedIdentifier(Tokens tokens, int index) {
+    return tokens.hasClass(index, DELIMITED)
+        && tokens.hasClass(index + 1, DELIMITED)
+        && !tokens.isVersion2()
+        && (tokens.hasClass(index, NUMERIC)
+            ? tokens.getLength(index) <= BARE_IDENTIFIER_LENGTH_MAX
+            : tokens.matchesPattern(index, "A") && !StreetGrammar.isDirection(tokens, index));
+  }
+
   private static int skipUnit(Tokens tokens, int start) {
     int next = start + 1;
     if (tokens.hasClass(start, UNIT) || tokens.hasClass(start, NUMBER_SIGN)) {
       int end = skipIdentifier(tokens, next);
-      if (end > next) {
+      if (end > next && !endsStreetName(tokens, start, next)) {
+        return end;
+      }
+    }
+    int designatorEnd = start;
+    while (tokens.hasClass(designatorEnd, FREIGHT_UNIT)
+        && (designatorEnd == start || !tokens.hasClass(designatorEnd, DELIMITED))) {
+      designatorEnd++;
+    }
+    if (designatorEnd > start && !followsNameWord(tokens, start)) {
+      int end = skipIdentifier(tokens, designatorEnd);
+      if (end > designatorEnd
+          && !endsStreetName(tokens, start, designatorEnd)
+          && tokens.countLeadingDigits(end - 1) <= FREIGHT_DIGITS_MAX) {
         return end;
       }
     }
@@ -67,9 +97,36 @@ final class UnitGrammar {
     boolean isOneToken =
         (tokens.getCharacter(start, 0) == '#'
                 && (isNumericIdentifier(tokens, start) || tokens.matchesPattern(start, "#A")))
-            || tokens.isJoinedToNumber(start, UNIT)
+            || (tokens.isJoinedToNumber(start, UNIT) && !isFloridaRoad(tokens, start))
             || (tokens.hasClass(start, DELIMITED_UNIT) && tokens.hasClass(next, DELIMITED));
     return isOneToken ? next : tokens.skipPhrase(start, STANDALONE_UNIT);
+  }
+
+  /** In "Gold Flat Rd" and "Post Office Sq", a street type has the form of a unit identifier. */
+  private static boolean endsStreetName(Tokens tokens, int designatorStart, int identifierIndex) {
+    return tokens.getLength(identifierIndex) == 2
+        && !tokens.isVersion2()
+        && (StreetGrammar.isStrongType(tokens, identifierIndex)
+            || tokens.hasClass(identifierIndex, WEAK_TYPE))
+        && !tokens.hasClass(designatorStart, DELIMITED);
+  }
+
+  /** Returns whether the token at {@code index} may continue a street or city name. */
+  private static boolean followsNameWord(Tokens tokens, int index) {
+    if (index == 0 || tokens.hasClass(index, DELIMITED)) {
+      return false;
+    }
+    int previous = StreetGrammar.isDirection(tokens, index - 1) ? index - 2 : index - 1;
+    return !StreetGrammar.isStrongType(tokens, previous)
+        && !(previous > 0
+            && (tokens.hasClass(previous, NUMERIC) || tokens.getLength(previous) == 1));
+  }
+
+  /** "100 W FL-50" is on a road, not on a floor. */
+  private static boolean isFloridaRoad(Tokens tokens, int index) {
+    return !tokens.isVersion2()
+        && tokens.isJoinedToNumber(index, US_REGION)
+        && followsNameWord(tokens, index);
   }
 
   private static boolean isFloorNumber(Tokens tokens, int index) {

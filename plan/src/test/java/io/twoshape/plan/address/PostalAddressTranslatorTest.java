@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
+import io.twoshape.core.codec.ByteSlice;
+import io.twoshape.plan.spi.TextFields;
+import io.twoshape.plan.spi.Translator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -32,8 +35,15 @@ class PostalAddressTranslatorTest {
       Stream.of(1, 2, 3, 4, 5, 6)
           .flatMap(number -> loadExamples("evaluation-" + number + ".txt").stream())
           .toList();
+  private static final List<Example> AMBIGUOUS = loadExamples("ambiguous.txt");
   private static final List<Example> ALL =
-      Stream.of(NORTH_AMERICAN, OTHER, EVALUATION, loadExamples("unusual.txt"))
+      Stream.of(
+              NORTH_AMERICAN,
+              OTHER,
+              EVALUATION,
+              loadExamples("unusual.txt"),
+              loadExamples("evaluation-7.txt"),
+              AMBIGUOUS)
           .flatMap(List::stream)
           .toList();
 
@@ -66,6 +76,80 @@ class PostalAddressTranslatorTest {
     assertThat(findUnparsed(NORTH_AMERICAN)).hasSizeLessThan(NORTH_AMERICAN.size() / 20);
     assertThat(findUnparsed(OTHER)).hasSizeLessThan(OTHER.size() / 10);
     assertThat(findUnparsed(EVALUATION)).hasSizeLessThan(EVALUATION.size() / 15);
+  }
+
+  @Test
+  void splitsPlainAddressesAndDeclinesAmbiguousOnes() {
+    assertThat(AMBIGUOUS)
+        .allSatisfy(example -> assertThat(splitText(example.text())).isEqualTo(example.expected()));
+    // Only the comma makes these ambiguous, and the labelled files must also hold without commas.
+    assertThat(splitText("2200 State Highway, #35, Wall, NJ 07719")).isNull();
+    assertThat(splitText("2200 State Highway, 35, Wall, NJ 07719")).isNull();
+  }
+
+  @Test
+  void splitOfJoinRestoresEverySplit() {
+    List<String> changedTexts = new ArrayList<>();
+    for (String text : listAllTexts()) {
+      String[] fields = TRANSLATOR.split(text);
+      if (fields != null && !Arrays.equals(fields, TRANSLATOR.split(TRANSLATOR.join(fields)))) {
+        changedTexts.add(text);
+      }
+    }
+    assertThat(changedTexts).isEmpty();
+  }
+
+  /** A client may set any unit, and may omit the unit, region, postal code or country. */
+  @Test
+  void splitOfJoinRestoresEditedFieldsOrDeclines() {
+    SplittableRandom random = new SplittableRandom(1);
+    List<String[]> addresses =
+        ALL.stream()
+            .map(example -> TRANSLATOR.split(example.text()))
+            .filter(Objects::nonNull)
+            .toList();
+    int declinedCount = 0;
+    int tryCount = 50_000;
+    for (int i = 0; i < tryCount; i++) {
+      String[] fields = addresses.get(random.nextInt(addresses.size())).clone();
+      fields[1] = addresses.get(random.nextInt(addresses.size()))[1];
+      if (random.nextBoolean()) {
+        fields[random.nextInt(3, 6)] = null;
+      }
+      String text = TRANSLATOR.join(fields);
+      String[] actual = TRANSLATOR.split(text);
+      if (actual == null) {
+        declinedCount++;
+      } else {
+        assertThat(actual).as(text).isEqualTo(fields);
+      }
+    }
+    assertThat(declinedCount).isLessThan(tryCount / 20);
+  }
+
+  @Test
+  void equivalenceIgnoresOnlyPunctuationSpacingAndOrder() {
+    String text = "Apt#4B, 12½ Elm St. & Oak;  Salem (OR) 97301";
+    for (Translator translator : List.of(TRANSLATOR, new PostalAddressTranslator.Version2())) {
+      assertThat(translator.isEquivalent(text, "12 ½ Elm St & Oak, Apt 4B, Salem, OR 97301"))
+          .isTrue();
+      assertThat(List.of("Apt", "4", "B", "½", "&", "Elm", "1"))
+          .noneMatch(lost -> translator.isEquivalent(text, text.replace(lost, "")));
+      assertThat(translator.isEquivalent("5-120 King St", "5120 King St")).isFalse();
+      assertThat(translator.isEquivalent("Walla Walla", "Walla")).isFalse();
+    }
+  }
+
+  @Test
+  void everySplitIsRecoverableUnlessAFieldIsTruncated() {
+    for (String text : listAllTexts()) {
+      String[] fields = TRANSLATOR.split(text);
+      if (fields != null) {
+        assertThat(isRecoverable(text, fields)).as(text).isTrue();
+        fields[2] = fields[2].replaceFirst("\\p{L}", "");
+        assertThat(isRecoverable(text, fields)).as(text).isFalse();
+      }
+    }
   }
 
   @Test
@@ -111,14 +195,42 @@ class PostalAddressTranslatorTest {
    */
   @Test
   void resultsChangeOnlyWithTheVersion() {
-    CRC32C checksum = new CRC32C();
-    Stream.concat(ALL.stream().map(Example::text), fuzzAddresses().stream())
-        .map(text -> new String(text.getBytes(StandardCharsets.UTF_8), StandardCharsets.UTF_8))
-        .forEach(
-            text -> checksum.update((splitText(text) + "\n").getBytes(StandardCharsets.UTF_8)));
+    assertThat(Map.entry(TRANSLATOR.getVersion(), computeDigest(TRANSLATOR)))
+        .isEqualTo(Map.entry(3, 3_693_151_465L));
+  }
 
-    assertThat(Map.entry(TRANSLATOR.getVersion(), checksum.getValue()))
-        .isEqualTo(Map.entry(2, 3_860_185_831L));
+  /**
+   * The digest was computed with the jar of release 0.1.0. After a change to the texts, compute it
+   * with that jar again.
+   */
+  @Test
+  void version2HasTheResultsOfTheRelease() {
+    Translator released = new PostalAddressTranslator.Version2();
+
+    assertThat(Map.entry(released.getVersion(), computeDigest(released)))
+        .isEqualTo(Map.entry(2, 3_464_161_554L));
+  }
+
+  /** Covers the split of every text, and its join with each field removed in turn. */
+  private static long computeDigest(Translator translator) {
+    CRC32C checksum = new CRC32C();
+    for (String text : listAllTexts()) {
+      String[] fields = translator.split(text);
+      StringBuilder results = new StringBuilder(Arrays.toString(fields));
+      for (int i = 0; fields != null && i <= fields.length; i++) {
+        String[] subset = fields.clone();
+        if (i < fields.length) {
+          subset[i] = null;
+        }
+        results.append('\n').append(translator.join(subset));
+      }
+      checksum.update(results.toString().getBytes(StandardCharsets.UTF_8));
+    }
+    return checksum.getValue();
+  }
+
+  private static List<String> listAllTexts() {
+    return Stream.concat(ALL.stream().map(Example::text), fuzzAddresses().stream()).toList();
   }
 
   /** Splices, truncates and corrupts labelled addresses, which reaches deep into the grammars. */
@@ -140,6 +252,12 @@ class PostalAddressTranslatorTest {
       texts.add(text.toString());
     }
     return texts;
+  }
+
+  private static boolean isRecoverable(String text, String[] values) {
+    TextFields fields = new TextFields();
+    Arrays.stream(values).forEach(fields::add);
+    return TRANSLATOR.isRecoverable(ByteSlice.of(text.getBytes(StandardCharsets.UTF_8)), fields);
   }
 
   private static boolean assertKeepsTokens(String text) {
