@@ -1,5 +1,9 @@
 package io.twoshape.server.gateway;
 
+import java.util.Set;
+import java.util.function.Consumer;
+import io.twoshape.core.row.ErrorCode;
+import io.twoshape.core.row.RefusalException;
 import io.twoshape.client.routing.CallOptions;
 import io.twoshape.client.routing.Outcome;
 import io.twoshape.client.routing.RequestRouter;
@@ -15,6 +19,12 @@ import java.util.TreeMap;
 
 /** A read or write of one row. */
 final class RowRequest {
+  /** A shard answers a write of this row from its session table, or else refuses it. */
+  private static final Row ROW_OF_NO_SHAPE = Row.of("invalid column", "");
+
+  private static final Set<ErrorCode> UNDECIDED_CODES =
+      Set.of(ErrorCode.EPOCH_AHEAD, ErrorCode.SEALED, ErrorCode.OVERLOADED, ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN);
+
   private final HttpExchange exchange;
   private final RequestRouter router;
   private final String table;
@@ -47,17 +57,37 @@ final class RowRequest {
         options.fixedEpoch(),
         exchange,
         () -> {
-          Row columns =
+          Row columns;
+          Consumer<Outcome> onOutcome = this::sendOutcome;
+          try {
+            columns =
               kind == Mutation.Kind.DELETE
                   ? Row.EMPTY
                   : parser.parseColumns(exchange.getBody(), table, shape, key);
+          } catch (RefusalException invalidBody) {
+            if (options.session() == null) {
+              throw invalidBody;
+            }
+            // The shape's name may have had another definition when this key's first attempt applied.
+            columns = ROW_OF_NO_SHAPE;
+            onOutcome = outcome -> sendOutcomeOrRefuse(outcome, invalidBody);
+          }
           router.write(
               table,
               shape,
               List.of(new Mutation(kind, key, columns, expectedVersion)),
               options,
-              this::sendOutcome);
+              onOutcome);
         });
+  }
+
+  /** Reports {@code invalidBody} only once the shard has proved that no attempt applies. */
+  private void sendOutcomeOrRefuse(Outcome outcome, RefusalException invalidBody) {
+    if (outcome.result() instanceof Result.Refused refused && !UNDECIDED_CODES.contains(refused.code())) {
+      exchange.sendError(invalidBody.getCode(), invalidBody.getMessage());
+    } else {
+      sendOutcome(outcome);
+    }
   }
 
   /** Encodes what a retry repeats, regardless of the body's spacing and column order. */
