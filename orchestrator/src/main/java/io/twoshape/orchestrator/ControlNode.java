@@ -136,12 +136,12 @@ public final class ControlNode {
     if (preloadingPlan) {
       // A cancel must not overtake the start that arrived before it.
       commandsBehindPreload.add(() -> runAfterPreload(command, action));
-    } else if (orchestrator != null && command instanceof Command.Start start) {
+    } else if (orchestrator != null && command instanceof Command.PlanChange change) {
       preloadingPlan = true;
       Epoch epoch = getEpoch();
       loop.offload(
           EventLoop.Pool.BACKGROUND,
-          () -> StepPlanner.preloadPlan(start, epoch),
+          () -> StepPlanner.preloadPlan(change, epoch),
           _ -> {
             preloadingPlan = false;
             action.run();

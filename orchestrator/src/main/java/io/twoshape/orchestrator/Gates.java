@@ -57,6 +57,7 @@ final class Gates {
     gates.addAll(
         switch (command) {
           case Command.Start _ -> List.of(createPurgeGate(), createTranslatorGate(step));
+          case Command.Amend _ -> List.of(createTranslatorGate(step));
           case Command.Advance advance when phase == Phase.CONTRACT ->
               List.of(createQuietGate(step, step.getTable().shape(), advance.force()));
           case Command.Rollback rollback when phase == Phase.EXPAND ->
@@ -121,7 +122,8 @@ final class Gates {
   }
 
   private Gate createTranslatorGate(Step step) {
-    List<String> conflicts = context.shards().findTranslatorConflicts(step.translatorVersions());
+    List<String> conflicts =
+        context.shards().findTranslatorConflicts(step.getMigration().translatorVersions());
     return new Gate(
         "translators",
         conflicts.isEmpty(),

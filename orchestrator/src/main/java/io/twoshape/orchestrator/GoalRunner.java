@@ -131,8 +131,7 @@ final class GoalRunner {
       boolean newlyHeld = step.to().sealed() && !goal.heldByLag() && cutoverGates.isLagging();
       return newlyHeld ? recordHeldByLag(goal) : List.of();
     }
-    if ((step.to().sealed() || step.transition() instanceof Transition.Expand)
-        && preflight != Preflight.COMPLETE) {
+    if ((step.to().sealed() || step.startsAttempt()) && preflight != Preflight.COMPLETE) {
       requestPreflight(step);
       return List.of();
     }
@@ -195,6 +194,9 @@ final class GoalRunner {
     if (step.transition() instanceof Transition.Expand expand) {
       Site targetSite = expand.movesSite() ? step.from().primarySite().getOther() : null;
       changes.add(new Change.Scope(expand.table(), targetSite, step.from().replicating()));
+    } else if (step.transition() instanceof Transition.Amend amend) {
+      Change.Scope scope = Objects.requireNonNull(state.getScope());
+      changes.add(new Change.Scope(amend.table(), scope.targetSite(), scope.replicatedBefore()));
     }
     return changes;
   }

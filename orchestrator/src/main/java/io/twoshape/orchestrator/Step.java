@@ -5,17 +5,12 @@ import io.twoshape.core.epoch.Transition;
 import io.twoshape.core.epoch.Transitions;
 import io.twoshape.core.schema.Migration;
 import io.twoshape.core.schema.Table;
-import java.util.Map;
 import java.util.Objects;
 
-/**
- * One planned transition.
- *
- * @param translatorVersions what every live node must have; empty except for expand
- */
-record Step(Transition transition, Epoch from, Epoch to, Map<String, Integer> translatorVersions) {
+/** One planned transition. */
+record Step(Transition transition, Epoch from, Epoch to) {
   Step(Transition transition, Epoch from) {
-    this(transition, from, Transitions.applyTransition(from, transition), Map.of());
+    this(transition, from, Transitions.applyTransition(from, transition));
   }
 
   /** Returns the table that is migrated or purged after this step. */
@@ -25,6 +20,10 @@ record Step(Transition transition, Epoch from, Epoch to, Map<String, Integer> tr
 
   Migration getMigration() {
     return Objects.requireNonNull(getTable().migration());
+  }
+
+  boolean startsAttempt() {
+    return transition instanceof Transition.Expand || transition instanceof Transition.Amend;
   }
 
   /** Returns the epoch after this step and, if it seals, after the handover. */
@@ -39,6 +38,8 @@ record Step(Transition transition, Epoch from, Epoch to, Map<String, Integer> tr
           "create tables " + create.tables().stream().map(Table::name).toList();
       case Transition.Expand _ ->
           "expand table " + getTable().name() + " with plan " + getMigration().planName();
+      case Transition.Amend _ ->
+          "amend table " + getTable().name() + " with plan " + getMigration().planName();
       case Transition.Advance _ -> "advance to " + to.phaseAfterHandover() + seal;
       case Transition.Rollback _ -> "roll back to " + to.phaseAfterHandover() + seal;
       case Transition.HandOver _ -> "hand over to site " + to.primarySite();

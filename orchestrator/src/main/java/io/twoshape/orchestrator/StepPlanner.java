@@ -50,12 +50,15 @@ final class StepPlanner {
    * Compiles a plan and returns whether it is valid. Call it off the event loop: a process's first
    * compilation loads the expression library, which takes longer than an election timeout.
    */
-  static boolean preloadPlan(Command.Start start, Epoch epoch) {
+  static boolean preloadPlan(Command.PlanChange change, Epoch epoch) {
     return catchRefusal(
         () -> {
-          Plan plan = Plan.parse(start.fileName(), start.planText());
-          return plan.attach(plan.selectTable(epoch.tables()), epoch.number() + 1).migration()
-              != null;
+          Plan plan = Plan.parse(change.fileName(), change.planText());
+          Table table =
+              change instanceof Command.Amend
+                  ? planAmendment(plan, epoch).getTable()
+                  : plan.attach(plan.selectTable(epoch.tables()), epoch.number() + 1);
+          return table.migration() != null;
         },
         _ -> false);
   }
@@ -85,6 +88,8 @@ final class StepPlanner {
     return switch (resolveTarget(command)) {
       case Command.Start start ->
           List.of(checkSize(planExpand(Plan.parse(start.fileName(), start.planText()))));
+      case Command.Amend amend ->
+          List.of(checkSize(planAmendment(Plan.parse(amend.fileName(), amend.planText()), epoch)));
       case Command.Advance advance ->
           planPath(new Transition.Advance(movesSite), Objects.requireNonNull(advance.to()));
       case Command.Rollback rollback ->
@@ -117,8 +122,13 @@ final class StepPlanner {
     Transition expand =
         new Transition.Expand(
             plan.attach(plan.selectTable(from.tables()), from.number() + 1), movesSite);
-    return new Step(
-        expand, from, Transitions.applyTransition(from, expand), plan.getTranslatorVersions());
+    return new Step(expand, from);
+  }
+
+  private static Step planAmendment(Plan plan, Epoch from) {
+    Transitions.requireMigrating(from);
+    Table current = Transitions.findChangingTable(from).orElseThrow();
+    return new Step(new Transition.Amend(plan.amend(current, from.number() + 1)), from);
   }
 
   private List<Step> planPath(Transition transition, Phase target) {

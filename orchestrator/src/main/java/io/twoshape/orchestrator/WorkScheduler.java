@@ -46,6 +46,12 @@ final class WorkScheduler {
     Phase phase = step.to().phase();
     return switch (step.transition()) {
       case Transition.Expand _, Transition.Discard _ -> work.resetForTable(step.getTable().id());
+      case Transition.Amend _ -> {
+        WorkState cleared = work.resetForTable(work.tableId());
+        yield phase.compareTo(Phase.BACKFILL) < 0
+            ? cleared
+            : cleared.startRewrite().startVerification();
+      }
       // Each shard verifies as soon as its own backfill and site copy end.
       case Transition.Advance _ when phase == Phase.BACKFILL ->
           work.startRewrite().startVerification();

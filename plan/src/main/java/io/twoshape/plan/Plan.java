@@ -11,14 +11,18 @@ import io.twoshape.plan.input.TextFiles;
 import io.twoshape.plan.input.YamlNode;
 import io.twoshape.plan.operation.Direction;
 import io.twoshape.plan.operation.PlanOperation;
+import io.twoshape.plan.spi.Translator;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,18 +46,35 @@ public record Plan(
     return parse(file.toString(), TextFiles.read(file));
   }
 
-  /** Validates all that needs no table, or throws {@link InvalidInputException}. */
+  /**
+   * Validates all that needs no table, or throws {@link InvalidInputException}. A translator that
+   * the plan does not pin has its newest version.
+   */
   public static Plan parse(String fileName, String text) {
+    return parse(fileName, text, translator -> Translators.resolveName(translator).lastKey());
+  }
+
+  private static Plan parse(String fileName, String text, ToIntFunction<YamlNode> defaultVersion) {
     YamlNode root =
         YamlNode.parse(fileName, text)
-            .allowKeys("name", "table", "from", "to", "target_site", "operations");
+            .allowKeys(
+                "name", "table", "from", "to", "target_site", "translator_versions", "operations");
     String name = Names.parse(root.get("name"));
     String table = Names.parse(root.get("table"));
     String from = Names.parse(root.get("from"));
     Site targetSite = root.find("target_site").map(site -> site.asEnum(Site.class)).orElse(null);
+    Optional<YamlNode> pinnedVersions = root.find("translator_versions");
+    Function<YamlNode, Translator> translatorResolver =
+        translator ->
+            Translators.resolveVersion(
+                translator,
+                pinnedVersions
+                    .flatMap(versions -> versions.find(translator.asText()))
+                    .map(version -> version.asInt(Integer.MIN_VALUE, Integer.MAX_VALUE))
+                    .orElseGet(() -> defaultVersion.applyAsInt(translator)));
     List<PlanOperation> operations =
         root.getList("operations").stream()
-            .map(item -> PlanOperation.parse(item, Translators::resolveName))
+            .map(item -> PlanOperation.parse(item, translatorResolver))
             .toList();
     if (operations.isEmpty() && targetSite == null) {
       throw root.createError("a plan requires 'operations', 'target_site' or both");
@@ -64,7 +85,11 @@ public record Plan(
       throw root.get("to").createError("'to' must differ from 'from' in a plan with operations");
     }
     requireDisjointColumns(operations);
-    return new Plan(name, table, from, to, targetSite, operations, text, root);
+    Plan plan = new Plan(name, table, from, to, targetSite, operations, text, root);
+    pinnedVersions.ifPresent(
+        versions ->
+            versions.allowKeys(plan.getTranslatorVersions().keySet().toArray(String[]::new)));
+    return plan;
   }
 
   /** Returns a prefix of the SHA-256 digest of the plan's text. */
@@ -75,7 +100,7 @@ public record Plan(
         .substring(0, HASH_LENGTH);
   }
 
-  /** Returns this process's version of each translator that the plan uses, sorted by name. */
+  /** Returns the version of each translator that the plan uses, sorted by name. */
   public Map<String, Integer> getTranslatorVersions() {
     Map<String, Integer> versions = new TreeMap<>();
     for (PlanOperation operation : operations) {
@@ -93,6 +118,14 @@ public record Plan(
   public Table attach(Table current, long attempt) {
     Table source = current.finishMigration();
     return new TableExpansion(bindTable(source), source).createTable(attempt);
+  }
+
+  /**
+   * Returns {@code current} with this plan in place of its running one, at the same stage, or
+   * throws {@link InvalidInputException} if the plan would change a shape or the target site.
+   */
+  public Table amend(Table current, long attempt) {
+    return Amendment.replacePlan(current, this, attempt);
   }
 
   /** Returns this plan with the column types of the source shape of {@code current}. */
@@ -147,7 +180,12 @@ public record Plan(
   }
 
   static Plan restore(Table table, Migration migration) {
-    return parse(migration.planName(), migration.planText()).bindTable(table);
+    ToIntFunction<YamlNode> storedVersion =
+        translator ->
+            migration
+                .translatorVersions()
+                .getOrDefault(translator.asText(), Translators.resolveName(translator).firstKey());
+    return parse(migration.planName(), migration.planText(), storedVersion).bindTable(table);
   }
 
   static Column resolveColumn(Table table, YamlNode name) {

@@ -56,7 +56,9 @@ final class TableExpansion {
             plan.computeHash(),
             attempt,
             createShape(),
-            Migration.Stage.EXPANDED);
+            Migration.Stage.EXPANDED,
+            plan.getTranslatorVersions(),
+            previous == null ? 0 : attempt);
 
     return new Table(
         table.id(),

@@ -120,8 +120,8 @@ class PlanTest {
   @Test
   void reportsTranslatorVersions() {
     assertThat(Translators.getVersions())
-        .containsEntry("range", 7)
-        .containsAllEntriesOf(SPLIT_ADDRESS.getTranslatorVersions());
+        .containsEntry("range", List.of(7))
+        .containsKey("postal-address");
     assertThat(SPLIT_ADDRESS.getTranslatorVersions()).containsOnlyKeys("postal-address");
   }
 

@@ -14,6 +14,9 @@ public sealed interface Transition {
   /** Starts a migration; {@code table} has it attached. */
   record Expand(Table table, boolean movesSite) implements Transition {}
 
+  /** Replaces the running plan, in the same phase; {@code table} has the new attempt attached. */
+  record Amend(Table table) implements Transition {}
+
   /** Enters the next phase, or seals if that changes the primary site. */
   record Advance(boolean movesSite) implements Transition {}
 

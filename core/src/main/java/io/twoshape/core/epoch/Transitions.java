@@ -47,6 +47,9 @@ public final class Transitions {
       return createTables(current, create.tables());
     } else if (transition instanceof Transition.Expand expand) {
       return enterExpand(current, expand);
+    } else if (transition instanceof Transition.Amend amend) {
+      requireMigrating(current);
+      return replaceTables(current, substituteTable(current, amend.table()));
     } else if (transition instanceof Transition.Advance advance) {
       return enterPhase(current, getNextPhase(current), advance.movesSite(), current.replicating());
     } else if (transition instanceof Transition.Rollback rollback) {
@@ -74,14 +77,14 @@ public final class Transitions {
 
   /** Returns the phase that an advance enters, or throws {@link IllegalTransitionException}. */
   public static Phase getNextPhase(Epoch current) {
-    requireState(current, isMigrating(current), "no migration is in progress");
+    requireMigrating(current);
     return Objects.requireNonNull(getRule(current.phase()).next());
   }
 
   /** Returns the phase that a rollback enters, or throws {@link IllegalTransitionException}. */
   public static Phase getPreviousPhase(Epoch current) {
     requireState(current, current.phase() != CONTRACT, "contract cannot be rolled back");
-    requireState(current, isMigrating(current), "no migration is in progress");
+    requireMigrating(current);
     return Objects.requireNonNull(getRule(current.phase()).previous());
   }
 
@@ -160,7 +163,8 @@ public final class Transitions {
                 () ->
                     new IllegalTransitionException(
                         current, "no rolled-back migration has left a shape to discard"));
-    return replaceTables(current, substituteTable(current, retained.withStage(Stage.DISCARDED)));
+    Table discarded = retained.withStage(Stage.DISCARDED, current.number() + 1);
+    return replaceTables(current, substituteTable(current, discarded));
   }
 
   private static List<Table> substituteTable(Epoch current, Table changed) {
@@ -197,6 +201,11 @@ public final class Transitions {
         !isMigrating(current),
         "a migration is in progress: finish it or roll it back to baseline first");
     requireState(current, !isPurging(current), "a purge is running");
+  }
+
+  /** Throws {@link IllegalTransitionException} at baseline and after contract. */
+  public static void requireMigrating(Epoch current) {
+    requireState(current, isMigrating(current), "no migration is in progress");
   }
 
   private static void requireState(Epoch current, boolean condition, String reason) {

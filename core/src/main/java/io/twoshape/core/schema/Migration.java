@@ -1,14 +1,28 @@
 package io.twoshape.core.schema;
 
+import io.twoshape.core.codec.Since;
+import java.util.Map;
+
 /**
  * A table's second shape and the plan that relates it to the first.
  *
  * @param planText the plan file, which each node compiles
- * @param attempt the number of the epoch that entered expand; values derived by another attempt are
- *     not trusted
+ * @param attempt the number of the epoch that entered expand or amended the plan; values derived by
+ *     another attempt are not trusted
+ * @param translatorVersions the version of each translator that this attempt uses. Release 0.1.0
+ *     stored none, so an unlisted translator has its oldest version
+ * @param floorEpoch the number of the last epoch that could change a derived value, or 0: a later
+ *     attempt or a discard. A shard that reaches it raises the table's version floor
  */
 public record Migration(
-    String planName, String planText, String planHash, long attempt, Shape target, Stage stage) {
+    String planName,
+    String planText,
+    String planHash,
+    long attempt,
+    Shape target,
+    Stage stage,
+    @Since(2) Map<String, Integer> translatorVersions,
+    @Since(2) long floorEpoch) {
   /** Which shapes are served and stored. */
   public enum Stage {
     /** Both shapes are stored and readable; only the source is writable. */
@@ -23,5 +37,10 @@ public record Migration(
     RETAINED,
     /** Only the source is served. Target columns are being purged. */
     DISCARDED
+  }
+
+  Migration withStage(Stage newStage, long newFloorEpoch) {
+    return new Migration(
+        planName, planText, planHash, attempt, target, newStage, translatorVersions, newFloorEpoch);
   }
 }

@@ -81,15 +81,12 @@ public record Table(
 
   /** Returns this table with its migration at {@code stage}. */
   public Table withStage(Migration.Stage stage) {
-    Migration current = Objects.requireNonNull(migration, "migration");
-    Migration changed =
-        new Migration(
-            current.planName(),
-            current.planText(),
-            current.planHash(),
-            current.attempt(),
-            current.target(),
-            stage);
+    return withStage(stage, Objects.requireNonNull(migration, "migration").floorEpoch());
+  }
+
+  /** As {@link #withStage(Migration.Stage)}, and sets {@link Migration#floorEpoch}. */
+  public Table withStage(Migration.Stage stage, long floorEpoch) {
+    Migration changed = Objects.requireNonNull(migration, "migration").withStage(stage, floorEpoch);
     return new Table(id, name, key, shape, changed, retiredShapes, nextColumnId);
   }
 

@@ -8,6 +8,7 @@ import io.twoshape.core.schema.Migration;
 import io.twoshape.core.schema.Shape;
 import io.twoshape.core.schema.Table;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
@@ -92,7 +93,9 @@ class TransitionsTest {
             "",
             current.number() + 1,
             new Shape(table.shape().name() + "x", List.of()),
-            Migration.Stage.EXPANDED);
+            Migration.Stage.EXPANDED,
+            Map.of(),
+            0);
     return List.of(
         new Transition.Expand(
             new Table(

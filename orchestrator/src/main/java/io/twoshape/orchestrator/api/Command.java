@@ -20,6 +20,7 @@ public sealed interface Command {
           "migrate advance"
               + formatOptions(advance)
               + (advance.acceptLoss() ? " --accept-loss" : "");
+      case Amend amend -> "migrate amend " + amend.fileName();
       case Rollback rollback -> "migrate rollback" + formatOptions(rollback);
       case Verify _ -> "migrate verify";
       case Detach _ -> "migrate detach";
@@ -57,12 +58,24 @@ public sealed interface Command {
     boolean allowSaturated();
   }
 
+  /** A goal that starts an attempt. */
+  sealed interface PlanChange extends Goal {
+    /** Returns the name of the plan file, for error messages. */
+    String fileName();
+
+    String planText();
+  }
+
   /** A change to the set of nodes. */
   sealed interface NodeCommand extends Command {}
 
-  /** Enters expand. {@code fileName} appears in error messages only. */
+  /** Enters expand. */
   @Tag(1)
-  record Start(String fileName, String planText) implements Goal {}
+  record Start(String fileName, String planText) implements PlanChange {}
+
+  /** Replaces the running plan's expressions or translator versions. */
+  @Tag(20)
+  record Amend(String fileName, String planText) implements PlanChange {}
 
   /**
    * Moves forward.

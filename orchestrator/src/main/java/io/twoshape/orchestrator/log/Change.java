@@ -37,7 +37,7 @@ public sealed interface Change
   /**
    * What the current or last migration covers.
    *
-   * @param table the table as it entered expand
+   * @param table the table as its last attempt began
    * @param targetSite null unless the migration changes the primary site
    * @param replicatedBefore whether the sites replicated before expand
    */

@@ -1,21 +1,21 @@
 package io.twoshape.server.gateway;
 
-import java.util.Set;
-import java.util.function.Consumer;
-import io.twoshape.core.row.ErrorCode;
-import io.twoshape.core.row.RefusalException;
 import io.twoshape.client.routing.CallOptions;
 import io.twoshape.client.routing.Outcome;
 import io.twoshape.client.routing.RequestRouter;
 import io.twoshape.core.codec.ByteWriter;
+import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
+import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.row.VersionedRow;
 import io.twoshape.plan.format.RowJson;
 import io.twoshape.rpc.message.Result;
 import io.twoshape.server.http.HttpExchange;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** A read or write of one row. */
 final class RowRequest {
@@ -23,7 +23,12 @@ final class RowRequest {
   private static final Row ROW_OF_NO_SHAPE = Row.of("invalid column", "");
 
   private static final Set<ErrorCode> UNDECIDED_CODES =
-      Set.of(ErrorCode.EPOCH_AHEAD, ErrorCode.SEALED, ErrorCode.OVERLOADED, ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN);
+      Set.of(
+          ErrorCode.EPOCH_AHEAD,
+          ErrorCode.SEALED,
+          ErrorCode.OVERLOADED,
+          ErrorCode.UNAVAILABLE,
+          ErrorCode.OUTCOME_UNKNOWN);
 
   private final HttpExchange exchange;
   private final RequestRouter router;
@@ -61,14 +66,15 @@ final class RowRequest {
           Consumer<Outcome> onOutcome = this::sendOutcome;
           try {
             columns =
-              kind == Mutation.Kind.DELETE
-                  ? Row.EMPTY
-                  : parser.parseColumns(exchange.getBody(), table, shape, key);
+                kind == Mutation.Kind.DELETE
+                    ? Row.EMPTY
+                    : parser.parseColumns(exchange.getBody(), table, shape, key);
           } catch (RefusalException invalidBody) {
             if (options.session() == null) {
               throw invalidBody;
             }
-            // The shape's name may have had another definition when this key's first attempt applied.
+            // The shape's name may have had another definition when this key's first attempt
+            // applied.
             columns = ROW_OF_NO_SHAPE;
             onOutcome = outcome -> sendOutcomeOrRefuse(outcome, invalidBody);
           }
@@ -83,7 +89,8 @@ final class RowRequest {
 
   /** Reports {@code invalidBody} only once the shard has proved that no attempt applies. */
   private void sendOutcomeOrRefuse(Outcome outcome, RefusalException invalidBody) {
-    if (outcome.result() instanceof Result.Refused refused && !UNDECIDED_CODES.contains(refused.code())) {
+    if (outcome.result() instanceof Result.Refused refused
+        && !UNDECIDED_CODES.contains(refused.code())) {
       exchange.sendError(invalidBody.getCode(), invalidBody.getMessage());
     } else {
       sendOutcome(outcome);

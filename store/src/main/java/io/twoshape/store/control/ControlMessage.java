@@ -88,7 +88,7 @@ public sealed interface ControlMessage {
    */
   record Heartbeat(
       long mapVersion,
-      Map<String, Integer> translatorVersions,
+      Map<String, List<Integer>> translatorVersions,
       List<NodeDriver.Recovery> recoveries,
       Usage usage,
       TrafficTotals traffic,

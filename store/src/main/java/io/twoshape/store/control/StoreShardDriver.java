@@ -169,10 +169,13 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
       Heartbeat heartbeat = getReports().findHeartbeat(node.id()).orElse(null);
       if (heartbeat == null) {
         conflicts.add("node " + node.id() + " has not reported its translators");
-      } else if (!heartbeat
-          .translatorVersions()
-          .entrySet()
-          .containsAll(requiredVersions.entrySet())) {
+      } else if (!requiredVersions.entrySet().stream()
+          .allMatch(
+              required ->
+                  heartbeat
+                      .translatorVersions()
+                      .getOrDefault(required.getKey(), List.of())
+                      .contains(required.getValue()))) {
         conflicts.add(
             "node "
                 + node.id()

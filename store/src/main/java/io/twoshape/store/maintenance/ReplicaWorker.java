@@ -133,9 +133,10 @@ public final class ReplicaWorker {
         };
     for (TableStorage table : shard.state().getStorage().getTables()) {
       if (table.hasPendingRewrite()) {
-        // Nobody polls for a rewrite that finished while this replica was away.
+        // Only the end of a rewrite frees its source generation, so one that nobody polls for goes
+        // on.
         running =
-            (permitted || shard.state().getRewrite().done())
+            (permitted || !shard.state().isRewriteCoordinated())
                 && startRewriteStep(table, dutyCycle, finishStep);
         return running;
       }

@@ -7,6 +7,7 @@ import io.twoshape.store.state.Catalog;
 import io.twoshape.store.state.Change;
 import io.twoshape.store.state.Command;
 import io.twoshape.store.state.ShardState;
+import io.twoshape.store.state.VersionFloors;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -32,6 +33,7 @@ public final class LeaderLog {
   private final PendingRows pendingRows = new PendingRows();
   private final List<byte[]> unproposed = new ArrayList<>();
   private Catalog pendingCatalog;
+  private VersionFloors pendingFloors;
   private long pendingBytes;
   private int unproposedBytes;
   private long trimThrough;
@@ -41,6 +43,7 @@ public final class LeaderLog {
     this.shard = shard;
     this.state = shard.state();
     this.pendingCatalog = state.getCatalog();
+    this.pendingFloors = state.getVersionFloors();
   }
 
   /** Returns the position of the last appended change. */
@@ -50,9 +53,12 @@ public final class LeaderLog {
 
   /** Returns the catalog that the next appended change will meet. */
   public Catalog getCatalog() {
-    return pendingCatalog.getEpoch().number() > state.getEpoch().number()
-        ? pendingCatalog
-        : state.getCatalog();
+    return hasPendingEpoch() ? pendingCatalog : state.getCatalog();
+  }
+
+  /** Returns the floors that the next appended change will meet. */
+  public VersionFloors getVersionFloors() {
+    return hasPendingEpoch() ? pendingFloors : state.getVersionFloors();
   }
 
   public Epoch getEpoch() {
@@ -107,7 +113,7 @@ public final class LeaderLog {
     Epoch epoch = getEpoch();
     if (epoch.sealed() && primarySince == epoch.number() + 1) {
       propose(new Command.HandOver());
-      pendingCatalog = shard.node().catalogs().getCatalog(epoch.handOver());
+      setPendingEpoch(epoch.handOver());
     }
   }
 
@@ -145,13 +151,22 @@ public final class LeaderLog {
     return output.toByteArray();
   }
 
+  private boolean hasPendingEpoch() {
+    return pendingCatalog.getEpoch().number() > state.getEpoch().number();
+  }
+
+  private void setPendingEpoch(Epoch epoch) {
+    pendingFloors = getVersionFloors().applyEpoch(getEpoch(), epoch, getPosition());
+    pendingCatalog = shard.node().catalogs().getCatalog(epoch);
+  }
+
   private void addEntry(Entry entry) {
     pendingEntries.add(entry);
     pendingBytes += entry.encoded.length;
     if (entry.change instanceof Change.Write write) {
       pendingRows.addWrite(write);
     } else if (entry.change instanceof Change.InstallEpoch install) {
-      pendingCatalog = shard.node().catalogs().getCatalog(install.epoch());
+      setPendingEpoch(install.epoch());
     }
     if (unproposed.isEmpty()) {
       shard.node().loop().execute(this::proposeChanges);

@@ -1,5 +1,6 @@
 package io.twoshape.store.state;
 
+import io.twoshape.core.codec.Since;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.epoch.Epoch;
 import java.util.Map;
@@ -14,7 +15,8 @@ public record ShardImage(
     SessionTable.Image sessions,
     ShardStatus.Rewrite rewrite,
     long rewritePosition,
-    ShardStatus.Verification verification) {
+    ShardStatus.Verification verification,
+    @Since(2) VersionFloors versionFloors) {
   /**
    * Also the version of {@link Command} and {@link Change}. Each stored value carries its version,
    * because replicas exchange log entries that an earlier release wrote.
@@ -29,5 +31,6 @@ public record ShardImage(
           SessionTable.Image.EMPTY,
           ShardStatus.Rewrite.NONE,
           0,
-          ShardStatus.Verification.NONE);
+          ShardStatus.Verification.NONE,
+          VersionFloors.NONE);
 }

@@ -2,6 +2,8 @@ package io.twoshape.store.state;
 
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.epoch.Transitions;
 import io.twoshape.core.schema.Table;
 import io.twoshape.store.storage.ShardStorage;
 import io.twoshape.store.storage.SortedStore;
@@ -21,6 +23,7 @@ public final class ShardState {
   private ShardStatus.Rewrite rewrite;
   private long rewritePosition;
   private ShardStatus.Verification verification;
+  private VersionFloors versionFloors;
 
   public ShardState(ShardImage image, ShardStorage storage, Catalog.Cache catalogs) {
     this.storage = storage;
@@ -37,6 +40,7 @@ public final class ShardState {
     rewrite = image.rewrite();
     rewritePosition = image.rewritePosition();
     verification = image.verification();
+    versionFloors = image.versionFloors();
   }
 
   public ShardImage createImage() {
@@ -47,7 +51,8 @@ public final class ShardState {
         sessions.createImage(),
         rewrite,
         rewritePosition,
-        verification);
+        verification,
+        versionFloors);
   }
 
   /** Applies the change at the next position. */
@@ -90,6 +95,10 @@ public final class ShardState {
     return catalog.getEpoch();
   }
 
+  public VersionFloors getVersionFloors() {
+    return versionFloors;
+  }
+
   public SessionTable getSessions() {
     return sessions;
   }
@@ -100,6 +109,15 @@ public final class ShardState {
 
   public ShardStatus.Rewrite getRewrite() {
     return rewrite;
+  }
+
+  /**
+   * Returns whether the leader paces the last rewrite. It does not once that has finished without
+   * this replica, or its backfill was rolled back.
+   */
+  public boolean isRewriteCoordinated() {
+    return !rewrite.done()
+        && (getEpoch().phase().compareTo(Phase.BACKFILL) >= 0 || Transitions.isPurging(getEpoch()));
   }
 
   /** Returns the position at which the last rewrite began. */
@@ -133,6 +151,7 @@ public final class ShardState {
   }
 
   private void installEpoch(Epoch epoch) {
+    versionFloors = versionFloors.applyEpoch(getEpoch(), epoch, position);
     catalog = catalogs.getCatalog(epoch);
     // Creates the storage of a new table before its first write needs it.
     epoch.tables().forEach(table -> storage.getTable(table.id()));

@@ -8,7 +8,6 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.driver.TrafficTotals;
 import io.twoshape.core.driver.WorkOrder;
-import io.twoshape.plan.Translators;
 import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simruntime.SimNetwork;
 import io.twoshape.simruntime.Traffic;
@@ -246,7 +245,7 @@ class ControlProtocolTest {
     network.isolate(10);
     cluster.runForMillis(2_000);
 
-    assertThat(leader.findTranslatorConflicts(Translators.getVersions())).isEmpty();
+    assertThat(leader.findTranslatorConflicts(Map.of("postal-address", 2))).isEmpty();
     assertThat(leader.findTranslatorConflicts(Map.of("postal-address", 999)))
         .hasSize(5)
         .noneMatch(conflict -> conflict.startsWith("node 10"));
