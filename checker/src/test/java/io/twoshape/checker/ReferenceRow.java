@@ -8,6 +8,7 @@ import io.twoshape.core.row.Row;
 import io.twoshape.plan.Plan;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,8 @@ record ReferenceRow(Row source, Row target) {
 
   static final HistoryHeader HEADER = new HistoryHeader(SCHEMA, List.of(PLAN.text()), 0);
 
+  private static final Set<String> MIGRATED_COLUMNS = Set.of("first", "last", "name");
+
   static @Nullable ReferenceRow applyMutation(
       @Nullable ReferenceRow previous, String shape, Mutation mutation) {
     if (mutation.kind() == Mutation.Kind.DELETE) {
@@ -55,7 +58,9 @@ record ReferenceRow(Row source, Row target) {
             : mutation.columns();
     Row other = inSource ? PLAN.translateUp(written) : PLAN.translateDown(written);
     if (previous != null
-        && selectColumns(previous.getRow(shape), true).equals(selectColumns(written, true))) {
+        && MIGRATED_COLUMNS.stream()
+            .allMatch(
+                name -> Objects.equals(previous.getRow(shape).get(name), written.get(name)))) {
       other =
           selectColumns(inSource ? previous.target : previous.source, true).toBuilder()
               .setAll(selectColumns(written, false))
@@ -81,7 +86,7 @@ record ReferenceRow(Row source, Row target) {
 
   private static Row selectColumns(Row row, boolean migrated) {
     Map<String, @Nullable Object> columns = row.toMap();
-    columns.keySet().removeIf(name -> Set.of("first", "last", "name").contains(name) != migrated);
+    columns.keySet().removeIf(name -> MIGRATED_COLUMNS.contains(name) != migrated);
     return Row.copyOf(columns);
   }
 }

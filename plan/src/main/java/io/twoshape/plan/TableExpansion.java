@@ -88,12 +88,11 @@ final class TableExpansion {
     plan.operations().stream()
         .filter(operation -> operation.getSources().isEmpty())
         .forEach(this::addTargets);
-    List<Integer> ids = columns.stream().map(Column::id).toList();
-    table.shape().constraints().stream()
-        .filter(
-            constraint ->
-                ids.contains(constraint.unparsedId()) && ids.containsAll(constraint.fieldIds()))
-        .forEach(constraints::add);
+    InheritedConstraints inherited =
+        new InheritedConstraints(plan, table.shape(), new Shape(plan.to(), columns));
+    for (UnparsedConstraint constraint : table.shape().constraints()) {
+      inherited.translateConstraint(constraint).ifPresent(constraints::add);
+    }
     return new Shape(plan.to(), List.copyOf(columns), List.copyOf(constraints));
   }
 

@@ -7,6 +7,8 @@ import io.twoshape.core.schema.Table;
 import io.twoshape.plan.format.RowJson;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
 
 /** The repository's example files, and plans built from fragments. */
 final class Examples {
@@ -32,6 +34,12 @@ final class Examples {
 
   static RecordMapper createMapper(Table table, Migration.Stage stage) {
     return RecordMappers.create(table.withStage(stage));
+  }
+
+  static Row omitNulls(Row row) {
+    Map<String, Object> columns = row.toMap();
+    columns.values().removeIf(Objects::isNull);
+    return Row.copyOf(columns);
   }
 
   /** Parses JSON that is written with single quotes. */

@@ -13,6 +13,7 @@ import io.twoshape.core.schema.RecordMapper;
 import io.twoshape.core.schema.RecordMapper.Finding;
 import io.twoshape.core.schema.Shape;
 import io.twoshape.core.schema.Table;
+import io.twoshape.plan.operation.Direction;
 import io.twoshape.plan.record.RecordSplitter;
 import java.util.EnumMap;
 import java.util.List;
@@ -108,7 +109,22 @@ class OperationPropertiesTest {
     }
   }
 
-  record Write(String shape, Row row, boolean replace) {}
+  record Write(String shape, Row row, boolean replace) {
+    byte[] apply(RecordMapper mapper, byte[] record, long version) {
+      return replace
+          ? mapper.put(record, shape, row, version)
+          : mapper.patch(record, shape, row, version);
+    }
+
+    /** Returns the new record as {@link Bytes}, or the refusal's message. */
+    Object tryApply(RecordMapper mapper, byte[] record) {
+      try {
+        return Bytes.copyOf(apply(mapper, record, 2));
+      } catch (RefusalException e) {
+        return e.getMessage();
+      }
+    }
+  }
 
   /** A row that was inserted before expand, and then written in both shapes. */
   record History(Fixture fixture, Row initial, List<Write> writes) {
@@ -122,10 +138,7 @@ class OperationPropertiesTest {
         Row before = mapper.read(record, write.shape());
         long version = RecordMapper.readVersion(record) + 1;
         try {
-          record =
-              write.replace()
-                  ? mapper.put(record, write.shape(), write.row(), version)
-                  : mapper.patch(record, write.shape(), write.row(), version);
+          record = write.apply(mapper, record, version);
         } catch (RefusalException e) {
           assertThat(write.shape()).isEqualTo("v2");
           assertThat(e).hasMessageContaining("must be null while rest has text");
@@ -179,7 +192,12 @@ class OperationPropertiesTest {
     Fixture fixture = history.fixture();
     byte[] record = history.replayWrites();
     assertRewritePreserves(fixture.dual, fixture.mappers.get(Stage.RETAINED), record, "v1", "v2");
-    assertRewritePreserves(fixture.dual, fixture.secondAttempt, record, "v1", "v2");
+    assertRewritePreserves(fixture.secondAttempt, fixture.secondAttempt, record, "v1", "v2");
+    // A new attempt derives again the nulls that a save omitted or added.
+    for (String shape : List.of("v1", "v2")) {
+      assertThat(Examples.omitNulls(fixture.secondAttempt.read(record, shape)))
+          .isEqualTo(Examples.omitNulls(fixture.dual.read(record, shape)));
+    }
   }
 
   @Property(seed = "5")
@@ -224,6 +242,55 @@ class OperationPropertiesTest {
     }
   }
 
+  @Property(seed = "8")
+  void omittingAndRestoringNullsLeavesTheOtherShape(
+      @ForAll("generateHistories") History history, @ForAll Direction direction) {
+    RecordMapper mapper = history.fixture().dual;
+    byte[] record = history.replayWrites();
+    String shape = direction == Direction.UP ? "v1" : "v2";
+    String otherShape = direction == Direction.UP ? "v2" : "v1";
+    List<String> translatedNames =
+        history.fixture().plan.operations().stream()
+            .filter(operation -> !operation.sharesCell())
+            .flatMap(operation -> operation.getOutputNames(direction).stream())
+            .toList();
+    Map<String, Object> expected = mapper.read(record, otherShape).toMap();
+    expected.keySet().retainAll(translatedNames);
+    Row read = mapper.read(record, shape);
+    for (Row saved : List.of(Examples.omitNulls(read), read)) {
+      record = mapper.put(record, shape, saved, 99);
+      Map<String, Object> actual = mapper.read(record, otherShape).toMap();
+      actual.keySet().retainAll(translatedNames);
+      assertThat(actual).isEqualTo(expected);
+      assertThat(mapper.read(record, shape)).isEqualTo(saved);
+      assertThat(mapper.inspect(record)).isIn(Finding.CLEAN, Finding.UNPARSED);
+    }
+  }
+
+  @Property(seed = "9", tries = 2000)
+  void writeResultIsIndependentOfBackfill(
+      @ForAll("generateFallibleHistories") History history, @ForAll boolean inSecondAttempt) {
+    Fixture fixture = history.fixture();
+    RecordMapper mapper =
+        inSecondAttempt
+            ? Examples.createMapper(
+                fixture.plan.attach(fixture.table.withStage(Stage.RETAINED), 9), Stage.DUAL)
+            : fixture.dual;
+    byte[] record = BASELINE.put(null, "v1", history.initial(), 1);
+    for (Write write : history.writes()) {
+      byte[] backfilled;
+      try {
+        backfilled = Objects.requireNonNullElse(mapper.rewrite(record), record);
+      } catch (RefusalException e) {
+        backfilled = record;
+      }
+      assertThat(write.tryApply(mapper, record)).isEqualTo(write.tryApply(mapper, backfilled));
+      if (inSecondAttempt && write.tryApply(fixture.dual, record) instanceof Bytes written) {
+        record = written.toByteArray();
+      }
+    }
+  }
+
   private static byte[] assertPurgeLeavesOneShape(
       Fixture fixture, Stage stage, byte[] record, String shape) {
     byte[] purged = assertRewritePreserves(fixture.dual, fixture.mappers.get(stage), record, shape);
@@ -253,7 +320,22 @@ class OperationPropertiesTest {
 
   @Provide
   Arbitrary<History> generateHistories() {
-    return Arbitraries.of(FIXTURES)
+    return generateHistoriesOf(Arbitraries.of(FIXTURES));
+  }
+
+  @Provide
+  Arbitrary<History> generateFallibleHistories() {
+    // Each direction fails on a negative count.
+    Fixture fallible =
+        new Fixture(
+            SPLIT,
+            "transform: {columns: [count], into: [{name: size, type: integer}], up: {size: int(uint(count))}, down: {count: int(uint(size))}}");
+    return generateHistoriesOf(
+        Arbitraries.oneOf(Arbitraries.of(FIXTURES), Arbitraries.just(fallible)));
+  }
+
+  private static Arbitrary<History> generateHistoriesOf(Arbitrary<Fixture> fixtures) {
+    return fixtures
         .flatMap(
             fixture ->
                 Combinators.combine(

@@ -44,13 +44,19 @@ final class Harness {
   final EpochInvariants epochs;
   final ChangeInvariants changes;
   final RecordedHistory history;
+  final List<String> plans;
 
   Harness(SimWorld world, ClusterSettings settings) {
+    this(world, settings, Shipments.PLANS);
+  }
+
+  Harness(SimWorld world, ClusterSettings settings, List<String> plans) {
+    this.plans = plans;
     this.world = world;
     cluster = new SimCluster(world, settings, Shipments.TABLES);
     epochs = new EpochInvariants(settings.shardCount());
     changes = new ChangeInvariants(epochs, coverage);
-    history = new RecordedHistory(world, epochs);
+    history = new RecordedHistory(world, epochs, plans);
     List.of(raft, epochs, changes).forEach(cluster::addObserver);
     epochs.addCommitListener(epoch -> world.trace(() -> "epoch commits: " + epoch.summarize()));
     world.trace(settings::toString);
@@ -91,7 +97,7 @@ final class Harness {
         index < planCount;
         index++) {
       if (!Transitions.isMigrating(epochs.getLatest())) {
-        runCommand(Shipments.createStart(index));
+        runCommand(Shipments.createStart(plans, index));
       }
       runCommand(new Command.Advance(Phase.CONTRACT, true));
     }

@@ -33,8 +33,14 @@ public final class Simulation {
 
   private Simulation(SimWorld world) {
     random = world.getRandom().split();
-    harness = new Harness(world, ClusterSettings.draw(random));
-    load = new RandomLoad(harness.cluster, harness.epochs, harness.coverage, random.nextInt(3, 40));
+    harness = new Harness(world, ClusterSettings.draw(random), Shipments.drawPlans(random));
+    load =
+        new RandomLoad(
+            harness.cluster,
+            harness.epochs,
+            harness.coverage,
+            harness.plans.getLast(),
+            random.nextInt(3, 40));
     planCount = random.nextInt(4) == 0 ? 2 : 1;
     if (random.nextBoolean()) {
       harness.cluster.getNodes().forEach(SimNode::allowDrops);
@@ -90,7 +96,8 @@ public final class Simulation {
             harness.raft,
             harness.coverage);
     MigrationOperator operator =
-        new MigrationOperator(cluster, harness.epochs, harness.coverage, planCount);
+        new MigrationOperator(
+            cluster, harness.epochs, harness.coverage, harness.plans.subList(0, planCount));
     NodeReplacer replacer = new NodeReplacer(cluster, harness.coverage);
     faults.start(harness.epochs);
     operator.start();

@@ -26,6 +26,22 @@ class GuardRemovalTest {
         "runningStep.recordWrite(keyBytes, record);",
         "",
         "(CLEAN_VERIFICATION|CONVERGED_REPLICAS|VALID_HISTORY).*"),
+    INHERITED_CONSTRAINT(
+        "plan.TableExpansion",
+        "inherited.translateConstraint(constraint)",
+        "inherited.translateConstraint(constraint).filter(constraint::equals)",
+        "VALID_HISTORY.*mixes unparsed text.*"),
+    NULL_EQUALS_ABSENT(
+        "plan.record.ShapeView",
+        "changed.set(slots[i], cells.hasValue(slots[i]));",
+        "changed.set(slots[i]);",
+        "VALID_HISTORY.*"),
+    CARRIED_EDIT("plan.record.CellGroup", "if (edited == null)", "if (true)", "VALID_HISTORY.*"),
+    CLEARING_PATCH(
+        "plan.record.UnparsedGuard",
+        "isCleared(cells, patch)",
+        "false",
+        "VALID_HISTORY.*clears the address.*"),
     DRAIN_PROOF(
         "orchestrator.EpochTracker",
         "standby.isReached()",

@@ -64,7 +64,8 @@ abstract class ScriptedCluster {
   final SimNetwork network = world.getNetwork();
   final Harness harness = new Harness(world, SETTINGS);
   final SimCluster cluster = harness.cluster;
-  final RandomLoad load = new RandomLoad(cluster, harness.epochs, harness.coverage, ROW_COUNT);
+  final RandomLoad load =
+      new RandomLoad(cluster, harness.epochs, harness.coverage, harness.plans.getLast(), ROW_COUNT);
   final AppClient client = harness.startClient(Site.A);
 
   @BeforeEach

@@ -4,6 +4,8 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.core.row.Values;
+import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,14 +13,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hash 0 for an absent column and for nothing else
  * @param value kept only for a column that a plan translates
+ * @param written whether a client changed the cell's operation in its plan's target shape
  */
-record Cell(int hash, @Nullable Object value) {
-  static final Cell ABSENT = new Cell(0, null);
+record Cell(int hash, @Nullable Object value, boolean written) {
+  static final Cell ABSENT = new Cell(0, null, false);
+
+  /** The output of a failed translation. Its value equals no other. */
+  static final Cell FAILED = new Cell(-1, Optional.empty(), false);
 
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
   static Cell of(@Nullable Object value) {
-    return new Cell(hashValue(value), value);
+    return new Cell(hashValue(value), value, false);
   }
 
   static int hashValue(@Nullable Object value) {
@@ -38,13 +44,19 @@ record Cell(int hash, @Nullable Object value) {
     return HASHER.hashLongLongToLong(nameHash, valueHash);
   }
 
+  /** Compares the values at {@code indexes}, so null equals absent. */
   static boolean hasDifference(Cell[] left, Cell[] right, int[] indexes) {
     for (int index : indexes) {
-      if (!left[index].equals(right[index])) {
+      if (!Objects.equals(left[index].value, right[index].value)) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Returns this cell with the flag set to {@code isWritten}. An absent cell has no flag. */
+  Cell withWritten(boolean isWritten) {
+    return isPresent() && written != isWritten ? new Cell(hash, value, isWritten) : this;
   }
 
   boolean isPresent() {

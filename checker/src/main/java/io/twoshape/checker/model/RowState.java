@@ -5,20 +5,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The immutable content of one row in every shape of its table. */
 public final class RowState {
-  // An element is null if the translation into that shape failed.
-  private final Cell[] @Nullable [] cellsByShape;
+  private final Cell[][] cellsByShape;
 
-  RowState(Cell[] @Nullable [] cellsByShape) {
+  RowState(Cell[][] cellsByShape) {
     this.cellsByShape = cellsByShape;
   }
 
   /** Returns whether a read in {@code shape} would return a row with {@code digest}. */
   public boolean matchesDigest(ShapeModel shape, long digest) {
     Cell[] cells = getCells(shape.getIndex());
-    return cells != null && shape.computeDigest(cells) == digest;
+    return shape.computeDigest(cells) == digest && !Arrays.asList(cells).contains(Cell.FAILED);
   }
 
-  Cell @Nullable [] getCells(int shapeIndex) {
+  Cell[] getCells(int shapeIndex) {
     return cellsByShape[shapeIndex];
   }
 

@@ -139,7 +139,7 @@ public final class ShapeModel {
       cells[columnIndex] =
           translated[columnIndex]
               ? Cell.of(Values.read(input))
-              : new Cell(ByteBuffer.wrap(columns).getInt(input.skip(Integer.BYTES)), null);
+              : new Cell(ByteBuffer.wrap(columns).getInt(input.skip(Integer.BYTES)), null, false);
     }
     return cells;
   }

@@ -8,9 +8,11 @@ import io.twoshape.plan.Plan;
 import io.twoshape.plan.operation.Direction;
 import io.twoshape.plan.operation.PlanOperation;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +30,6 @@ public final class TableModel {
   private final String name;
   private final List<ShapeModel> shapes = new ArrayList<>();
   private final List<Link> links = new ArrayList<>();
-  private final RowState emptyRow;
 
   TableModel(Table initial, List<Plan> plans, int firstShapeId) {
     name = initial.name();
@@ -59,7 +60,6 @@ public final class TableModel {
     for (int i = 0; i < chain.size(); i++) {
       shapes.add(new ShapeModel(firstShapeId + i, this, i, chain.get(i), translatedColumns));
     }
-    emptyRow = new RowState(new Cell[shapes.size()][]);
   }
 
   public String getName() {
@@ -77,22 +77,21 @@ public final class TableModel {
   /** Returns the row after a put or a patch of the encoded {@code columns}. */
   public RowState applyWrite(
       @Nullable RowState row, ShapeModel shape, Mutation.Kind kind, byte[] columns) {
-    RowState previous = row == null ? emptyRow : row;
     int written = shape.getIndex();
-    Cell[] @Nullable [] cells = new Cell[shapes.size()][];
+    Cell[][] cells = new Cell[shapes.size()][];
     cells[written] =
-        shape.overlayColumns(
-            kind == Mutation.Kind.PATCH ? previous.getCells(written) : null, columns);
+        shape.overlayColumns(kind == Mutation.Kind.PATCH ? findCells(row, written) : null, columns);
+    // Downward first, because that sets the flags of the cells that later shapes copy.
+    for (int i = written; i > 0; i--) {
+      Derivation down = links.get(i - 1).down();
+      cells[i - 1] = down.deriveCells(cells[i], findCells(row, i), findCells(row, i - 1));
+      for (UnparsedRule rule : shapes.get(i - 1).getRules()) {
+        rule.clearDroppedFields(cells[i - 1], down::lacksInput);
+      }
+    }
     for (int i = written; i < links.size(); i++) {
       cells[i + 1] =
-          links.get(i).up().deriveCells(cells[i], previous.getCells(i), previous.getCells(i + 1));
-    }
-    for (int i = written; i > 0; i--) {
-      cells[i - 1] =
-          links
-              .get(i - 1)
-              .down()
-              .deriveCells(cells[i], previous.getCells(i), previous.getCells(i - 1));
+          links.get(i).up().deriveCells(cells[i], findCells(row, i), findCells(row, i + 1));
     }
     return new RowState(cells);
   }
@@ -101,7 +100,7 @@ public final class TableModel {
    * Returns {@code row} without what clients wrote in the target shape of plan {@code planIndex}.
    */
   public RowState discardTarget(RowState row, int planIndex) {
-    Cell[] @Nullable [] cells = new Cell[shapes.size()][];
+    Cell[][] cells = new Cell[shapes.size()][];
     cells[0] = row.getCells(0);
     for (int i = 0; i < links.size(); i++) {
       Link link = links.get(i);
@@ -113,17 +112,52 @@ public final class TableModel {
     return new RowState(cells);
   }
 
+  /**
+   * Returns {@code row} as an expand of plan {@code planIndex} leaves it: with what clients
+   * changed, and everything else translated again.
+   */
+  public RowState deriveAgain(RowState row, int planIndex) {
+    Cell[][] cells = new Cell[shapes.size()][];
+    Arrays.setAll(cells, row::getCells);
+    for (int i = 0; i < links.size(); i++) {
+      Link link = links.get(i);
+      if (link.planIndex() == planIndex) {
+        cells[i] = link.down().deriveAgain(row.getCells(i + 1), row.getCells(i));
+        cells[i + 1] = link.up().deriveAgain(row.getCells(i), row.getCells(i + 1));
+      }
+    }
+    return new RowState(cells);
+  }
+
   /** Returns whether a write in {@code shape} may turn {@code before} into {@code after}. */
   public boolean isValidChange(
-      @Nullable RowState before, @Nullable RowState after, ShapeModel shape) {
-    Cell[] cells = after == null ? null : after.getCells(shape.getIndex());
-    for (UnparsedRule rule : shape.getRules()) {
-      if (cells != null
-          && !rule.allowsChange(before == null ? null : before.getCells(shape.getIndex()), cells)) {
-        return false;
+      @Nullable RowState before,
+      @Nullable RowState after,
+      ShapeModel shape,
+      Mutation.Kind kind,
+      byte[] columns) {
+    if (after == null) {
+      return true;
+    }
+    Supplier<Cell[]> patch =
+        () -> shape.overlayColumns(null, kind == Mutation.Kind.PATCH ? columns : new byte[0]);
+    for (int i = 0; i <= shape.getIndex(); i++) {
+      for (UnparsedRule rule : shapes.get(i).getRules()) {
+        boolean allowed =
+            i == shape.getIndex()
+                ? rule.allowsWrite(findCells(before, i), after.getCells(i), patch)
+                : rule.allowsLaterWrite(findCells(before, i), after.getCells(i), kind)
+                    || !rule.appliesTo(shape.getShape());
+        if (!allowed) {
+          return false;
+        }
       }
     }
     return true;
+  }
+
+  private static Cell @Nullable [] findCells(@Nullable RowState row, int shapeIndex) {
+    return row == null ? null : row.getCells(shapeIndex);
   }
 
   /** Returns whether {@code shape} exists once the first {@code planCount} plans are expanded. */

@@ -118,10 +118,8 @@ final class Replay {
     VersionGroup group = groups.get(prefix.groupCount());
     boolean valid =
         group.writes().isEmpty()
-            || table.isValidChange(
-                applyDiscards(prefix, next.discardCount()),
-                next.row(),
-                group.writes().getFirst().shape());
+            || isValidChange(
+                applyDiscards(prefix, next.discardCount()), next.row(), group.writes().getFirst());
     return valid && findMismatch(next, group) == null ? next : null;
   }
 
@@ -181,7 +179,7 @@ final class Replay {
     for (int count = countDiscardsBefore(prefix, write); count <= countMax; count++) {
       RowState previous = applyDiscards(prefix, count);
       RowState row = write.applyTo(previous);
-      if (table.isValidChange(previous, row, write.shape())) {
+      if (isValidChange(previous, row, write)) {
         consumer.accept(
             createPrefix(
                 prefix.groupCount(),
@@ -224,6 +222,11 @@ final class Replay {
     return new Prefix(groupCount, count, row, version, versionKnown, discardCount);
   }
 
+  private boolean isValidChange(
+      @Nullable RowState before, @Nullable RowState after, Entry.Write write) {
+    return table.isValidChange(before, after, write.shape(), write.kind(), write.columns());
+  }
+
   private static boolean isPreconditionMet(Prefix prefix, Entry.Write write) {
     if (prefix.row() == null) {
       return write.kind() == Mutation.Kind.PUT && write.expectedVersion() <= Mutation.ABSENT;
@@ -251,7 +254,11 @@ final class Replay {
   private @Nullable RowState applyDiscards(Prefix prefix, int discardCount) {
     RowState row = prefix.row();
     for (int i = prefix.discardCount(); row != null && i < discardCount; i++) {
-      row = table.discardTarget(row, discards.get(i).planIndex());
+      Timeline.Discard discard = discards.get(i);
+      row =
+          discard.step().kind() == Event.Step.Kind.DISCARD
+              ? table.discardTarget(row, discard.planIndex())
+              : table.deriveAgain(row, discard.planIndex());
     }
     return row;
   }

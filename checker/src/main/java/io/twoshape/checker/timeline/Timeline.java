@@ -21,7 +21,10 @@ public final class Timeline {
    */
   record KnownEpoch(EpochSummary summary, int expandedPlanCount, int contractedPlanCount) {}
 
-  /** A step that dropped the target shape of plan {@code planIndex}. */
+  /**
+   * A step that dropped the target shape of plan {@code planIndex}, or an expand, which drops only
+   * derived values.
+   */
   public record Discard(int planIndex, Event.Step step) {}
 
   private final TreeMap<Long, KnownEpoch> knownEpochs = new TreeMap<>();
@@ -98,11 +101,16 @@ public final class Timeline {
   private void indexEpochs(List<Event.Step> steps) {
     Map<Long, EpochSummary> summaries = new TreeMap<>();
     Map<Long, Event.Step> discardSteps = new HashMap<>();
+    Map<Long, Event.Step> expandSteps = new HashMap<>();
     for (Event.Step step : steps) {
       summaries.put(step.before().number(), step.before());
       summaries.put(step.after().number(), step.after());
       if (isEffective(step, Event.Step.Kind.DISCARD)) {
         discardSteps.put(step.after().number(), step);
+      } else if (isEffective(step, Event.Step.Kind.ADVANCE)
+          && step.after().phase() == Phase.EXPAND
+          && step.before().phase() != Phase.EXPAND) {
+        expandSteps.put(step.after().number(), step);
       }
     }
     int expandedCount = 0;
@@ -119,6 +127,10 @@ public final class Timeline {
         }
       } else if (summary.phase() != Phase.BASELINE) {
         expandedCount = contractedCount + 1;
+        Event.Step expandStep = expandSteps.get(summary.number());
+        if (expandStep != null) {
+          discards.add(new Discard(contractedCount, expandStep));
+        }
       }
       knownEpochs.put(summary.number(), new KnownEpoch(summary, expandedCount, contractedCount));
     }

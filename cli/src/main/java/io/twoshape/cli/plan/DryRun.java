@@ -109,15 +109,11 @@ final class DryRun {
   /** Text that an earlier migration left unparsed is not a result of this plan. */
   private static List<String> listNewUnparsedColumns(Table table) {
     Shape target = Objects.requireNonNull(table.migration()).target();
-    List<Integer> columnIds =
+    return target.listColumnNames(
         target.constraints().stream()
-            .filter(constraint -> !table.shape().constraints().contains(constraint))
             .map(UnparsedConstraint::unparsedId)
-            .toList();
-    return target.columns().stream()
-        .filter(column -> columnIds.contains(column.id()))
-        .map(Column::name)
-        .toList();
+            .filter(id -> !table.shape().listColumnIds().contains(id))
+            .toList());
   }
 
   private boolean isUnparsed(Row translated) {

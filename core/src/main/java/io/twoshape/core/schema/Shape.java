@@ -23,6 +23,11 @@ public record Shape(String name, List<Column> columns, List<UnparsedConstraint> 
     return columns.stream().map(Column::id).sorted().toList();
   }
 
+  /** Returns the names of the columns that have one of {@code ids}, in this shape's order. */
+  public List<String> listColumnNames(List<Integer> ids) {
+    return columns.stream().filter(column -> ids.contains(column.id())).map(Column::name).toList();
+  }
+
   public List<String> getColumnNames() {
     return columns.stream().map(Column::name).toList();
   }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** {@code drop_column}: rows that are inserted in the target shape get the default value. */
 final class DropColumn extends PlanOperation {
   private final @Nullable Object defaultValue;
+  private final boolean discardsUnparsedText;
 
   /** The default is text until {@link #bindColumns} supplies the column's type. */
   DropColumn(YamlNode node) {
@@ -17,12 +18,18 @@ final class DropColumn extends PlanOperation {
   private DropColumn(YamlNode node, @Nullable Object defaultValue) {
     super(node, List.of(node.get("column")), List.of());
     this.defaultValue = defaultValue;
+    discardsUnparsedText = node.getBoolean("discard_unparsed", false);
   }
 
   @Override
   public PlanOperation bindColumns(List<Column> sourceColumns) {
     return new DropColumn(
         getPosition(), DefaultValues.parse(getPosition(), sourceColumns.getFirst()));
+  }
+
+  @Override
+  public boolean discardsUnparsedText() {
+    return discardsUnparsedText;
   }
 
   @Override

@@ -52,7 +52,7 @@ public abstract class PlanOperation {
       case "merge_columns" -> new MergeColumns(node.allowKeys("columns", "into", "separator"));
       case "rename_column" -> new RenameColumn(node.allowKeys("from", "to"));
       case "add_column" -> new AddColumn(node.allowKeys("column", "type", "nullable", "default"));
-      case "drop_column" -> new DropColumn(node.allowKeys("column", "default"));
+      case "drop_column" -> new DropColumn(node.allowKeys("column", "default", "discard_unparsed"));
       default -> new Transform(node.allowKeys("columns", "into", "up", "down"));
     };
   }
@@ -98,6 +98,21 @@ public abstract class PlanOperation {
   /** Returns the constraint on the target columns, whose ids are {@code targetIds}. */
   public Optional<UnparsedConstraint> createConstraint(List<Integer> targetIds) {
     return Optional.empty();
+  }
+
+  /** Returns whether the plan's author accepts that this operation deletes unparsed text. */
+  public boolean discardsUnparsedText() {
+    return false;
+  }
+
+  /**
+   * Returns {@code targetValues} with one value changed so that they translate down to {@code
+   * editedSourceValues}. Returns null if the edit is not inside exactly one target, or if
+   * translating up gives the same result.
+   */
+  public @Nullable Object @Nullable [] carryEdit(
+      @Nullable Object[] targetValues, @Nullable Object[] editedSourceValues) {
+    return null;
   }
 
   /** Translates one row's values, or throws {@link RefusalException} with TRANSLATION_FAILED. */

@@ -24,6 +24,12 @@ final class SplitAtSeparator extends PlanOperation {
   }
 
   @Override
+  public @Nullable Object @Nullable [] carryEdit(
+      @Nullable Object[] targetValues, @Nullable Object[] editedSourceValues) {
+    return new FieldEdits(this, targetValues.length).carryEdit(targetValues, editedSourceValues[0]);
+  }
+
+  @Override
   @Nullable Object[] translateUp(@Nullable Object[] sourceValues) {
     return separator.split(sourceValues[0], null);
   }

@@ -95,6 +95,12 @@ public final class SplitColumn extends PlanOperation {
   }
 
   @Override
+  public @Nullable Object @Nullable [] carryEdit(
+      @Nullable Object[] targetValues, @Nullable Object[] editedSourceValues) {
+    return new FieldEdits(this, fieldCount).carryEdit(targetValues, editedSourceValues[0]);
+  }
+
+  @Override
   @Nullable Object[] translateUp(@Nullable Object[] sourceValues) {
     String text = castToText(sourceValues[0]);
     if (text == null) {

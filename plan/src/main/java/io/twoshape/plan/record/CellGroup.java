@@ -8,6 +8,7 @@ import io.twoshape.plan.operation.PlanOperation;
 import io.twoshape.plan.operation.SplitColumn;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,37 @@ final class CellGroup {
     return false;
   }
 
+  /** Returns the direction that derives this group's other cells from those that were written. */
+  Direction getDerivationDirection(Cells cells) {
+    return isTargetWritten(cells) ? Direction.DOWN : Direction.UP;
+  }
+
+  /** Returns the source slots if the target shape has no counterpart of them. */
+  IntStream streamDroppedSlots() {
+    return targetSlots.length == 0 ? Arrays.stream(sourceSlots) : IntStream.empty();
+  }
+
+  List<String> getInputNames(Direction direction) {
+    return operation.getInputNames(direction);
+  }
+
+  /** Updates the target cells after a client changed the source cells. */
+  void applySourceChange(Cells cells) {
+    @Nullable Object[] edited =
+        isTargetWritten(cells)
+            ? operation.carryEdit(readValues(cells, targetSlots), readValues(cells, sourceSlots))
+            : null;
+    if (edited == null) {
+      deriveOutputs(cells, Direction.UP);
+      return;
+    }
+    for (int i = 0; i < edited.length; i++) {
+      if (edited[i] != null) {
+        cells.set(targetSlots[i], edited[i], false);
+      }
+    }
+  }
+
   /** Marks all target cells as written, including those that a patch did not name. */
   void markTargetWritten(Cells cells) {
     for (int slot : targetSlots) {
@@ -80,7 +112,10 @@ final class CellGroup {
     }
   }
 
-  /** Returns whether {@code target == up(source)} or {@code source == down(target)}. */
+  /**
+   * Returns whether {@code target == up(source)} or {@code source == down(target)}, where null
+   * equals absent.
+   */
   boolean checkAgreement(Cells cells) {
     boolean targetWritten = isTargetWritten(cells);
     return matchesOutputs(cells, targetWritten ? Direction.DOWN : Direction.UP)
@@ -107,10 +142,8 @@ final class CellGroup {
       return false;
     }
     int[] outputSlots = getOutputSlots(direction);
-    boolean hasInput = hasInput(cells, direction);
     for (int i = 0; i < expected.length; i++) {
-      if (cells.isPresent(outputSlots[i]) != (hasInput || expected[i] != null)
-          || !Objects.equals(cells.get(outputSlots[i]), expected[i])) {
+      if (!Objects.equals(cells.get(outputSlots[i]), expected[i])) {
         return false;
       }
     }
@@ -118,12 +151,8 @@ final class CellGroup {
   }
 
   private @Nullable Object[] translate(Cells cells, Direction direction) {
-    int[] inputSlots = getInputSlots(direction);
-    @Nullable Object[] inputs = new Object[inputSlots.length];
-    for (int i = 0; i < inputs.length; i++) {
-      inputs[i] = cells.get(inputSlots[i]);
-    }
-    @Nullable Object[] outputs = operation.translate(direction, inputs);
+    @Nullable Object[] outputs =
+        operation.translate(direction, readValues(cells, getInputSlots(direction)));
     for (int i = 0; i < outputs.length; i++) {
       Column column = index.getColumn(getOutputSlots(direction)[i]);
       if (!ColumnValues.isAssignable(column, outputs[i])) {
@@ -131,6 +160,14 @@ final class CellGroup {
       }
     }
     return outputs;
+  }
+
+  private static @Nullable Object[] readValues(Cells cells, int[] slots) {
+    @Nullable Object[] values = new Object[slots.length];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = cells.get(slots[i]);
+    }
+    return values;
   }
 
   private int[] getInputSlots(Direction direction) {

@@ -154,11 +154,11 @@ final class Cells {
     return contentSlice;
   }
 
-  /** Returns whether the cell is present with {@code content}, which is null for a null value. */
+  /** Returns whether the cell has {@code content}, which is null for a null or absent cell. */
   boolean hasContent(int slot, @Nullable ByteSlice content) {
     return hasValue(slot)
         ? content != null && getContent(slot).contentEquals(content)
-        : content == null && isPresent(slot);
+        : content == null;
   }
 
   /** Adds a present cell to {@code row}, as the column whose UTF-8 name is {@code name}. */

@@ -18,13 +18,15 @@ final class ShapeView {
   private static final ThreadLocal<RowEncoder> ENCODER = ThreadLocal.withInitial(RowEncoder::new);
 
   private final Shape shape;
+  private final boolean isTarget;
   private final Column[] columns;
   private final byte[][] encodedNames;
   private final int[] slots;
   private final Map<String, Integer> indexesByName = new HashMap<>();
   private final UnparsedGuard[] guards;
 
-  ShapeView(Shape shape, SlotIndex index) {
+  ShapeView(Shape shape, SlotIndex index, boolean isTarget) {
+    this.isTarget = isTarget;
     this.shape = shape;
     columns = shape.columns().toArray(Column[]::new);
     encodedNames =
@@ -61,7 +63,8 @@ final class ShapeView {
   }
 
   /**
-   * Stores {@code row} and returns the slots whose value changed.
+   * Stores {@code row} and returns the slots whose value changed. Null and absent are the same
+   * value here, because many clients omit or add nulls when they save a row.
    *
    * @param replace whether columns that {@code row} lacks become absent
    */
@@ -76,9 +79,12 @@ final class ShapeView {
       }
       written[index] = true;
       int slot = slots[index];
-      if (!cells.isPresent(slot) || !Objects.equals(cells.get(slot), value)) {
+      if (!Objects.equals(cells.get(slot), value)) {
         cells.set(slot, value, false);
         changed.set(slot);
+      } else if (!cells.isPresent(slot)) {
+        // In the target shape, a cell that is not derived marks its group as changed there.
+        cells.set(slot, null, isTarget);
       }
     }
     if (replace) {
@@ -95,9 +101,25 @@ final class ShapeView {
     }
     BitSet changed = writeRow(cells, row, replace);
     for (int i = 0; i < guards.length; i++) {
-      guards[i].checkWrite(cells, changed, wasUnparsed[i]);
+      guards[i].checkWrite(cells, changed, wasUnparsed[i], replace ? Row.EMPTY : row);
     }
     return changed;
+  }
+
+  boolean violatesConstraint(Cells cells) {
+    for (UnparsedGuard guard : guards) {
+      if (guard.isViolated(cells)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** See {@link UnparsedGuard#enforceAfterTargetWrite}. */
+  void enforceAfterTargetWrite(Cells cells, BitSet droppedSlots) {
+    for (UnparsedGuard guard : guards) {
+      guard.enforceAfterTargetWrite(cells, droppedSlots);
+    }
   }
 
   boolean hasUnparsedText(Cells cells) {
@@ -119,8 +141,8 @@ final class ShapeView {
         throw ColumnValues.createTypeError(columns[i]);
       }
       if (!written[i] && cells.isPresent(slots[i])) {
+        changed.set(slots[i], cells.hasValue(slots[i]));
         cells.remove(slots[i]);
-        changed.set(slots[i]);
       }
     }
   }

@@ -15,8 +15,11 @@ import io.twoshape.plan.format.ColumnValues;
 import io.twoshape.plan.operation.Direction;
 import io.twoshape.plan.operation.PlanOperation;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +35,7 @@ public final class TableMapper implements RecordMapper {
   private final ShapeView source;
   private final ShapeView target;
   private final CellGroup[] groups;
+  private final BitSet droppedSlots = new BitSet();
   private final long attempt;
   private final boolean contracted;
   private final boolean targetWritable;
@@ -43,13 +47,14 @@ public final class TableMapper implements RecordMapper {
     Shape targetShape = table.getReadableShapes().getLast();
     keyColumn = table.key();
     index = new SlotIndex(List.of(table.shape(), targetShape));
-    source = new ShapeView(table.shape(), index);
-    target = new ShapeView(targetShape, index);
+    source = new ShapeView(table.shape(), index, false);
+    target = new ShapeView(targetShape, index, true);
     groups =
         operations.stream()
             .filter(operation -> !operation.sharesCell())
             .map(operation -> new CellGroup(operation, index, source, target))
             .toArray(CellGroup[]::new);
+    Arrays.stream(groups).flatMapToInt(CellGroup::streamDroppedSlots).forEach(droppedSlots::set);
     attempt = migration == null || groups.length == 0 ? 0 : migration.attempt();
     contracted = migration != null && migration.stage() == Migration.Stage.CONTRACTED;
     targetWritable = table.getWritableShapes().contains(targetShape);
@@ -142,11 +147,14 @@ public final class TableMapper implements RecordMapper {
       byte @Nullable [] previous, String shape, Row row, boolean replace, long version) {
     Cells cells = Cells.load(index, previous);
     boolean inSource = isSource(shape);
+    // Converting first makes the result independent of whether backfill has reached the row.
+    Map<CellGroup, RefusalException> failures =
+        previous == null ? Map.of() : tryConvertCells(cells);
     boolean converted = true;
     if (inSource) {
-      converted = writeSource(cells, row, replace, previous == null);
+      converted = writeSource(cells, row, replace, previous == null, failures);
     } else {
-      writeTarget(cells, row, replace, previous == null);
+      writeTarget(cells, row, replace, previous == null, failures);
     }
     ByteWriter record = cells.encode(version, converted ? attempt : 0);
     if (record.size() > Limits.ROW_BYTES_MAX
@@ -158,51 +166,96 @@ public final class TableMapper implements RecordMapper {
   }
 
   /** Applies a source-shape write, and returns whether the record is now converted. */
-  private boolean writeSource(Cells cells, Row row, boolean replace, boolean insert) {
-    boolean wasConverted = isConverted(cells);
-    boolean converted = refreshSource(cells);
+  private boolean writeSource(
+      Cells cells,
+      Row row,
+      boolean replace,
+      boolean insert,
+      Map<CellGroup, RefusalException> failures) {
+    boolean converted = true;
     BitSet changed = source.writeCheckedRow(cells, row, replace);
     for (CellGroup group : groups) {
-      if (group.containsAny(changed) || (!wasConverted && !group.isTargetWritten(cells))) {
-        try {
-          group.deriveOutputs(cells, Direction.UP);
-        } catch (RefusalException e) {
-          // A defective plan must not stop the old application, so the row stays unconverted for
-          // backfill to report. Once verification may have run, no new such row can be admitted.
-          if (targetWritable && (wasConverted || insert)) {
-            throw e;
-          }
-          group.removeOutputs(cells, Direction.UP);
-          converted = false;
+      RefusalException failure = failures.get(group);
+      boolean groupChanged = insert || group.containsAny(changed);
+      if (failure != null && group.isTargetWritten(cells)) {
+        // The source cells are an earlier attempt's, so the write must replace all or none.
+        List<String> names = group.getInputNames(Direction.UP);
+        groupChanged = replace || names.stream().allMatch(row::contains);
+        if (!groupChanged && names.stream().anyMatch(row::contains)) {
+          throw failure;
         }
+      }
+      if (!groupChanged) {
+        converted &= failure == null;
+        continue;
+      }
+      try {
+        group.applySourceChange(cells);
+      } catch (RefusalException e) {
+        // A defective plan must not stop the old application, so the row stays unconverted for
+        // backfill to report. Once verification may have run, no new such row can be admitted.
+        if (targetWritable && failures.isEmpty()) {
+          throw e;
+        }
+        group.removeOutputs(cells, Direction.UP);
+        converted = false;
       }
     }
     return converted;
   }
 
-  private void writeTarget(Cells cells, Row row, boolean replace, boolean insert) {
-    if (!insert) {
-      convertCells(cells);
-    }
+  private void writeTarget(
+      Cells cells,
+      Row row,
+      boolean replace,
+      boolean insert,
+      Map<CellGroup, RefusalException> failures) {
+    failures.forEach(
+        (group, failure) -> {
+          // The client cannot have read these columns, so only naming them all replaces them.
+          if (!group.getInputNames(Direction.DOWN).stream().allMatch(row::contains)) {
+            throw failure;
+          }
+        });
+    // Release 0.1.0 accepted such rows, and they must stay writable.
+    boolean wasInvalid = !contracted && source.violatesConstraint(cells);
     BitSet changed = target.writeCheckedRow(cells, row, replace);
     if (contracted) {
       removeSource(cells);
       return;
     }
     for (CellGroup group : groups) {
-      if (insert || group.containsAny(changed)) {
+      if (insert || group.containsAny(changed) || failures.containsKey(group)) {
         group.markTargetWritten(cells);
         group.deriveOutputs(cells, Direction.DOWN);
       }
     }
+    if (!wasInvalid) {
+      source.enforceAfterTargetWrite(cells, droppedSlots);
+    }
   }
 
   private void convertCells(Cells cells) {
+    Map<CellGroup, RefusalException> failures = tryConvertCells(cells);
+    if (!failures.isEmpty()) {
+      throw failures.values().iterator().next();
+    }
+  }
+
+  /** Converts each group that can be translated, and returns the others' failures in plan order. */
+  private Map<CellGroup, RefusalException> tryConvertCells(Cells cells) {
+    Map<CellGroup, RefusalException> failures = Map.of();
     if (!isConverted(cells)) {
       for (CellGroup group : groups) {
-        group.deriveOutputs(cells, group.isTargetWritten(cells) ? Direction.DOWN : Direction.UP);
+        try {
+          group.deriveOutputs(cells, group.getDerivationDirection(cells));
+        } catch (RefusalException e) {
+          failures = new LinkedHashMap<>(failures);
+          failures.put(group, e);
+        }
       }
     }
+    return failures;
   }
 
   /**

@@ -24,19 +24,21 @@ public final class MigrationOperator {
   private final EpochInvariants epochs;
   private final Coverage coverage;
   private final RandomGenerator random;
+  private final List<String> plans;
   private final int planCount;
   private final double rollbackRate;
   private @Nullable Submission current;
   private int commandCount;
   private boolean paused;
 
-  /** Creates an operator that starts only the first {@code planCount} plans. */
+  /** Creates an operator that starts only {@code plans}. */
   public MigrationOperator(
-      SimCluster cluster, EpochInvariants epochs, Coverage coverage, int planCount) {
+      SimCluster cluster, EpochInvariants epochs, Coverage coverage, List<String> plans) {
     this.cluster = cluster;
     this.epochs = epochs;
     this.coverage = coverage;
-    this.planCount = planCount;
+    this.plans = plans;
+    planCount = plans.size();
     random = cluster.getWorld().getRandom().split();
     rollbackRate = Draws.pickOne(random, List.of(0.03, 0.1, 0.3));
   }
@@ -103,14 +105,14 @@ public final class MigrationOperator {
             new Command.Throttle(random.nextBoolean() ? 0 : 20),
             new Command.Advance(Draws.pickOne(random, PHASES), random.nextBoolean()),
             new Command.Rollback(null, false),
-            Shipments.createStart(random.nextInt(planCount))));
+            Shipments.createStart(plans, random.nextInt(planCount))));
   }
 
   private Command drawStep(Epoch epoch) {
     if (!Transitions.isMigrating(epoch)) {
       int planIndex = Shipments.countContractedPlans(epoch);
       if (planIndex < planCount && random.nextInt(3) > 0) {
-        return Shipments.createStart(planIndex);
+        return Shipments.createStart(plans, planIndex);
       }
       return epoch.phase() == Phase.CONTRACT
           ? random.nextInt(4) == 0 ? new Command.Detach() : new Command.Verify()

@@ -7,6 +7,7 @@ import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.schema.Shape;
 import io.twoshape.core.schema.Table;
+import io.twoshape.plan.Plan;
 import io.twoshape.rpc.message.Result;
 import io.twoshape.simulator.cluster.Coverage;
 import io.twoshape.simulator.cluster.Draws;
@@ -14,6 +15,7 @@ import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.SimCluster;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.invariant.EpochInvariants;
+import io.twoshape.simulator.invariant.Invariant;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -40,12 +42,17 @@ public final class RandomLoad {
   private final Map<String, Long> seenVersions = new HashMap<>();
   private boolean stopped;
 
-  public RandomLoad(SimCluster cluster, EpochInvariants epochs, Coverage coverage, int keyCount) {
+  public RandomLoad(
+      SimCluster cluster,
+      EpochInvariants epochs,
+      Coverage coverage,
+      String secondPlan,
+      int keyCount) {
     this.cluster = cluster;
     this.epochs = epochs;
     this.coverage = coverage;
     random = cluster.getWorld().getRandom().split();
-    rows = new RowGenerator(random);
+    rows = new RowGenerator(random, Plan.parse("plan", secondPlan));
     keys =
         IntStream.range(0, keyCount)
             .mapToObj(
@@ -100,7 +107,11 @@ public final class RandomLoad {
     int percentile = random.nextInt(100);
     String shape =
         drawShape(percentile < 50 ? table.getWritableShapes() : table.getReadableShapes());
-    if (percentile < 45) {
+    if (percentile < 2) {
+      clearAddress(client, shape, key);
+    } else if (percentile < 12) {
+      readAndSave(client, shape, key);
+    } else if (percentile < 45) {
       client.write(shape, drawMutation(shape, key), result -> onResult("write", key, result));
     } else if (percentile < 50) {
       Mutation put =
@@ -115,6 +126,37 @@ public final class RandomLoad {
       client.scanTable(
           shape, scanned -> coverage.count(scanned.isPresent() ? "scan: served" : "scan: refused"));
     }
+  }
+
+  private void clearAddress(AppClient client, String shape, String key) {
+    client.write(
+        shape,
+        new Mutation(Mutation.Kind.PATCH, key, rows.createNullAddress(shape), Mutation.ANY_VERSION),
+        result -> {
+          // The history checker judges only the writes that were accepted.
+          Invariant.VALID_HISTORY.require(
+              !(result instanceof Result.Refused refused
+                  && refused.message().contains("must be null while")),
+              () -> "a PATCH that clears the address is refused: " + result);
+          onResult("clear", key, result);
+        });
+  }
+
+  private void readAndSave(AppClient client, String shape, String key) {
+    client.read(
+        shape,
+        key,
+        read -> {
+          if (!stopped && read instanceof Result.Found found) {
+            Mutation put =
+                new Mutation(
+                    Mutation.Kind.PUT,
+                    key,
+                    rows.drawSave(shape, found.columns()),
+                    random.nextBoolean() ? found.version() : Mutation.ANY_VERSION);
+            client.write(shape, put, result -> onResult("save", key, result));
+          }
+        });
   }
 
   private String drawShape(List<Shape> validShapes) {

@@ -21,16 +21,15 @@ import java.util.Queue;
 
 /** The events of one simulation, for the history checker. */
 public final class RecordedHistory {
-  private static final HistoryHeader HEADER =
-      new HistoryHeader(Shipments.SCHEMA, Shipments.PLANS, 0);
-
+  private final HistoryHeader header;
   private final SimWorld world;
   private final List<Event> events = new ArrayList<>();
   private final Queue<Long> commitTimesMicros = new ArrayDeque<>();
   private int auditCount;
 
   /** Records each epoch as one step, from its commit to its activation. */
-  public RecordedHistory(SimWorld world, EpochInvariants epochs) {
+  public RecordedHistory(SimWorld world, EpochInvariants epochs, List<String> plans) {
+    header = new HistoryHeader(Shipments.SCHEMA, plans, 0);
     this.world = world;
     epochs.addCommitListener(_ -> commitTimesMicros.add(getTimeMicros()));
     epochs.addActivationListener(epoch -> recordStep(epochs.getEpoch(epoch.number() - 1), epoch));
@@ -46,7 +45,7 @@ public final class RecordedHistory {
   public void requireValid() {
     CheckReport report =
         HistoryChecker.checkEvents(
-            HEADER, events, CheckOptions.DEFAULT.withPauseLimit(Duration.ofDays(1)));
+            header, events, CheckOptions.DEFAULT.withPauseLimit(Duration.ofDays(1)));
     Invariant.VALID_HISTORY.require(
         report.isPassed(), () -> report.violations() + " " + report.undecidedReasons());
   }

@@ -2,23 +2,41 @@ package io.twoshape.simulator.workload;
 
 import io.twoshape.core.row.Bytes;
 import io.twoshape.core.row.Row;
+import io.twoshape.plan.Plan;
 import io.twoshape.simulator.cluster.Draws;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Draws rows and patches. Each holds a serial number, so a read identifies the write that it saw.
  */
 final class RowGenerator {
+  private static final List<String> SPLIT_COLUMNS =
+      List.of("street", "unit", "city", "region", "postal_code", "country", "address_unparsed");
+
   private final RandomGenerator random;
+  private final Plan secondPlan;
   private int serial;
 
-  RowGenerator(RandomGenerator random) {
+  /** Creates a generator whose v3 rows are v2 rows that {@code secondPlan} translated. */
+  RowGenerator(RandomGenerator random, Plan secondPlan) {
+    this.secondPlan = secondPlan;
     this.random = random;
   }
 
   Row drawRow(String shape) {
-    Row.Builder row = drawAddress(shape).toBuilder().setAll(drawStatus());
+    // The store must refuse a PUT without an address on a row whose address is unparsed.
+    Row address =
+        switch (random.nextInt(12)) {
+          case 0 -> Row.EMPTY;
+          case 1 -> createNullAddress(shape);
+          default -> drawAddress(shape);
+        };
+    Row.Builder row = address.toBuilder().setAll(drawStatus());
     if (!shape.equals("v3")) {
       row.set("notes", Draws.pickOne(random, Arrays.asList("note-" + serial, "", "null", null)));
     }
@@ -37,6 +55,38 @@ final class RowGenerator {
     };
   }
 
+  /** Returns {@code read} as an application saves it: with fewer or more nulls, and small edits. */
+  Row drawSave(String shape, Row read) {
+    Map<String, @Nullable Object> columns = read.toMap();
+    switch (random.nextInt(3)) {
+      case 0 -> columns.values().removeIf(Objects::isNull);
+      case 1 -> createNullAddress(shape).toMap().forEach(columns::putIfAbsent);
+      default -> {}
+    }
+    if (random.nextBoolean()) {
+      columns.putAll(drawStatus().toMap());
+    }
+    if (random.nextBoolean() && read.get("address") instanceof String address) {
+      // Corrects the house number or the last digit of the postal code.
+      String digitPattern = random.nextBoolean() ? "^\\d" : "\\d(?=\\D*$)";
+      columns.put("address", address.replaceFirst(digitPattern, "" + random.nextInt(1, 10)));
+    }
+    return Row.copyOf(columns);
+  }
+
+  Row createNullAddress(String shape) {
+    if (shape.equals("v1")) {
+      return Row.of("address", null);
+    }
+    Row.Builder row = Row.builder();
+    SPLIT_COLUMNS.forEach(name -> row.set(name, null));
+    return translateFromV2(shape, row.build());
+  }
+
+  private Row translateFromV2(String shape, Row row) {
+    return shape.equals("v2") ? row : secondPlan.translateUp(row);
+  }
+
   private Row drawStatus() {
     return Row.of("status", "status-" + ++serial);
   }
@@ -46,20 +96,25 @@ final class RowGenerator {
     if (shape.equals("v1")) {
       return Row.of(
           "address",
-          random.nextInt(5) == 0
-              ? "ask at gate " + serial
-              : serial + " Main St, Springfield, IL 62704");
+          switch (random.nextInt(5)) {
+            case 0 -> "ask at gate " + serial;
+            // Translating this text back and forth would add commas.
+            case 1 -> serial + " main st springfield il 62704";
+            default -> serial + " Main St, Springfield, IL 62704";
+          });
     }
-    // The old shape cannot represent this unit, so translating it back and forth would change the
-    // row.
-    return Row.builder()
-        .set("street", serial + " Oak Ave")
-        .set("unit", random.nextBoolean() ? "rear, left" : null)
-        .set("city", "Salem")
-        .set("region", "OR")
-        .set("postal_code", "97301")
-        .set("country", null)
-        .set("address_unparsed", null)
-        .build();
+    Row.Builder row = createNullAddress("v2").toBuilder();
+    if (random.nextInt(6) == 0) {
+      row.set("address_unparsed", "ask at door " + serial);
+    } else {
+      row.set("street", serial + " Oak Ave")
+          // The old shape cannot represent this unit, so translating it back would change the row.
+          .set("unit", random.nextBoolean() ? "rear, left" : null)
+          .set("city", "Salem")
+          .set("region", "OR")
+          .set("postal_code", random.nextBoolean() ? "97301" : "97301-1234")
+          .set("country", random.nextBoolean() ? "US" : null);
+    }
+    return translateFromV2(shape, row.build());
   }
 }

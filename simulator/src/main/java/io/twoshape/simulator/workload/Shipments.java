@@ -5,6 +5,7 @@ import io.twoshape.core.schema.Table;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.plan.SchemaFile;
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /** The simulated table and its two migrations: to v2 at site B, and then to v3 back at site A. */
 public final class Shipments {
@@ -26,7 +27,7 @@ public final class Shipments {
         - {name: label, type: bytes}
       """;
 
-  static final List<String> PLANS =
+  public static final List<String> PLANS =
       List.of(
           """
       name: split-address
@@ -51,12 +52,35 @@ public final class Shipments {
         - drop_column: {column: notes}
       """);
 
+  /** Operations on the first plan's fields, which the second plan may add. */
+  private static final List<String> FIELD_OPERATIONS =
+      List.of(
+          "drop_column: {column: country, default: US}",
+          "split_column: {column: postal_code, into: [zip5, zip4], separator: '-'}",
+          "merge_columns: {columns: [street, unit], into: line, separator: ' / '}",
+          "rename_column: {from: address_unparsed, to: address_text}");
+
   public static final List<Table> TABLES = SchemaFile.parse("schema", SCHEMA);
 
   private Shipments() {}
 
+  /** Returns {@link #PLANS} with a random subset of the field operations in the second plan. */
+  public static List<String> drawPlans(RandomGenerator random) {
+    StringBuilder secondPlan = new StringBuilder(PLANS.getLast());
+    for (String operation : FIELD_OPERATIONS) {
+      if (random.nextInt(3) == 0) {
+        secondPlan.append("  - ").append(operation).append('\n');
+      }
+    }
+    return List.of(PLANS.getFirst(), secondPlan.toString());
+  }
+
   public static Command.Start createStart(int planIndex) {
-    return new Command.Start("plan", PLANS.get(planIndex));
+    return createStart(PLANS, planIndex);
+  }
+
+  public static Command.Start createStart(List<String> plans, int planIndex) {
+    return new Command.Start("plan", plans.get(planIndex));
   }
 
   /** Returns how many plans have reached contract by {@code epoch}. */
