@@ -1,44 +1,41 @@
 package io.twoshape.client;
 
-import io.twoshape.client.routing.CallOptions;
-import io.twoshape.client.routing.Outcome;
-import io.twoshape.core.epoch.EpochSummary;
-import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.Row;
-import io.twoshape.rpc.message.Operation;
-import io.twoshape.rpc.message.Result;
+import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * The asynchronous form of {@link TableClient}, which documents the operations.
  *
- * <p>Futures fail with a {@link TwoshapeException}. They complete on the client's event loop, so a
- * dependent stage must not block. Requests that are outstanding together may apply in any order,
- * and cancelling a future does not cancel its request.
+ * <p>Futures fail with a {@link TwoshapeException}. They complete on callback threads, several at
+ * once, so a slow dependent stage delays no other call. Requests that are outstanding together may
+ * apply in any order.
+ *
+ * <p>Cancelling or completing a future, or a stage that depends on it, stops the retries. For a
+ * write that was already sent, {@code cancel} returns false and the future fails with {@link
+ * OutcomeUnknownException}.
  */
 public final class AsyncTableClient {
   private final ClientRuntime runtime;
-  private final String table;
-  private final String shape;
+  private final TableCalls calls;
 
-  AsyncTableClient(ClientRuntime runtime, String table, String shape) {
+  AsyncTableClient(ClientRuntime runtime, TableCalls calls) {
     this.runtime = runtime;
-    this.table = Objects.requireNonNull(table, "table");
-    this.shape = Objects.requireNonNull(shape, "shape");
+    this.calls = calls;
+  }
+
+  /** See {@link TableClient#withTimeout}. */
+  public AsyncTableClient withTimeout(Duration timeout) {
+    return new AsyncTableClient(runtime, calls.withTimeout(timeout));
   }
 
   /** See {@link TableClient#get}. */
   public CompletableFuture<Optional<ReadResult>> get(String key) {
-    Objects.requireNonNull(key, "key");
-    return runtime.submit(
-        (router, future) ->
-            router.read(
-                table, shape, key, CallOptions.DEFAULT, outcome -> completeRead(future, outcome)));
+    return submitCall(() -> calls.createRead(key));
   }
 
   /** See {@link TableClient#put}. */
@@ -80,110 +77,39 @@ public final class AsyncTableClient {
 
   /** See {@link TableClient#writeBatch}. */
   public CompletableFuture<WriteResult> writeBatch(List<Mutation> mutations) {
-    List<Mutation> batch = List.copyOf(mutations);
-    batch.forEach(AsyncTableClient::requireNonNullFields);
-    return runtime.submit(
-        (router, future) ->
-            router.write(
-                table,
-                shape,
-                batch,
-                CallOptions.DEFAULT,
-                outcome ->
-                    completeFuture(
-                        future,
-                        outcome,
-                        Result.Written.class,
-                        written ->
-                            new WriteResult(written.version(), written.epoch(), written.site()))));
+    return submitCall(() -> calls.createBatch(mutations));
+  }
+
+  /** See {@link TableClient#resume}. */
+  public CompletableFuture<WriteResult> resume(OutcomeUnknownException failure) {
+    return submitCall(() -> calls.createResumption(failure));
   }
 
   /** See {@link TableClient#scanPage}. */
   public CompletableFuture<ScanPage> scanPage(int shard, String afterKey, int limit) {
-    return submitScan(shard, new Operation.Scan(afterKey, limit, false));
+    return submitCall(() -> calls.createScan(shard, afterKey, limit, false));
   }
 
   /** As {@link #scanPage}, but returns only the rows whose text the migration left unparsed. */
   public CompletableFuture<ScanPage> scanUnparsedPage(int shard, String afterKey, int limit) {
-    return submitScan(shard, new Operation.Scan(afterKey, limit, true));
+    return submitCall(() -> calls.createScan(shard, afterKey, limit, true));
   }
 
   private CompletableFuture<WriteResult> writeUnconditionally(
       Mutation.Kind kind, String key, Row columns) {
-    return writeBatch(List.of(new Mutation(kind, key, columns, Mutation.ANY_VERSION)));
+    return submitCall(() -> calls.createWrite(kind, key, columns));
   }
 
   private CompletableFuture<WriteResult> writeIfVersion(
       Mutation.Kind kind, String key, Row columns, long expectedVersion) {
-    // An application's -1 for "unknown" would be taken for ANY_VERSION, and skip the comparison.
-    if (expectedVersion < 0) {
-      return CompletableFuture.failedFuture(
-          new TwoshapeException(
-              ErrorCode.BAD_REQUEST,
-              "expectedVersion is " + expectedVersion + "; expected at least 0"));
-    }
-    return writeBatch(List.of(new Mutation(kind, key, columns, expectedVersion)));
+    return submitCall(() -> calls.createConditionalWrite(kind, key, columns, expectedVersion));
   }
 
-  private CompletableFuture<ScanPage> submitScan(int shard, Operation.Scan scan) {
-    Objects.requireNonNull(scan.afterKey(), "afterKey");
-    return runtime.submit(
-        (router, future) ->
-            router.scan(
-                table,
-                shape,
-                shard,
-                scan,
-                CallOptions.DEFAULT,
-                outcome ->
-                    completeFuture(
-                        future,
-                        outcome,
-                        Result.Page.class,
-                        page -> new ScanPage(page.rows(), page.resumeAfterKey()))));
-  }
-
-  // Checked on the caller's thread, because an exception on the event loop closes the client.
-  private static void requireNonNullFields(Mutation mutation) {
-    Objects.requireNonNull(mutation.kind(), "kind");
-    Objects.requireNonNull(mutation.key(), "key");
-    Row columns = Objects.requireNonNull(mutation.columns(), "columns");
-    if (columns.isEncoded()) {
-      return;
-    }
-    for (int i = 0; i < columns.size(); i++) {
-      Objects.requireNonNull(columns.getName(i), "column name");
-    }
-  }
-
-  private static void completeRead(
-      CompletableFuture<Optional<ReadResult>> future, Outcome outcome) {
-    if (outcome.result() instanceof Result.Refused refused
-        && refused.code() == ErrorCode.NOT_FOUND) {
-      future.complete(Optional.empty());
-      return;
-    }
-    EpochSummary epoch = outcome.epoch();
-    completeFuture(
-        future,
-        outcome,
-        Result.Found.class,
-        found ->
-            Optional.of(
-                new ReadResult(
-                    found.columns(),
-                    found.version(),
-                    found.shape(),
-                    epoch.number(),
-                    epoch.primarySite())));
-  }
-
-  private static <R extends Result, T> void completeFuture(
-      CompletableFuture<T> future, Outcome outcome, Class<R> resultType, Function<R, T> convert) {
-    if (outcome.result() instanceof Result.Refused refused) {
-      future.completeExceptionally(TwoshapeException.from(refused));
-    } else {
-      future.complete(convert.apply(resultType.cast(outcome.result())));
+  private <T> CompletableFuture<T> submitCall(Supplier<ClientCall<T>> createCall) {
+    try {
+      return runtime.submitCall(createCall.get());
+    } catch (TwoshapeException e) {
+      return CompletableFuture.failedFuture(e);
     }
   }
 }

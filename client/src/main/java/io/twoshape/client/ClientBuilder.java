@@ -100,7 +100,10 @@ public final class ClientBuilder {
     return this;
   }
 
-  /** Runs the client on a shared loop, which the caller closes, instead of on its own thread. */
+  /**
+   * Runs the client on a shared loop, which the caller closes after the client, instead of on its
+   * own thread.
+   */
   public ClientBuilder eventLoop(NettyEventLoop eventLoop) {
     this.eventLoop = eventLoop;
     return this;

@@ -10,25 +10,25 @@ import io.twoshape.rpc.message.ClientMessage.ClusterDescription;
 import io.twoshape.rpc.message.Result;
 import io.twoshape.rpc.transport.NettyNetwork;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Owns a client's event loop, network and router, and connects application threads to them. */
+@SuppressWarnings("UndefinedEquals") // A CompletableFuture compares by identity.
 final class ClientRuntime implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ClientRuntime.class);
 
@@ -40,16 +40,19 @@ final class ClientRuntime implements AutoCloseable {
 
   private static final int WAKE_UP_THREAD_COUNT = 4;
 
+  private static final String CLOSED_MESSAGE = "the client is closed";
+  private static final String INTERRUPTED_MESSAGE = "the thread was interrupted";
+
   private final NettyEventLoop loop;
   private final boolean ownsLoop;
   private final NettyNetwork network;
   private final RequestRouter router;
   private final Duration timeout;
 
-  /** Lets close fail the requests that a stopped loop would never answer. */
-  private final Set<CompletableFuture<?>> pendingFutures =
-      Collections.synchronizedSet(Collections.newSetFromMap(new IdentityHashMap<>()));
+  /** The futures that close waits for, each with the action that ends it after that wait. */
+  private final Map<CompletableFuture<?>, Runnable> pendingFutures = new ConcurrentHashMap<>();
 
+  private final Executor callbackThreads = new CallbackExecutor();
   private final AtomicInteger blockedThreadCount = new AtomicInteger();
 
   /** Never shut down, so that close can still wake the callers. Its threads end when idle. */
@@ -79,27 +82,39 @@ final class ClientRuntime implements AutoCloseable {
    * Fetches the first description. A refused connection fails it at once, with the node's reason.
    */
   ClusterDescription connect() {
-    return await(
+    CompletableFuture<ClusterDescription> future = new CompletableFuture<>();
+    loop.execute(
         () ->
-            submit(
-                (unused, future) -> {
-                  network.addRejectionListener(
-                      reason -> {
-                        if (!future.completeExceptionally(
-                            TwoshapeException.from(
-                                new Result.Refused(reason.getCode(), reason.getMessage(), 0)))) {
-                          LOG.warn("{}", reason.getMessage());
-                        }
-                      });
-                  describeCluster(future);
+            network.addRejectionListener(
+                reason -> {
+                  if (!future.completeExceptionally(
+                      TwoshapeException.from(
+                          new Result.Refused(reason.getCode(), reason.getMessage(), 0)))) {
+                    LOG.warn("{}", reason.getMessage());
+                  }
                 }));
+    return awaitDescription(future);
   }
 
   ClusterDescription describeCluster() {
-    return await(() -> submit((unused, future) -> describeCluster(future)));
+    return awaitDescription(new CompletableFuture<>());
   }
 
-  private void describeCluster(CompletableFuture<ClusterDescription> future) {
+  private ClusterDescription awaitDescription(CompletableFuture<ClusterDescription> future) {
+    requireApplicationThread();
+    Runnable reject =
+        () ->
+            future.completeExceptionally(
+                new UnavailableException(ErrorCode.UNAVAILABLE, CLOSED_MESSAGE));
+    if (!trySubmit(future, () -> requestDescription(future), reject)) {
+      reject.run();
+    }
+    return awaitResult(
+        future,
+        () -> future.completeExceptionally(new RequestCancelledException(INTERRUPTED_MESSAGE)));
+  }
+
+  private void requestDescription(CompletableFuture<ClusterDescription> future) {
     router.describeCluster(
         description ->
             description.ifPresentOrElse(
@@ -113,43 +128,73 @@ final class ClientRuntime implements AutoCloseable {
                                 + " ms; check that the cluster is running, the seeds, and the CA certificate if it uses TLS"))));
   }
 
-  /** Runs {@code request} on the loop, with the future that it must complete. */
-  @SuppressWarnings("UndefinedEquals") // pendingFutures compares by identity.
-  <T> CompletableFuture<T> submit(BiConsumer<RequestRouter, CompletableFuture<T>> request) {
-    CompletableFuture<T> future = new CompletableFuture<>();
-    pendingFutures.add(future);
-    var unused = future.whenComplete((result, error) -> pendingFutures.remove(future));
-    if (closed) {
-      future.completeExceptionally(
-          new UnavailableException(ErrorCode.UNAVAILABLE, "the client is closed"));
-    } else {
-      loop.execute(() -> request.accept(router, future));
-    }
-    return future;
+  /** Starts {@code call}, or throws {@link TwoshapeException} if the client is closed. */
+  <T> CompletableFuture<T> submitCall(ClientCall<T> call) {
+    return startCall(call, callbackThreads).getFuture();
   }
 
-  /** Starts {@code request} and waits for it. The request's timeout bounds the wait. */
-  <T> T await(Supplier<CompletableFuture<T>> request) {
-    if (loop.getNettyLoop().inEventLoop()) {
-      throw new IllegalStateException(
-          "a blocking call on the client's event loop would deadlock; use async()");
+  /** Starts {@code call} and waits until it ends, times out or is interrupted. */
+  <T> T runCall(ClientCall<T> call) {
+    requireApplicationThread();
+    if (Thread.currentThread().isInterrupted()) {
+      throw call.createRejection(ErrorCode.CANCELLED, INTERRUPTED_MESSAGE);
     }
     boolean delegatesWakeUp =
         blockedThreadCount.incrementAndGet() > DIRECT_WAKE_UP_THREAD_COUNT_MAX;
     try {
-      CompletableFuture<T> future = request.get();
-      return (delegatesWakeUp
-              ? future.whenCompleteAsync((result, error) -> {}, wakeUpThreads)
-              : future)
-          .join();
-    } catch (CompletionException e) {
+      RunningCall<T> running = startCall(call, delegatesWakeUp ? wakeUpThreads : Runnable::run);
+      return awaitResult(running.getFuture(), () -> running.stopAndComplete(INTERRUPTED_MESSAGE));
+    } finally {
+      blockedThreadCount.decrementAndGet();
+    }
+  }
+
+  private <T> RunningCall<T> startCall(ClientCall<T> call, Executor completionExecutor) {
+    RunningCall<T> running = new RunningCall<>(loop, router, call, completionExecutor);
+    if (!trySubmit(
+        running.getFuture(), running::start, () -> running.stopAndComplete(CLOSED_MESSAGE))) {
+      throw call.createRejection(ErrorCode.UNAVAILABLE, CLOSED_MESSAGE);
+    }
+    return running;
+  }
+
+  /** Runs {@code request} on the loop, or returns false if the client is closed. */
+  private boolean trySubmit(CompletableFuture<?> future, Runnable request, Runnable onClosed) {
+    // Registered first, so that a concurrent close either sees the future or is seen here.
+    pendingFutures.put(future, onClosed);
+    var unused = future.whenComplete((result, error) -> pendingFutures.remove(future));
+    if (closed) {
+      onClosed.run();
+      return false;
+    }
+    loop.execute(request);
+    return true;
+  }
+
+  private void requireApplicationThread() {
+    if (loop.getNettyLoop().inEventLoop()) {
+      throw new IllegalStateException(
+          "a blocking call on the client's event loop would deadlock; use async()");
+    }
+  }
+
+  /** Waits for {@code future}, which {@code onInterrupt} must complete. */
+  private static <T> T awaitResult(CompletableFuture<T> future, Runnable onInterrupt) {
+    try {
+      return future.get();
+    } catch (InterruptedException e) {
+      try {
+        onInterrupt.run();
+        return awaitResult(future, onInterrupt);
+      } finally {
+        Thread.currentThread().interrupt();
+      }
+    } catch (ExecutionException e) {
       if (e.getCause() instanceof TwoshapeException cause) {
         cause.fillInStackTrace(); // The caller's stack is more useful than the event loop's.
         throw cause;
       }
-      throw e;
-    } finally {
-      blockedThreadCount.decrementAndGet();
+      throw new CompletionException(e.getCause());
     }
   }
 
@@ -174,14 +219,29 @@ final class ClientRuntime implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
+    if (!loop.getNettyLoop().inEventLoop() && !loop.getNettyLoop().isShuttingDown()) {
+      awaitPendingFutures();
+    }
     loop.runCleanup(router::close);
     network.close();
     closeOwnLoop();
-    List.copyOf(pendingFutures)
-        .forEach(
-            future ->
-                future.completeExceptionally(
-                    new OutcomeUnknownException("the client was closed during the request")));
+    pendingFutures.values().forEach(Runnable::run);
+  }
+
+  // A thread that waits on a future itself may run the application's dependent stages.
+  private void awaitPendingFutures() {
+    List<CompletableFuture<?>> futures = List.copyOf(pendingFutures.keySet());
+    CountDownLatch completions = new CountDownLatch(futures.size());
+    for (CompletableFuture<?> future : futures) {
+      var unused = future.whenComplete((result, error) -> completions.countDown());
+    }
+    try {
+      if (!completions.await(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
+        LOG.warn("Closing the client with {} outstanding calls", completions.getCount());
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private void closeOwnLoop() {

@@ -1,6 +1,8 @@
 package io.twoshape.client;
 
 import io.twoshape.core.cluster.ClusterMap;
+import io.twoshape.core.schema.Shape;
+import io.twoshape.core.schema.ShapeDefinitions;
 import io.twoshape.rpc.message.ClientMessage;
 
 /**
@@ -29,10 +31,23 @@ public final class TwoshapeClient implements AutoCloseable {
 
   /**
    * Returns a handle that reads and writes {@code table} in {@code shape}. Each request checks both
-   * names.
+   * names. The first rows that the handle reads bind it to the shape's columns: if a later plan
+   * gives the name other columns, its calls throw {@link ShapeRetiredException}.
    */
   public TableClient getTable(String table, String shape) {
-    return new TableClient(runtime, new AsyncTableClient(runtime, table, shape), shardCount);
+    return new TableClient(
+        runtime, new TableCalls(table, shape, ShapeDefinitions.UNBOUND), shardCount);
+  }
+
+  /**
+   * As {@link #getTable}, but bound from the start to the columns of {@code shape}, which comes
+   * from {@link #describeCluster}.
+   */
+  public TableClient getBoundTable(String table, Shape shape) {
+    return new TableClient(
+        runtime,
+        new TableCalls(table, shape.name(), ShapeDefinitions.computeId(shape)),
+        shardCount);
   }
 
   /** Fetches the cluster map and the newest epoch, with its tables, that one store node knows. */
@@ -50,7 +65,11 @@ public final class TwoshapeClient implements AutoCloseable {
     return ClusterMap.computeShard(key, shardCount);
   }
 
-  /** Closes the connections. Outstanding writes fail with {@link OutcomeUnknownException}. */
+  /**
+   * Refuses new calls, waits for the outstanding ones, and closes the connections. The client's
+   * timeout or an interrupt ends the wait, and the remaining calls then fail as if they had timed
+   * out.
+   */
   @Override
   public void close() {
     runtime.close();

@@ -23,7 +23,8 @@ public class TwoshapeException extends RuntimeException {
       case VERSION_MISMATCH -> new VersionMismatchException(refusal.message(), refusal.detail());
       case NOT_FOUND -> new RowNotFoundException(refusal.message());
       case SHAPE_RETIRED -> new ShapeRetiredException(refusal.message());
-      case OUTCOME_UNKNOWN -> new OutcomeUnknownException(refusal.message());
+      case OUTCOME_UNKNOWN -> new OutcomeUnknownException(refusal.message(), null);
+      case CANCELLED -> new RequestCancelledException(refusal.message());
       case UNAVAILABLE, OVERLOADED -> new UnavailableException(refusal.code(), refusal.message());
       default -> new TwoshapeException(refusal.code(), refusal.message());
     };

@@ -2,6 +2,7 @@ package io.twoshape.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
@@ -23,23 +24,31 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the public API over a socket against a node with scripted results. */
 @Timeout(60)
 class TwoshapeClientTest {
   private static final Row ROW = Row.of("count", 1);
+  private static final Result WRITTEN = new Result.Written(7, 3, Site.A);
+  private static final Result OVERLOADED = new Result.Retry(ErrorCode.OVERLOADED, 1);
 
   @TempDir Path directory;
   private final NettyEventLoop serverLoop =
@@ -71,17 +80,21 @@ class TwoshapeClientTest {
                 ClientMessage.PROTOCOL,
                 (sender, message) -> {
                   if (message instanceof ClientMessage.Request request) {
-                    if (request.epoch() == 0) {
-                      return; // A leader probe, sent when this test runs slowly, must not consume a
-                      // result.
+                    // A leader probe must not consume a result.
+                    boolean isProbe = request.epoch() == 0;
+                    Result result =
+                        isProbe
+                            ? new Result.Refused(ErrorCode.NOT_FOUND, "no row", 0)
+                            : results.poll();
+                    if (!isProbe) {
+                      requests.add(request);
                     }
-                    requests.add(request);
-                    if (!results.isEmpty()) {
+                    if (result != null) {
                       network.send(
                           sender.id(),
                           ClientMessage.PROTOCOL,
                           new ClientMessage.Reply(
-                              request.callId(), epoch.summarize(), 0, 1, results.remove()));
+                              request.callId(), epoch.summarize(), 0, 1, result));
                     }
                   } else {
                     network.send(
@@ -109,7 +122,7 @@ class TwoshapeClientTest {
     results.addAll(
         List.of(
             new Result.Written(7, 2, Site.B),
-            new Result.Found(7, "v1", ROW),
+            new Result.Found(7, "v1", 1, ROW),
             new Result.Refused(ErrorCode.NOT_FOUND, "no row", 0)));
     assertThat(table.put("key", ROW)).isEqualTo(new WriteResult(7, 2, Site.B));
     assertThat(table.get("key")).contains(new ReadResult(ROW, 7, "v1", 3, Site.A));
@@ -138,13 +151,13 @@ class TwoshapeClientTest {
       assertThatThrownBy(() -> orders.get("second"))
           .isInstanceOf(UnavailableException.class)
           .hasMessageContaining("already has 1 outstanding");
-      assertThat(unanswered).isNotDone();
+      assertThat(unanswered.cancel(true)).isTrue();
     }
   }
 
   @Test
   void acceptsAnUnboundedTimeout() {
-    results.add(new Result.Found(7, "v1", ROW));
+    results.add(new Result.Found(7, "v1", 1, ROW));
     try (TwoshapeClient unbounded =
         TwoshapeClient.builder()
             .clusterDirectory(directory)
@@ -160,9 +173,9 @@ class TwoshapeClientTest {
     VersionedRow second = new VersionedRow("a", 2, ROW);
     results.addAll(
         List.of(
-            new Result.Page("v1", List.of(), "a"),
-            new Result.Page("v1", List.of(first), null),
-            new Result.Page("v1", List.of(second), null)));
+            new Result.Page("v1", 1, List.of(), "a"),
+            new Result.Page("v1", 1, List.of(first), null),
+            new Result.Page("v1", 1, List.of(second), null)));
     assertThat(table.scan()).containsExactly(first, second);
     assertThat(requests)
         .extracting(
@@ -218,11 +231,133 @@ class TwoshapeClientTest {
   }
 
   @Test
-  void failsOutstandingAndLaterRequestsOnClose() throws InterruptedException {
+  void closeWaitsForOutstandingCallsAndRefusesLaterOnes() throws InterruptedException {
+    results.addAll(Collections.nCopies(4, OVERLOADED));
+    results.add(WRITTEN);
     CompletableFuture<WriteResult> write = table.async().put("key", ROW);
     requests.take();
     client.close();
-    assertThatThrownBy(write::join).hasCauseInstanceOf(OutcomeUnknownException.class);
+    assertThat(write).isCompletedWithValue(new WriteResult(7, 3, Site.A));
     assertThatThrownBy(() -> table.get("key")).isInstanceOf(UnavailableException.class);
+    assertThatThrownBy(table.async().put("key", ROW)::join)
+        .hasCauseInstanceOf(UnavailableException.class);
+  }
+
+  @Test
+  void anotherClientResumesAWriteThatAnInterruptedCloseAbandoned() throws InterruptedException {
+    CompletableFuture<WriteResult> write = table.async().put("key", ROW);
+    Operation firstAttempt = requests.take().operation();
+    Thread.currentThread().interrupt();
+    client.close();
+    assertThat(Thread.interrupted()).isTrue();
+    var failure = (OutcomeUnknownException) catchThrowable(write::join).getCause();
+    assertThatThrownBy(() -> table.resume(failure)).isInstanceOf(OutcomeUnknownException.class);
+
+    results.add(WRITTEN);
+    try (TwoshapeClient other = TwoshapeClient.builder().clusterDirectory(directory).connect()) {
+      assertThat(other.getTable("orders", "v1").resume(failure).version()).isEqualTo(7);
+    }
+    assertThat(requests.remove().operation()).isEqualTo(firstAttempt);
+  }
+
+  @Test
+  void resumesAWriteAfterItsOwnTimeoutUntilItsRequestIdExpires() throws InterruptedException {
+    var failure =
+        (OutcomeUnknownException)
+            catchThrowable(() -> table.withTimeout(Duration.ofMillis(500)).put("key", ROW));
+    assertThat(failure.isResumable()).isTrue();
+    requests.take();
+
+    results.add(new Result.Refused(ErrorCode.OUTCOME_UNKNOWN, "expired", 5));
+    assertThatThrownBy(() -> table.resume(failure))
+        .isInstanceOfSatisfying(
+            OutcomeUnknownException.class, expired -> assertThat(expired.isResumable()).isFalse());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void doesNotReportASentWriteAsCancelled(boolean throughDependentStage)
+      throws InterruptedException {
+    CompletableFuture<?> write = table.async().put("key", ROW);
+    CompletableFuture<?> future = throughDependentStage ? write.thenRun(() -> {}) : write;
+    requests.take();
+
+    assertThat(future.cancel(true)).isFalse();
+    assertThat(future).isDone().isNotCancelled();
+    assertThatThrownBy(future::join).hasCauseInstanceOf(OutcomeUnknownException.class);
+  }
+
+  @Test
+  void cancelsAReadAndAWriteThatWasNotSent() throws InterruptedException {
+    assertThatThrownBy(table.async().put("key", ROW).orTimeout(1, TimeUnit.MILLISECONDS)::join)
+        .hasCauseInstanceOf(TimeoutException.class);
+    requests.take();
+    CompletableFuture<WriteResult> blocked = table.async().put("key", ROW);
+    assertThat(((Operation.Write) requests.take().operation()).abort()).isTrue();
+
+    assertThat(blocked.cancel(true)).isTrue();
+    assertThat(table.async().get("key").cancel(true)).isTrue();
+  }
+
+  @Test
+  void interruptEndsABlockingCall() throws InterruptedException {
+    BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
+    Thread caller =
+        new Thread(
+            () -> {
+              failures.add(catchThrowable(() -> table.put("sent", ROW)));
+              failures.add(catchThrowable(() -> table.put("unsent", ROW)));
+            });
+    caller.start();
+    requests.take();
+    caller.interrupt();
+
+    assertThat(failures.take())
+        .isInstanceOf(OutcomeUnknownException.class)
+        .hasMessageContaining("interrupted");
+    assertThat(failures.take()).isInstanceOf(RequestCancelledException.class);
+  }
+
+  @Test
+  void blockedCallbacksDelayNoOtherCall() throws InterruptedException {
+    Semaphore started = new Semaphore(0);
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    Thread testThread = Thread.currentThread();
+    try {
+      for (int count = 0; count < 10; count++) {
+        // The backoff nearly always lets the stage be added before the future completes.
+        results.addAll(List.of(OVERLOADED, WRITTEN));
+        var unused =
+            table
+                .async()
+                .put("key", ROW)
+                .thenRun(
+                    () -> {
+                      started.release();
+                      if (!Thread.currentThread().equals(testThread)) {
+                        release.join();
+                      }
+                    });
+        started.acquire();
+      }
+      results.add(WRITTEN);
+      assertThat(table.put("key", ROW).version()).isEqualTo(7);
+      client.close();
+    } finally {
+      release.complete(null);
+    }
+  }
+
+  @Test
+  void bindsAHandleToTheDefinitionOfItsFirstRows() {
+    results.add(new Result.Page("v1", 11, List.of(), "a"));
+    results.add(new Result.Page("v1", 12, List.of(), null));
+    assertThatThrownBy(() -> table.scan().toList()).isInstanceOf(ShapeRetiredException.class);
+    results.add(WRITTEN);
+    table.withTimeout(Duration.ofSeconds(30)).put("key", ROW);
+
+    assertThat(requests)
+        .extracting(ClientMessage.Request::shapeDefinitionId)
+        .containsExactly(0L, 11L, 11L);
   }
 }

@@ -48,7 +48,8 @@ class BatchScheduleTest extends ScriptedCluster {
 
     for (String key : KEYS) {
       assertThat(readRow("v1", key))
-          .isEqualTo(new Result.Found(version, "v1", Row.of("address", ADDRESS)));
+          .extracting(Result.Found::version, Result.Found::shape, Result.Found::columns)
+          .containsExactly(version, "v1", Row.of("address", ADDRESS));
     }
   }
 

@@ -118,7 +118,7 @@ public final class ExportCommand implements Callable<Integer> {
           // One client receives all its rows on one thread, so each worker has its own.
           try (ClusterConnection connection = ClusterConnection.open(directory.getPath())) {
             copyRows(
-                connection.client().getTable(table.name(), shape.name()).async(),
+                connection.client().getBoundTable(table.name(), shape).async(),
                 workerShards,
                 writer);
           }

@@ -4,16 +4,22 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.rpc.message.ClientMessage;
+import io.twoshape.rpc.message.Operation;
 import io.twoshape.rpc.message.Result;
+import java.util.Comparator;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One operation of the application, over all its attempts. Until it ends, it is in its shard's
  * list.
  */
-final class Call extends IntrusiveList.Element<Call> {
+final class Call extends IntrusiveList.Element<Call> implements CallHandle {
+  static final Comparator<Call> DEADLINE_ORDER =
+      (left, right) -> Long.signum(left.deadlineNanos - right.deadlineNanos);
+
   /**
    * Replicas with outdated hints can redirect in a cycle, so further redirects wait for a backoff.
    */
@@ -31,12 +37,20 @@ final class Call extends IntrusiveList.Element<Call> {
   final Payload payload;
   final CallOptions options;
   RetryState retryState = RetryState.NEVER_DEFERRED;
-  private final Consumer<Outcome> onOutcome;
+
+  /** Set when the call starts. */
+  int shard;
+
+  /** The abandoned writes that {@link WriteFence} must abort before this call is sent. */
+  int blockingWriteCount;
+
+  private final BiConsumer<Call, Outcome> onOutcome;
   private long deadlineNanos;
   private long firstSentNanos;
   private @Nullable Attempt latestAttempt;
   private int attemptCount;
   private int redirectCount;
+  private boolean ended;
   private @Nullable ErrorCode lastRetryCode;
 
   /** A leader that steps down answers NOT_LEADER for writes that its successor may commit. */
@@ -48,7 +62,7 @@ final class Call extends IntrusiveList.Element<Call> {
       Payload payload,
       CallOptions options,
       long deadlineNanos,
-      Consumer<Outcome> onOutcome) {
+      BiConsumer<Call, Outcome> onOutcome) {
     this.table = table;
     this.shape = shape;
     this.payload = payload;
@@ -61,8 +75,20 @@ final class Call extends IntrusiveList.Element<Call> {
     return linked;
   }
 
+  boolean hasEnded() {
+    return ended;
+  }
+
   void reportOutcome(Result result, EpochSummary epoch) {
-    onOutcome.accept(new Outcome(result, epoch, attemptCount));
+    reportOutcome(new Outcome(result, epoch, attemptCount, null));
+  }
+
+  private void reportOutcome(Outcome outcome) {
+    // A cancellation can precede the refusal of a call that has not started.
+    if (!ended) {
+      ended = true;
+      onOutcome.accept(this, outcome);
+    }
   }
 
   /**
@@ -96,7 +122,7 @@ final class Call extends IntrusiveList.Element<Call> {
     attemptCount++;
   }
 
-  ClientMessage.Request createRequest(Attempt attempt, int shard) {
+  ClientMessage.Request createRequest(Attempt attempt) {
     int ageMillis = (int) TimeUnit.NANOSECONDS.toMillis(attempt.sentNanos - firstSentNanos);
     return new ClientMessage.Request(
         attempt.callId(),
@@ -104,6 +130,7 @@ final class Call extends IntrusiveList.Element<Call> {
         attempt.epoch,
         table,
         shape,
+        options.shapeDefinitionId(),
         payload.createOperation(),
         options.callerName(),
         ageMillis);
@@ -112,7 +139,15 @@ final class Call extends IntrusiveList.Element<Call> {
   /** Builds a read at epoch 0, which no replica holds. */
   ClientMessage.Request createProbe(long callId, int shard) {
     return new ClientMessage.Request(
-        callId, shard, 0, table, shape, payload.createProbe(), options.callerName(), 0);
+        callId,
+        shard,
+        0,
+        table,
+        shape,
+        options.shapeDefinitionId(),
+        payload.createProbe(),
+        options.callerName(),
+        0);
   }
 
   /**
@@ -168,14 +203,29 @@ final class Call extends IntrusiveList.Element<Call> {
   }
 
   /**
-   * Returns the result of giving up. A write that was sent has an unknown outcome even if every
-   * attempt got a retryable answer: only a refusal in the shard's log stops a delayed duplicate.
+   * Ends the call without a final answer, as {@code code}. A write that was sent has an unknown
+   * outcome instead, even if every attempt got a retryable answer: only a refusal in the shard's
+   * log stops a delayed duplicate.
    */
-  Result.Refused createAbandonedResult(String reason) {
+  void reportAbandoned(ErrorCode code, String reason, EpochSummary epoch) {
     String message =
         lastRetryCode == null ? reason : reason + " (last answer: " + lastRetryCode + ")";
-    return payload instanceof Payload.Write && attemptCount > 0
-        ? new Result.Refused(ErrorCode.OUTCOME_UNKNOWN, message + "; the write may have applied", 0)
-        : new Result.Refused(ErrorCode.UNAVAILABLE, message, 0);
+    AbandonedWrite write = findSentWrite();
+    Result result =
+        write == null
+            ? new Result.Refused(code, message, 0)
+            : new Result.Refused(
+                ErrorCode.OUTCOME_UNKNOWN, message + "; the write may have applied", 0);
+    reportOutcome(new Outcome(result, epoch, attemptCount, write));
+  }
+
+  private @Nullable AbandonedWrite findSentWrite() {
+    if (payload instanceof Payload.ResumedWrite resumed) {
+      return resumed.write();
+    }
+    return attemptCount > 0 && payload.createOperation() instanceof Operation.Write write
+        ? new AbandonedWrite(
+            table, Objects.requireNonNull(shape), options.shapeDefinitionId(), shard, write)
+        : null;
   }
 }

@@ -1,20 +1,47 @@
 package io.twoshape.client.routing;
 
+import io.twoshape.core.schema.ShapeDefinitions;
 import io.twoshape.rpc.message.SessionId;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a gateway passes on from its own caller.
+ * The settings of one call.
  *
  * @param fixedEpoch the stamp of every attempt, or 0 to let the router choose. With a fixed epoch,
  *     the call can also be refused with STALE_EPOCH, which is final, or with SEALED, EPOCH_AHEAD or
  *     OVERLOADED, which the caller may retry.
  * @param session identifies this one write, so that it applies once over all calls that repeat it
  * @param callerName replaces the connection's client name in the list of a shape's users
+ * @param shapeDefinitionId the {@linkplain ShapeDefinitions definition} that the shape must have,
+ *     or 0 for any. With another, the call is refused with SHAPE_RETIRED.
+ * @param timeout replaces the router's timeout
  */
 public record CallOptions(
-    long fixedEpoch, @Nullable SessionId session, @Nullable String callerName) {
+    long fixedEpoch,
+    @Nullable SessionId session,
+    @Nullable String callerName,
+    long shapeDefinitionId,
+    @Nullable Duration timeout) {
   public static final CallOptions DEFAULT = new CallOptions(0, null, null);
+
+  /** Creates the options that a gateway passes on from its own caller. */
+  public CallOptions(long fixedEpoch, @Nullable SessionId session, @Nullable String callerName) {
+    this(fixedEpoch, session, callerName, ShapeDefinitions.UNBOUND, null);
+  }
+
+  public CallOptions withShapeDefinitionId(long definitionId) {
+    return new CallOptions(fixedEpoch, session, callerName, definitionId, timeout);
+  }
+
+  public CallOptions withTimeout(Duration newTimeout) {
+    return new CallOptions(
+        fixedEpoch,
+        session,
+        callerName,
+        shapeDefinitionId,
+        RouterSettings.normalizeTimeout(newTimeout));
+  }
 
   boolean hasFixedEpoch() {
     return fixedEpoch != 0;

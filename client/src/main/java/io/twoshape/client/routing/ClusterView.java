@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -155,9 +156,11 @@ final class ClusterView {
 
   private void pollWaiters() {
     polling = false;
-    while (!waiters.isEmpty() && loop.nanoTime() - waiters.element().deadlineNanos >= 0) {
-      waiters.remove().onResult.accept(Optional.empty());
-    }
+    long now = loop.nanoTime();
+    Predicate<Waiter> isExpired = waiter -> now - waiter.deadlineNanos >= 0;
+    List<Waiter> expired = waiters.stream().filter(isExpired).toList();
+    waiters.removeIf(isExpired);
+    expired.forEach(waiter -> waiter.onResult.accept(Optional.empty()));
     if (!waiters.isEmpty()) {
       refreshFromAnyNode();
       schedulePoll();

@@ -1,5 +1,6 @@
 package io.twoshape.client.routing;
 
+import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
 import io.twoshape.core.runtime.Peer;
@@ -51,6 +52,14 @@ final class Dispatcher {
       shard.dispatchCall(call);
       scheduleTick();
     }
+  }
+
+  void dispatchCall(Call call) {
+    getShard(call.shard).dispatchCall(call);
+  }
+
+  void cancelCall(Call call, String reason) {
+    getShard(call.shard).abandonCall(call, ErrorCode.CANCELLED, reason);
   }
 
   void abandonCalls(String reason) {

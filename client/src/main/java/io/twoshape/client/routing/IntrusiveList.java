@@ -1,6 +1,7 @@
 package io.twoshape.client.routing;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,14 +30,35 @@ final class IntrusiveList<E extends IntrusiveList.Element<E>> {
   }
 
   void addLast(E element) {
+    insertAfter(last, element);
+  }
+
+  /**
+   * Inserts {@code element} into a list that is sorted by {@code order}, searching from the end.
+   */
+  void insertSorted(E element, Comparator<E> order) {
+    E previous = last;
+    while (previous != null && order.compare(previous, element) > 0) {
+      previous = previous.previous;
+    }
+    insertAfter(previous, element);
+  }
+
+  private void insertAfter(@Nullable E previous, E element) {
+    E next = previous == null ? first : previous.next;
     element.linked = true;
-    element.previous = last;
-    if (last == null) {
+    element.previous = previous;
+    element.next = next;
+    if (previous == null) {
       first = element;
     } else {
-      last.next = element;
+      previous.next = element;
     }
-    last = element;
+    if (next == null) {
+      last = element;
+    } else {
+      next.previous = element;
+    }
   }
 
   /** Removes {@code element}, unless it has been removed already. */

@@ -41,9 +41,14 @@ final class Messenger {
   long sendRequest(
       int nextHopId, int nodeId, LongFunction<Request> createRequest, Consumer<Reply> onReply) {
     long callId = pending.allocateCallId();
-    pending.add(new Callback(callId, nodeId, onReply));
+    expectReply(callId, nodeId, onReply);
     sendThrough(nextHopId, nodeId, createRequest.apply(callId));
     return callId;
+  }
+
+  /** Waits for the reply to {@code callId}, which was just allocated or just removed. */
+  void expectReply(long callId, int nodeId, Consumer<Reply> onReply) {
+    pending.add(new Callback(callId, nodeId, onReply));
   }
 
   private void sendThrough(int nextHopId, int nodeId, Request request) {

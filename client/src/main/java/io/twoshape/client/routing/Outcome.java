@@ -2,6 +2,7 @@ package io.twoshape.client.routing;
 
 import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.rpc.message.Result;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The end of a call.
@@ -10,5 +11,7 @@ import io.twoshape.rpc.message.Result;
  *     OUTCOME_UNKNOWN for a write that was sent, and with UNAVAILABLE otherwise
  * @param epoch the epoch of the replica that answered or, without an answer, the newest one known
  * @param attemptCount the number of requests sent
+ * @param abandonedWrite set if the call ended without an answer although its write was sent
  */
-public record Outcome(Result result, EpochSummary epoch, int attemptCount) {}
+public record Outcome(
+    Result result, EpochSummary epoch, int attemptCount, @Nullable AbandonedWrite abandonedWrite) {}

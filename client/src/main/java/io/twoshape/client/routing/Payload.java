@@ -19,6 +19,14 @@ sealed interface Payload {
   /** Returns a small read of the same shard, whose reply identifies the leader. */
   Operation createProbe();
 
+  private static int validateShard(int shard, int shardCount) {
+    if (shard < 0 || shard >= shardCount) {
+      throw new RefusalException(
+          ErrorCode.BAD_REQUEST, "shard " + shard + " is not in 0.." + (shardCount - 1));
+    }
+    return shard;
+  }
+
   /** A read of one row. */
   record Get(String key) implements Payload {
     @Override
@@ -43,11 +51,7 @@ sealed interface Payload {
     @Override
     public int prepareForShard(int shardCount) {
       RequestValidator.validateKey(operation.afterKey());
-      if (shard < 0 || shard >= shardCount) {
-        throw new RefusalException(
-            ErrorCode.BAD_REQUEST, "shard " + shard + " is not in 0.." + (shardCount - 1));
-      }
-      return shard;
+      return validateShard(shard, shardCount);
     }
 
     @Override
@@ -58,6 +62,24 @@ sealed interface Payload {
     @Override
     public Operation createProbe() {
       return new Operation.Scan(operation.afterKey(), 1, false);
+    }
+  }
+
+  /** A further call for a write that an earlier call has sent, with the same request id. */
+  record ResumedWrite(AbandonedWrite write) implements Payload {
+    @Override
+    public int prepareForShard(int shardCount) {
+      return validateShard(write.shard(), shardCount);
+    }
+
+    @Override
+    public Operation createOperation() {
+      return write.operation();
+    }
+
+    @Override
+    public Operation createProbe() {
+      return new Operation.Get(write.operation().mutations().get(0).key());
     }
   }
 
@@ -83,6 +105,10 @@ sealed interface Payload {
         }
       }
       return shard;
+    }
+
+    List<Mutation> getMutations() {
+      return mutations;
     }
 
     void joinSession(Session joined) {

@@ -7,20 +7,21 @@ import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
+import io.twoshape.core.schema.ShapeDefinitions;
 import io.twoshape.rpc.message.ClientMessage;
 import io.twoshape.rpc.message.ClientMessage.ClusterDescription;
 import io.twoshape.rpc.message.ClientMessage.Reply;
 import io.twoshape.rpc.message.Operation;
-import io.twoshape.rpc.message.Result;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends each call to its shard's leader, and retries it through leader changes, epoch changes and
- * cutovers until it has a final answer or times out. A write applies at most once.
+ * cutovers until it has a final answer, times out or is cancelled. A write applies at most once.
  *
  * <p>It is created and used on its event loop only. Each callback runs exactly once, on that loop,
  * and never inside the method that it was passed to.
@@ -33,6 +34,7 @@ public final class RequestRouter {
   private final ClusterView cluster;
   private final Messenger messenger;
   private final Dispatcher dispatcher;
+  private final WriteFence fence;
   private int outstandingCallCount;
   private boolean closed;
 
@@ -47,6 +49,7 @@ public final class RequestRouter {
     cluster = new ClusterView(loop, network, seeds);
     messenger = new Messenger(network, loop.getRandom());
     dispatcher = new Dispatcher(loop, network, cluster, messenger);
+    fence = new WriteFence(loop, messenger, dispatcher);
   }
 
   /** Returns the newest epoch seen, which is number 0 before the first reply. */
@@ -67,34 +70,60 @@ public final class RequestRouter {
   }
 
   /** Reads one row, in the default read shape if {@code shape} is null. */
-  public void read(
+  public CallHandle read(
       String table,
       @Nullable String shape,
       String key,
       CallOptions options,
       Consumer<Outcome> onOutcome) {
-    submitCall(table, shape, new Payload.Get(key), options, onOutcome);
+    return submitCall(table, shape, new Payload.Get(key), options, onOutcome);
   }
 
   /** Reads one page of {@code shard}. */
-  public void scan(
+  public CallHandle scan(
       String table,
       @Nullable String shape,
       int shard,
       Operation.Scan scan,
       CallOptions options,
       Consumer<Outcome> onOutcome) {
-    submitCall(table, shape, new Payload.Scan(shard, scan), options, onOutcome);
+    return submitCall(table, shape, new Payload.Scan(shard, scan), options, onOutcome);
   }
 
   /** Applies {@code mutations} atomically. Their keys must belong to one shard. */
-  public void write(
+  public CallHandle write(
       String table,
       String shape,
       List<Mutation> mutations,
       CallOptions options,
       Consumer<Outcome> onOutcome) {
-    submitCall(table, shape, new Payload.Write(mutations), options, onOutcome);
+    return submitCall(table, shape, new Payload.Write(mutations), options, onOutcome);
+  }
+
+  /**
+   * Retries {@code write} with its request id. If it already has an answer, that is the outcome.
+   */
+  public CallHandle resumeWrite(
+      AbandonedWrite write, CallOptions options, Consumer<Outcome> onOutcome) {
+    return submitCall(
+        write.table(),
+        write.shape(),
+        new Payload.ResumedWrite(write),
+        options.withShapeDefinitionId(write.shapeDefinitionId()),
+        onOutcome);
+  }
+
+  /**
+   * Ends a call now, unless it has ended. Its outcome is OUTCOME_UNKNOWN for a write that was sent,
+   * and CANCELLED otherwise.
+   */
+  public void cancelCall(CallHandle handle, String reason) {
+    Call call = (Call) handle;
+    if (call.isOutstanding()) {
+      dispatcher.cancelCall(call, reason);
+    } else if (!call.hasEnded()) {
+      call.reportAbandoned(ErrorCode.CANCELLED, reason, getEpoch());
+    }
   }
 
   /**
@@ -115,7 +144,16 @@ public final class RequestRouter {
             nodeId,
             nodeId,
             callId ->
-                new ClientMessage.Request(callId, shard, epoch, table, shape, operation, null, 0),
+                new ClientMessage.Request(
+                    callId,
+                    shard,
+                    epoch,
+                    table,
+                    shape,
+                    ShapeDefinitions.UNBOUND,
+                    operation,
+                    null,
+                    0),
             reply -> onReply.accept(Optional.of(reply)));
     loop.schedule(
         timeout,
@@ -146,10 +184,11 @@ public final class RequestRouter {
   public void close() {
     closed = true;
     cluster.completeWaiters(Optional.empty());
+    fence.close();
     dispatcher.abandonCalls(CLOSED_MESSAGE);
   }
 
-  private void submitCall(
+  private Call submitCall(
       String table,
       @Nullable String shape,
       Payload payload,
@@ -162,9 +201,11 @@ public final class RequestRouter {
             shape,
             payload,
             options,
-            computeDeadlineNanos(),
-            outcome -> {
+            loop.nanoTime()
+                + Objects.requireNonNullElse(options.timeout(), settings.timeout()).toNanos(),
+            (endedCall, outcome) -> {
               outstandingCallCount--;
+              fence.onCallEnded(endedCall, outcome);
               onOutcome.accept(outcome);
             });
     if (closed) {
@@ -190,9 +231,13 @@ public final class RequestRouter {
             }
           });
     }
+    return call;
   }
 
   private void startCall(Call call) {
+    if (call.hasEnded()) {
+      return;
+    }
     int shard;
     try {
       RequestValidator.validateNames(call);
@@ -201,11 +246,14 @@ public final class RequestRouter {
       refuseCall(call, e.getCode(), e.getMessage());
       return;
     }
+    if (call.payload instanceof Payload.Write write) {
+      fence.blockOnConflicts(call, write.getMutations());
+    }
     dispatcher.startCall(shard, call);
   }
 
   private void refuseCall(Call call, ErrorCode code, String message) {
-    loop.execute(() -> call.reportOutcome(new Result.Refused(code, message, 0), getEpoch()));
+    loop.execute(() -> call.reportAbandoned(code, message, getEpoch()));
   }
 
   private long computeDeadlineNanos() {

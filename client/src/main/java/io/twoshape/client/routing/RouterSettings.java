@@ -16,15 +16,18 @@ public record RouterSettings(Duration timeout, int outstandingCallCountMax) {
   public static final RouterSettings DEFAULT = new RouterSettings(Duration.ofSeconds(10), 16_384);
 
   public RouterSettings {
-    if (timeout.isNegative() || timeout.isZero() || outstandingCallCountMax < 1) {
+    if (outstandingCallCountMax < 1) {
       throw new IllegalArgumentException(
-          "timeout "
-              + timeout
-              + " and outstandingCallCountMax "
-              + outstandingCallCountMax
-              + " must be positive");
+          "outstandingCallCountMax " + outstandingCallCountMax + " must be positive");
     }
-    timeout = timeout.compareTo(TIMEOUT_MAX) > 0 ? TIMEOUT_MAX : timeout;
+    timeout = normalizeTimeout(timeout);
+  }
+
+  static Duration normalizeTimeout(Duration timeout) {
+    if (timeout.isNegative() || timeout.isZero()) {
+      throw new IllegalArgumentException("timeout " + timeout + " must be positive");
+    }
+    return timeout.compareTo(TIMEOUT_MAX) > 0 ? TIMEOUT_MAX : timeout;
   }
 
   public RouterSettings withTimeout(Duration newTimeout) {

@@ -37,6 +37,18 @@ final class SessionAllocator {
     return current;
   }
 
+  /**
+   * Leaves the sequence of a {@code sent} write open, so that the shard keeps its answer for a
+   * resumption. It would keep every later answer of the session too, so new writes start another.
+   */
+  void abandonWrite(Payload.Write write, boolean sent) {
+    if (sent) {
+      write.getSession().markExpired();
+    } else {
+      write.getSession().completeSequence(write.getSequence());
+    }
+  }
+
   void completeWrite(Payload.Write write, Result result) {
     write.getSession().completeSequence(write.getSequence());
     if (result instanceof Result.Written) {

@@ -62,7 +62,8 @@ final class ShardRouter {
       sessions.assignSession(write, call.options.session());
     }
     activeShards.set(shard);
-    calls.addLast(call);
+    call.shard = shard;
+    calls.insertSorted(call, Call.DEADLINE_ORDER);
   }
 
   void dispatchCalls() {
@@ -82,8 +83,16 @@ final class ShardRouter {
 
   void abandonCalls(String reason) {
     for (Call call = calls.peekFirst(); call != null; call = calls.peekFirst()) {
-      completeCall(call, call.createAbandonedResult(reason), cluster.getEpoch());
+      abandonCall(call, ErrorCode.UNAVAILABLE, reason);
     }
+  }
+
+  void abandonCall(Call call, ErrorCode code, String reason) {
+    removeCall(call);
+    if (call.payload instanceof Payload.Write write) {
+      sessions.abandonWrite(write, call.getLatestAttempt() != null);
+    }
+    call.reportAbandoned(code, reason, cluster.getEpoch());
   }
 
   /** Enforces deadlines, and continues the search for a leader and the deferred retries. */
@@ -91,7 +100,7 @@ final class ShardRouter {
     Call oldest = calls.peekFirst();
     for (; oldest != null && oldest.isExpired(nowNanos); oldest = calls.peekFirst()) {
       String reason = "shard " + shard + " did not serve the request before the timeout";
-      completeCall(oldest, oldest.createAbandonedResult(reason), cluster.getEpoch());
+      abandonCall(oldest, ErrorCode.UNAVAILABLE, reason);
     }
     if (oldest == null) {
       return;
@@ -112,7 +121,9 @@ final class ShardRouter {
 
   void dispatchCall(Call call) {
     long now = loop.nanoTime();
-    if (call.retryState == Call.RetryState.DEFERRED || call.isExpired(now)) {
+    if (call.retryState == Call.RetryState.DEFERRED
+        || call.blockingWriteCount > 0
+        || call.isExpired(now)) {
       return;
     }
     EpochSummary epoch = view.getEpoch();
@@ -154,7 +165,7 @@ final class ShardRouter {
           new Attempt(messenger.allocateCallId(), this, call, leader, stamp, nowNanos);
       call.addAttempt(attempt);
       detector.monitorAttempt(attempt);
-      messenger.sendAttempt(attempt, call.createRequest(attempt, shard));
+      messenger.sendAttempt(attempt, call.createRequest(attempt));
     }
   }
 
@@ -210,6 +221,14 @@ final class ShardRouter {
   }
 
   private void completeCall(Call call, Result result, EpochSummary epoch) {
+    removeCall(call);
+    if (call.payload instanceof Payload.Write write) {
+      sessions.completeWrite(write, result);
+    }
+    call.reportOutcome(result, epoch);
+  }
+
+  private void removeCall(Call call) {
     calls.remove(call);
     if (calls.isEmpty()) {
       activeShards.clear(shard);
@@ -222,9 +241,5 @@ final class ShardRouter {
         messenger.removeRequest(attempt.callId());
       }
     }
-    if (call.payload instanceof Payload.Write write) {
-      sessions.completeWrite(write, result);
-    }
-    call.reportOutcome(result, epoch);
   }
 }

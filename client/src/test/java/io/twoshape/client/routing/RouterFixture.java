@@ -176,7 +176,7 @@ abstract class RouterFixture {
     } else if (scriptedResult != null) {
       sendReply(delivery, scriptedResult);
     } else if (!(request.operation() instanceof Operation.Write)) {
-      sendReply(delivery, new Result.Found(1, "v1", Row.EMPTY));
+      sendReply(delivery, new Result.Found(1, "v1", 1, Row.EMPTY));
     } else if (request.epoch() < epoch.number()) {
       sendRetry(delivery, ErrorCode.STALE_EPOCH);
     } else {

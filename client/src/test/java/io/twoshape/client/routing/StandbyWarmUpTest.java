@@ -72,7 +72,7 @@ final class StandbyWarmUpTest {
                         epoch.summarize(),
                         map.getReplicas(Site.B, request.shard()).get(0),
                         map.version(),
-                        new Result.Page("v1", List.of(), null))
+                        new Result.Page("v1", 1, List.of(), null))
                     : new ClientMessage.ClusterDescription(0, map, epoch)));
   }
 }

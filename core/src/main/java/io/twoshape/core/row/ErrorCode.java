@@ -33,5 +33,7 @@ public enum ErrorCode {
   UNAUTHENTICATED,
   FORBIDDEN,
   /** The write may have applied: an attempt is unanswered, or its session has expired. */
-  OUTCOME_UNKNOWN
+  OUTCOME_UNKNOWN,
+  /** The client cancelled the request. No attempt has applied or will. */
+  CANCELLED
 }

@@ -20,6 +20,7 @@ public sealed interface ClientMessage {
    * later one. A leader at either site holds a request from a future epoch for up to a second.
    *
    * @param shape null, in a read, for the table's default read shape
+   * @param shapeDefinitionId the definition that the shape must have, or 0 for any
    * @param callerName the client on whose behalf a gateway sends this; null for the sender itself
    * @param ageMillis the time since the first attempt. Held writes resume oldest first.
    */
@@ -30,6 +31,7 @@ public sealed interface ClientMessage {
       long epoch,
       String table,
       @Nullable String shape,
+      long shapeDefinitionId,
       Operation operation,
       @Nullable String callerName,
       int ageMillis)

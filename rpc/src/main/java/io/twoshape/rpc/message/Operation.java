@@ -22,8 +22,19 @@ public sealed interface Operation {
    * sequence.
    *
    * @param completedBelow the session's lowest sequence that the client may still retry
+   * @param abort whether to log a CANCELLED refusal instead of applying the mutations. Like any
+   *     other attempt, it gets the first answer if the session and sequence already have one.
    */
   @Tag(3)
-  record Write(SessionId session, long sequence, long completedBelow, List<Mutation> mutations)
-      implements Operation {}
+  record Write(
+      SessionId session,
+      long sequence,
+      long completedBelow,
+      List<Mutation> mutations,
+      boolean abort)
+      implements Operation {
+    public Write(SessionId session, long sequence, long completedBelow, List<Mutation> mutations) {
+      this(session, sequence, completedBelow, mutations, false);
+    }
+  }
 }

@@ -12,11 +12,15 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Result {
   /** A row. A missing row is {@link Refused} with NOT_FOUND. */
   @Tag(1)
-  record Found(long version, String shape, Row columns) implements Result {}
+  record Found(long version, String shape, long shapeDefinitionId, Row columns) implements Result {}
 
   /** One page of a scan, perhaps empty. {@code resumeAfterKey} is null at the end of the shard. */
   @Tag(2)
-  record Page(String shape, List<VersionedRow> rows, @Nullable String resumeAfterKey)
+  record Page(
+      String shape,
+      long shapeDefinitionId,
+      List<VersionedRow> rows,
+      @Nullable String resumeAfterKey)
       implements Result {}
 
   /** A committed write, with the epoch and the site at which it first applied. */

@@ -42,13 +42,15 @@ class WireFuzzTest {
               new byte[32]),
           new TransportMessage.Reject(ErrorCode.FORBIDDEN, "reason"),
           new TransportMessage.Heartbeat(),
-          new ClientMessage.Request(1, 2, 3, "orders", null, new Operation.Get("key"), "caller", 7),
+          new ClientMessage.Request(
+              1, 2, 3, "orders", null, 0, new Operation.Get("key"), "caller", 7),
           new ClientMessage.Request(
               1,
               2,
               3,
               "orders",
               "v1",
+              8,
               new Operation.Write(
                   new SessionId(4, -5),
                   6,
@@ -61,7 +63,7 @@ class WireFuzzTest {
               Epoch.INITIAL.summarize(),
               2,
               3,
-              new Result.Page("v1", List.of(new VersionedRow("key", 4, ROW)), "key")),
+              new Result.Page("v1", 1, List.of(new VersionedRow("key", 4, ROW)), "key")),
           new ClientMessage.ClusterDescription(
               1, ClusterMap.createInitial(NODES, 2, 1), Epoch.INITIAL));
 

@@ -252,7 +252,7 @@ public final class HttpExchange {
       case SHAPE_RETIRED -> HttpResponseStatus.GONE;
       case VERSION_MISMATCH -> HttpResponseStatus.PRECONDITION_FAILED;
       case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
-      case NOT_LEADER, NOT_PRIMARY, EPOCH_AHEAD, SEALED, OVERLOADED, UNAVAILABLE ->
+      case NOT_LEADER, NOT_PRIMARY, EPOCH_AHEAD, SEALED, OVERLOADED, UNAVAILABLE, CANCELLED ->
           HttpResponseStatus.SERVICE_UNAVAILABLE;
       case OUTCOME_UNKNOWN -> HttpResponseStatus.GATEWAY_TIMEOUT;
     };

@@ -98,7 +98,7 @@ class ScanRequestTest {
         SHARD_EPOCHS.get(shard).summarize(),
         NodeInfo.NO_NODE,
         1,
-        new Result.Page(shape, rows, null));
+        new Result.Page(shape, 1, rows, null));
   }
 
   /** Returns the HTTP port. */

@@ -3,6 +3,8 @@ package io.twoshape.simulator.workload;
 import io.twoshape.checker.history.Event;
 import io.twoshape.checker.history.Outcome;
 import io.twoshape.checker.timeline.FenceChecker;
+import io.twoshape.client.routing.AbandonedWrite;
+import io.twoshape.client.routing.CallHandle;
 import io.twoshape.client.routing.CallOptions;
 import io.twoshape.client.routing.RequestRouter;
 import io.twoshape.client.routing.RouterSettings;
@@ -23,6 +25,7 @@ import io.twoshape.simulator.cluster.SimNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -79,24 +82,18 @@ public final class AppClient {
         });
   }
 
-  public void write(String shape, Mutation mutation, Consumer<Result> onResult) {
-    writeBatch(shape, List.of(mutation), onResult);
+  public WriteCall write(String shape, Mutation mutation, Consumer<Result> onResult) {
+    return writeBatch(shape, List.of(mutation), onResult);
   }
 
   /** Records the batch as one write of each key, so its keys must be distinct. */
-  public void writeBatch(String shape, List<Mutation> mutations, Consumer<Result> onResult) {
+  public WriteCall writeBatch(String shape, List<Mutation> mutations, Consumer<Result> onResult) {
     Consumer<Result> recorder =
         mutations.stream()
             .map(mutation -> startWrite(shape, mutation, null))
             .reduce(Consumer::andThen)
-            .orElseThrow()
-            .andThen(onResult);
-    router.write(
-        Shipments.TABLE,
-        shape,
-        mutations,
-        CallOptions.DEFAULT,
-        outcome -> recorder.accept(outcome.result()));
+            .orElseThrow();
+    return new WriteCall(shape, mutations, recorder, onResult);
   }
 
   /** Sends one read attempt to {@code node}, which may be a deposed leader or a standby. */
@@ -159,7 +156,7 @@ public final class AppClient {
     return result -> {
       boolean missing =
           result instanceof Result.Refused refused && refused.code() == ErrorCode.NOT_FOUND;
-      if ((missing ? new Result.Found(Mutation.ABSENT, shape, Row.EMPTY) : result)
+      if ((missing ? new Result.Found(Mutation.ABSENT, shape, 0, Row.EMPTY) : result)
           instanceof Result.Found row) {
         history.addEvent(
             new Event.Read(
@@ -205,6 +202,52 @@ public final class AppClient {
             index, createEvent.apply(new Outcome.Refused(refused.code(), refused.detail())));
       }
     };
+  }
+
+  /** A write that can be cancelled and resumed. All its calls are one event of the history. */
+  public final class WriteCall {
+    private final Consumer<Result> recorder;
+    private CallHandle handle;
+    private @Nullable AbandonedWrite abandonedWrite;
+
+    private WriteCall(
+        String shape,
+        List<Mutation> mutations,
+        Consumer<Result> recorder,
+        Consumer<Result> onResult) {
+      this.recorder = recorder;
+      handle =
+          router.write(
+              Shipments.TABLE,
+              shape,
+              mutations,
+              CallOptions.DEFAULT,
+              outcome -> onCallEnded(outcome.result(), outcome.abandonedWrite(), onResult));
+    }
+
+    public void cancel() {
+      router.cancelCall(handle, "the application cancelled the write");
+    }
+
+    public boolean isResumable() {
+      return abandonedWrite != null;
+    }
+
+    public void resume(Consumer<Result> onResult) {
+      handle =
+          router.resumeWrite(
+              Objects.requireNonNull(abandonedWrite),
+              CallOptions.DEFAULT,
+              outcome -> onCallEnded(outcome.result(), outcome.abandonedWrite(), onResult));
+      abandonedWrite = null;
+    }
+
+    private void onCallEnded(
+        Result result, @Nullable AbandonedWrite write, Consumer<Result> onResult) {
+      abandonedWrite = write;
+      recorder.accept(result);
+      onResult.accept(result);
+    }
   }
 
   private final class TableScan {

@@ -40,7 +40,8 @@ final class PageScan {
   Result readPage(TableView view) {
     try {
       boolean reachedEnd = view.scan(lastKey.getBytes(StandardCharsets.UTF_8), this::addRow);
-      return new Result.Page(target.shape(), rows, reachedEnd ? null : lastKey);
+      return new Result.Page(
+          target.shape(), target.shapeDefinitionId(), rows, reachedEnd ? null : lastKey);
     } catch (RefusalException refusal) {
       return new Result.Refused(
           refusal.getCode(), "row " + lastKey + ": " + refusal.getMessage(), 0);

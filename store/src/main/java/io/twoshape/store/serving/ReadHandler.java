@@ -49,6 +49,7 @@ final class ReadHandler {
         : new Result.Found(
             RecordMapper.readVersion(record),
             target.shape(),
+            target.shapeDefinitionId(),
             target.mapper().read(record, target.shape()));
   }
 

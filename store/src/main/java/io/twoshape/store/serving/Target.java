@@ -5,6 +5,7 @@ import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.schema.Migration;
 import io.twoshape.core.schema.RecordMapper;
 import io.twoshape.core.schema.Shape;
+import io.twoshape.core.schema.ShapeDefinitions;
 import io.twoshape.core.schema.Table;
 import io.twoshape.rpc.message.ClientMessage;
 import io.twoshape.rpc.message.Result;
@@ -13,7 +14,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /** The table and shape that a request names, resolved at one epoch. */
-record Target(int tableId, String shape, RecordMapper mapper) {
+record Target(int tableId, String shape, long shapeDefinitionId, RecordMapper mapper) {
   private static final int MESSAGE_LENGTH_MAX = 300;
 
   /** Throws {@link RefusalException} if the epoch does not allow the request's table and shape. */
@@ -34,7 +35,13 @@ record Target(int tableId, String shape, RecordMapper mapper) {
     List<Shape> allowed = call.isWrite() ? table.getWritableShapes() : table.getReadableShapes();
     for (Shape candidate : allowed) {
       if (candidate.name().equals(shape)) {
-        return new Target(table.id(), shape, catalog.getMapper(table));
+        long definitionId = catalog.getDefinitionId(candidate);
+        if (request.shapeDefinitionId() != ShapeDefinitions.UNBOUND
+            && request.shapeDefinitionId() != definitionId) {
+          throw new RefusalException(
+              ErrorCode.SHAPE_RETIRED, ShapeDefinitions.describeMismatch(table.name(), shape));
+        }
+        return new Target(table.id(), shape, definitionId, catalog.getMapper(table));
       }
     }
     String alternatives =

@@ -20,6 +20,11 @@ import java.util.Objects;
 final class WriteHandler {
   private record RequestId(SessionId session, long sequence) {}
 
+  private static final WriteEvaluator.Evaluation ABORTED =
+      WriteEvaluator.Evaluation.refuse(
+          new Result.Refused(
+              ErrorCode.CANCELLED, "the client aborted the write before it applied", 0));
+
   private final ShardContext shard;
   private final LeaderLog log;
   private final Runnable onSessionsExpired;
@@ -78,7 +83,9 @@ final class WriteHandler {
       return;
     }
     WriteEvaluator.Evaluation evaluation =
-        new WriteEvaluator(log, shard.node().getSite()).evaluate(call, write.mutations());
+        write.abort()
+            ? ABORTED
+            : new WriteEvaluator(log, shard.node().getSite()).evaluate(call, write.mutations());
     Change.Receipt receipt =
         new Change.Receipt(
             write.session(),

@@ -3,9 +3,12 @@ package io.twoshape.store.state;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.schema.RecordMapper;
+import io.twoshape.core.schema.Shape;
+import io.twoshape.core.schema.ShapeDefinitions;
 import io.twoshape.core.schema.Table;
 import io.twoshape.plan.RecordMappers;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -15,10 +18,16 @@ public final class Catalog {
   private final Epoch epoch;
   private final EpochSummary summary;
   private final Map<Integer, RecordMapper> mappers = new HashMap<>();
+  private final IdentityHashMap<Shape, Long> definitionIds = new IdentityHashMap<>();
 
   private Catalog(Epoch epoch) {
     this.epoch = epoch;
     this.summary = epoch.summarize();
+    for (Table table : epoch.tables()) {
+      table
+          .getReadableShapes()
+          .forEach(shape -> definitionIds.put(shape, ShapeDefinitions.computeId(shape)));
+    }
   }
 
   public Epoch getEpoch() {
@@ -27,6 +36,11 @@ public final class Catalog {
 
   public EpochSummary getSummary() {
     return summary;
+  }
+
+  /** Returns the definition id of one of this epoch's readable shapes. */
+  public long getDefinitionId(Shape shape) {
+    return Objects.requireNonNull(definitionIds.get(shape));
   }
 
   /** Returns the mapper of one of this epoch's tables. */

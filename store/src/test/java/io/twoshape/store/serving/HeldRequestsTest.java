@@ -90,7 +90,7 @@ class HeldRequestsTest {
   private static Call createCall(Operation operation, long arrivalMillis, int ageMillis) {
     return new Call(
         new Peer(-1, Peer.Role.APP, "app"),
-        new ClientMessage.Request(1, 0, 1, "orders", "v1", operation, null, ageMillis),
+        new ClientMessage.Request(1, 0, 1, "orders", "v1", 0, operation, null, ageMillis),
         Duration.ofMillis(arrivalMillis).toNanos(),
         (_, _) -> {});
   }
