@@ -61,3 +61,17 @@ an hour, but it checks safety, and an unknown outcome is safe.
 
 Only the last was built. The cap is 4,096 sessions per shard that are more than 5 s ahead. It counts sessions, not bytes, so fast clients
 that each keep thousands of writes open can still fill the 30% that eviction can pass over. It also limits HTTP keys at a leader whose own clock is slow.
+
+## The leader's own clock
+
+The quota compared dates with the leader's clock. A leader three hours fast admitted any number of keys from its own gateway, and evicted them.
+The watermark then stayed three hours ahead at both sites, also after the clock was corrected.
+
+| Option | Drawback |
+| --- | --- |
+| Keep several intervals of evicted dates instead of one watermark | Keys fail three hours later, for as long as the clock was wrong. |
+| Let an operator lower the watermark | An evicted session looks new again, so a retry can apply twice. |
+| Judge and generate dates by the median clock of five store nodes (chosen) | Four small messages per node and second. A majority of wrong clocks still moves the watermark. |
+
+Only the last was built. Peers' clocks are kept as offsets from the local monotonic clock, so a step of the local wall clock changes one sample.
+It also removes the limit on HTTP keys at a leader whose clock is slow.

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** One client's fast clock must not get the writes of other clients refused. */
+/** One wrong clock must not get the writes of other clients refused. */
 final class ClockSkewScheduleTest extends ScriptedCluster {
   private static final String KEY = findKey(0);
 
@@ -56,6 +56,26 @@ final class ClockSkewScheduleTest extends ScriptedCluster {
     runMillis(20_000);
 
     assertThat(writeInNewSessions(fastClient, 1)).hasOnlyElementsOfType(Result.Written.class);
+  }
+
+  @Test
+  void fastClockOfTheLeaderExpiresNoOtherSession() {
+    waitForLeader(Site.A, 0).getProcess().getLoop().jumpWallClock(Duration.ofHours(3));
+    fastClient.getProcess().getLoop().jumpWallClock(Duration.ofHours(2));
+    runMillis(2_000);
+    writeInNewSessions(fastClient, SESSION_COUNT);
+
+    assertThat(writeInNewSessions(client, SESSION_COUNT))
+        .hasOnlyElementsOfType(Result.Written.class);
+  }
+
+  @Test
+  void slowClockOfTheLeaderRefusesNoSession() {
+    waitForLeader(Site.A, 0).getProcess().getLoop().jumpWallClock(Duration.ofHours(-3));
+    runMillis(2_000);
+
+    assertThat(writeInNewSessions(client, SESSION_COUNT))
+        .hasOnlyElementsOfType(Result.Written.class);
   }
 
   /** Sends each write in a session of its own, as an HTTP client with idempotency keys does. */

@@ -17,6 +17,7 @@ import io.twoshape.store.control.ControlLink;
 import io.twoshape.store.maintenance.StepScheduler;
 import io.twoshape.store.pacing.LatencyGovernor;
 import io.twoshape.store.serving.TrafficMeter;
+import io.twoshape.store.shard.MedianClock;
 import io.twoshape.store.shard.NodeContext;
 import io.twoshape.store.shard.ShardContext;
 import io.twoshape.store.shard.StoreSettings;
@@ -53,6 +54,7 @@ public final class StoreNode implements ControlLink.Node, NodeContext.Control {
   private final ControlLink controlLink;
   private final LocalReplicas replicas;
   private final TrafficMeter traffic;
+  private final MedianClock clock;
 
   private Epoch epoch = Epoch.INITIAL;
   private WorkOrder workOrder = WorkOrder.NONE;
@@ -67,9 +69,18 @@ public final class StoreNode implements ControlLink.Node, NodeContext.Control {
     this.raft = raft;
     mapFile = new ClusterMapFile(disk, loop, config.initialMap);
     network.updateNodes(mapFile.getMap().nodes());
+    clock = new MedianClock(config.self, loop, network, mapFile::getMap);
     NodeContext node =
         new NodeContext(
-            config.self, config.settings, loop, network, raft, stores, new Catalog.Cache(), this);
+            config.self,
+            config.settings,
+            loop,
+            network,
+            raft,
+            stores,
+            new Catalog.Cache(),
+            clock,
+            this);
     controlLink = new ControlLink(config.self, mapFile.getMap(), loop, network, this);
     LatencyGovernor governor =
         new LatencyGovernor(
@@ -90,6 +101,10 @@ public final class StoreNode implements ControlLink.Node, NodeContext.Control {
     }
     loop.scheduleRepeating(TICK_INTERVAL, this::tick);
     loop.scheduleRepeating(REMOVAL_CHECK_INTERVAL, replicas::removeUnassigned);
+  }
+
+  public MedianClock getClock() {
+    return clock;
   }
 
   public Collection<ShardReplica> getReplicas() {

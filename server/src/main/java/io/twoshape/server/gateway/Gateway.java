@@ -11,6 +11,7 @@ import io.twoshape.server.http.HttpRoutes;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /**
  * The routes of a store node. Each HTTP thread has its own router, so a request stays on one
@@ -23,9 +24,14 @@ public final class Gateway {
   private final Function<NettyEventLoop, RequestRouter> routerFactory;
   private final Map<NettyEventLoop, RequestRouter> routers = new ConcurrentHashMap<>();
   private final BodyParser bodyParser;
+  private final LongSupplier clockMillis;
 
   /** Creates a gateway that calls {@code routerFactory} on each HTTP loop's first row request. */
-  public Gateway(Function<NettyEventLoop, RequestRouter> routerFactory, EpochSource epochs) {
+  public Gateway(
+      Function<NettyEventLoop, RequestRouter> routerFactory,
+      EpochSource epochs,
+      LongSupplier clockMillis) {
+    this.clockMillis = clockMillis;
     this.routerFactory = routerFactory;
     bodyParser = new BodyParser(epochs);
   }
@@ -51,8 +57,7 @@ public final class Gateway {
         Peer.Role.APP,
         exchange ->
             exchange.sendJson(
-                Map.of(
-                    "idempotency_key", IdempotencyKeys.generateKey(System.currentTimeMillis()))));
+                Map.of("idempotency_key", IdempotencyKeys.generateKey(clockMillis.getAsLong()))));
   }
 
   private RowRequest createRequest(HttpExchange exchange) {

@@ -73,7 +73,7 @@ final class StoreService implements NodeService {
   public void addRoutes(HttpRoutes routes, EpochSource epochs) {
     new MonitoringApi(runtime.directory(), runtime.self().id(), runtime.loop())
         .addStoreRoutes(routes, store);
-    new Gateway(this::createRouter, epochs).addRoutes(routes);
+    new Gateway(this::createRouter, epochs, store.getClock()::getTimeMillis).addRoutes(routes);
   }
 
   private RequestRouter createRouter(NettyEventLoop httpLoop) {

@@ -110,7 +110,8 @@ class ScanRequestTest {
     HttpRoutes routes = new HttpRoutes();
     new Gateway(
             _ -> new RequestRouter(loop, network, List.of(storeNode), RouterSettings.DEFAULT),
-            epochs)
+            epochs,
+            System::currentTimeMillis)
         .addRoutes(routes);
     int port = findFreePort();
     new HttpServer(routes, CREDENTIALS, epochs).listen(HOST, port, List.of(loop));

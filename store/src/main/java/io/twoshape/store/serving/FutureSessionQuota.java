@@ -9,8 +9,9 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the sessions that are dated ahead of the leader's clock, so that eviction can pass over
- * them. Evicting one would expire every new session until its date (journal/client-sessions.md).
+ * Limits the sessions that are dated ahead of the site's median clock, so that eviction can pass
+ * over them. Evicting one would expire every new session until its date
+ * (journal/client-sessions.md).
  */
 final class FutureSessionQuota {
   /** The skew that needs no quota: far below the time for which a shard keeps a session. */
@@ -41,8 +42,7 @@ final class FutureSessionQuota {
   boolean tryAdmit(SessionId session) {
     // Clients must date their sessions after the watermark, even if this node's clock is behind it.
     long nowMillis =
-        Math.max(
-            shard.node().loop().currentTimeMillis(), shard.state().getSessions().getWatermark());
+        Math.max(shard.node().clock().getTimeMillis(), shard.state().getSessions().getWatermark());
     long toleratedMillis = nowMillis + TOLERATED_SKEW.toMillis();
     if (session.createdMillis() <= toleratedMillis) {
       return true;

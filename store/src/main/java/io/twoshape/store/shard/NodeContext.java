@@ -21,6 +21,7 @@ public record NodeContext(
     RaftHost raft,
     SortedStores stores,
     Catalog.Cache catalogs,
+    MedianClock clock,
     Control control) {
   /** The node's link to the control log. */
   public interface Control {
