@@ -57,7 +57,7 @@ public final class ClusterCommand {
                     node.id(), node.role(), node.site(), node.host(), node.port(), node.httpUrl()));
     System.out.print(table);
     System.err.printf(
-        "Copy %s, without ca.key, to each host, and run 'twoshape node run --id ID' there.%n",
+        "Copy %s/hosts/HOST to each HOST, and run 'twoshape node run --id ID' there.%n",
         directory.getPath());
   }
 

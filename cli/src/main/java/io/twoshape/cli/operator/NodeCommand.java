@@ -147,8 +147,8 @@ public final class NodeCommand {
       startInBackground(List.of(node.id()));
     } else {
       System.err.printf(
-          "Copy %s, without data and ca.key, to %s, and run 'twoshape node run --id %d' there.%n",
-          directory.getPath(), host, node.id());
+          "Copy %s to %s, and run 'twoshape node run --id %d' there.%n",
+          cluster.getBundleDirectory(node.host()), host, node.id());
     }
   }
 

@@ -31,6 +31,7 @@ class DeploymentIT {
 
   @Test
   void anInitializedClusterMigratesOverTls() throws IOException {
+    // Like a noexec directory, /proc cannot hold a native library.
     // The 8 nodes use exactly the block of 16 ports that the allocator leases.
     Path topology =
         Files.writeString(
@@ -39,16 +40,17 @@ class DeploymentIT {
         shards: 2
         first_port: %d
         tls_on_loopback: true
-        settings: {memory_mib: 1024}
+        settings: {memory_mib: 1024, jvm_options: "-Djava.io.tmpdir=/proc"}
         sites:
           a: {control: [localhost], store: [localhost, localhost, localhost]}
           b: {control: [localhost], store: [localhost, localhost, localhost]}
         """
                 .formatted(
                     new PortAllocator(root).allocateNode(1, NodeInfo.Role.CONTROL, Site.A).port()));
-    Path path = root.resolve("cluster");
-    CommandRun.runTwoshape(path, "cluster init " + topology).assertExitStatus(0);
-    CommandRun.runTwoshape(path, "cluster init " + topology).assertExitStatus(1);
+    Path master = root.resolve("cluster");
+    CommandRun.runTwoshape(master, "cluster init " + topology).assertExitStatus(0);
+    CommandRun.runTwoshape(master, "cluster init " + topology).assertExitStatus(1);
+    Path path = master.resolve("hosts/localhost");
 
     try (TestCluster cluster = new TestCluster(LocalCluster.attach(path))) {
       Process foreground =

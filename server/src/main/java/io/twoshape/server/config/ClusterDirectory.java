@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
 /** The directory that {@code --dir} names: a cluster's configuration, credentials and logs. */
 public final class ClusterDirectory {
   static final String CONFIG_FILE = "cluster.json";
+  static final String SEEDS_FILE = "seeds.txt";
   static final String DATA_ROOT = "data";
   private static final String SCHEMA_FILE = "initial-schema.yaml";
   private static final String LINK_FILE = "link.json";
@@ -65,6 +66,18 @@ public final class ClusterDirectory {
     return path.resolve(SCHEMA_FILE);
   }
 
+  /** Returns the directory to copy to {@code host}. */
+  public Path getBundleDirectory(String host) {
+    return path.resolve("hosts").resolve(host);
+  }
+
+  /** Brings every host's bundle up to date. A local cluster has none. */
+  public void writeBundles() {
+    if (!getConfig().local()) {
+      HostBundles.writeBundles(this);
+    }
+  }
+
   public Path getLogFile(int nodeId) {
     return path.resolve("logs", "node-" + nodeId + ".log");
   }
@@ -104,6 +117,7 @@ public final class ClusterDirectory {
           Path dataRoot = Path.of(config.nodes().getFirst().dataDirectory()).resolveSibling("");
           return config.withNode(NodeEntry.create(node, config.tls(), dataRoot));
         });
+    writeBundles();
   }
 
   public void writeSettings(NodeSettings settings) {
@@ -112,6 +126,7 @@ public final class ClusterDirectory {
 
   public void removeNode(int nodeId) {
     updateConfig(config -> config.withoutNode(nodeId));
+    writeBundles();
   }
 
   void writeSchema(String text) {
@@ -120,7 +135,7 @@ public final class ClusterDirectory {
 
   void writeConfig(ClusterConfig config) {
     replaceFile(
-        "seeds.txt",
+        SEEDS_FILE,
         config.selectNodes(NodeInfo.Role.STORE).stream()
             .map(node -> NetUtil.toSocketAddressString(node.host(), node.port()))
             .collect(Collectors.joining("\n")));

@@ -51,6 +51,7 @@ public final class ClusterInitializer {
             topology.settings(),
             nodes,
             List.of()));
+    directory.writeBundles();
     return directory;
   }
 

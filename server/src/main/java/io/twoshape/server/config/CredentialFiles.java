@@ -11,9 +11,12 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /** The tokens and certificates of a cluster directory. */
 public final class CredentialFiles {
@@ -60,6 +63,19 @@ public final class CredentialFiles {
             authority.issueCertificate(host), identity.certificate(), identity.privateKey());
       }
     }
+  }
+
+  /** Returns the credentials that the nodes of {@code host} need. */
+  List<Path> listHostFiles(String host) {
+    TlsIdentity identity = getIdentity(host);
+    return Stream.concat(
+            Arrays.stream(Peer.Role.values()).map(this::getTokenFile),
+            Stream.of(
+                directory.resolve(MONITOR_TOKEN_FILE),
+                getAuthorityCertificate(),
+                identity.certificate(),
+                identity.privateKey()))
+        .toList();
   }
 
   void generateTokens() {

@@ -32,6 +32,10 @@ public final class DataDirectory implements AutoCloseable {
       this.fileName = fileName;
     }
 
+    public Path resolveFile(Path dataDirectory) {
+      return dataDirectory.resolve(fileName);
+    }
+
     public void create(Path dataDirectory) {
       new FileDisk(FileTrees.createPrivateDirectory(dataDirectory))
           .replaceFile(fileName, new byte[0]);

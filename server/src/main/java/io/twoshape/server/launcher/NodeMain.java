@@ -28,6 +28,7 @@ public final class NodeMain {
     if (lifetime == Lifetime.DAEMON) {
       Posix.createSession();
     }
+    NativeLibraries.loadLibraries(Path.of(arguments[0]));
     Node.start(ClusterDirectory.open(Path.of(arguments[0])), Integer.parseInt(arguments[1]));
     OldGenerationCollector.startIfSerial();
     if (lifetime == Lifetime.CHILD) {

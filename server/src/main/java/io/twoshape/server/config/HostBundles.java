@@ -1,0 +1,40 @@
+package io.twoshape.server.config;
+
+import io.twoshape.server.disk.DataDirectory;
+import io.twoshape.server.disk.FileTrees;
+import io.twoshape.server.disk.UncheckedIo;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Writes, for each host, a cluster directory without another host's key or data directories. */
+final class HostBundles {
+  private HostBundles() {}
+
+  static void writeBundles(ClusterDirectory cluster) {
+    ClusterConfig config = cluster.getConfig();
+    Path root = cluster.getPath();
+    for (NodeEntry node : config.nodes()) {
+      Path bundle = FileTrees.createPrivateDirectory(cluster.getBundleDirectory(node.host()));
+      List<Path> files = new ArrayList<>(cluster.getCredentials().listHostFiles(node.host()));
+      files.add(root.resolve(ClusterDirectory.CONFIG_FILE));
+      files.add(root.resolve(ClusterDirectory.SEEDS_FILE));
+      files.add(cluster.getSchemaFile());
+      files.add(DataDirectory.Marker.BOOTSTRAP.resolveFile(root.resolve(node.dataDirectory())));
+      for (Path file : files) {
+        if (file.startsWith(root) && Files.exists(file)) {
+          UncheckedIo.run(() -> linkFile(bundle.resolve(root.relativize(file)), file));
+        }
+      }
+    }
+  }
+
+  /** Copies of cluster.json would take space quadratic in the node count. */
+  private static void linkFile(Path link, Path file) throws IOException {
+    Files.createDirectories(link.getParent());
+    Files.deleteIfExists(link);
+    Files.createLink(link, file);
+  }
+}
