@@ -98,9 +98,13 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
-          <!-- Each fork runs one cluster of about 12 processes at a time. -->
-          <forkCount>0.125C</forkCount>
+          <!-- With several forks, Failsafe would load the tests in Maven's JVM, which may be Java 17. -->
           <systemPropertyVariables>
+            <!-- Each thread runs one cluster of about 12 processes at a time. -->
+            <junit.jupiter.execution.parallel.enabled>true</junit.jupiter.execution.parallel.enabled>
+            <junit.jupiter.execution.parallel.mode.classes.default>concurrent</junit.jupiter.execution.parallel.mode.classes.default>
+            <junit.jupiter.execution.parallel.config.dynamic.factor>0.125</junit.jupiter.execution.parallel.config.dynamic.factor>
+            <junit.jupiter.execution.parallel.config.dynamic.max-pool-size-factor>1</junit.jupiter.execution.parallel.config.dynamic.max-pool-size-factor>
             <junit.jupiter.execution.timeout.default>15m</junit.jupiter.execution.timeout.default>
             <twoshape.home>${project.basedir}/..</twoshape.home>
             <twoshape.archive>${project.build.directory}/twoshape-${project.version}.tar.gz</twoshape.archive>
