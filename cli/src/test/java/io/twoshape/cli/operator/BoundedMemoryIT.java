@@ -179,6 +179,32 @@ class BoundedMemoryIT {
     app.writeRow("PUT", "hot", "v1", body).assertOk();
   }
 
+  @Test
+  void repeatedLargeHttpReadsAtEveryNodeCauseOnlyRetryableFailures() {
+    int keyCount = 16;
+    IntStream.range(0, keyCount).forEach(index -> getTable(0).put("row-" + index, LARGE_ROW));
+
+    cluster.getStoreIds(Site.A).stream()
+        .map(nodeId -> cluster.createCaller(nodeId, Peer.Role.APP))
+        .map(
+            app ->
+                CompletableFuture.runAsync(
+                    () -> {
+                      for (int round = 0; round < 5; round++) {
+                        assertOnlyRetryableStatuses(
+                            index ->
+                                app.sendGet(
+                                    HttpCaller.ROWS_PATH
+                                        + "/row-"
+                                        + index % keyCount
+                                        + "?shape=v1"));
+                      }
+                    },
+                    Thread::startVirtualThread))
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
   private static void assertOnlyRetryableStatuses(IntFunction<HttpCaller.Reply> sendRequest) {
     try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
       List<CompletableFuture<Integer>> statuses =

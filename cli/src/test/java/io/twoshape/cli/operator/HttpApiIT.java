@@ -198,13 +198,30 @@ class HttpApiIT {
   void keysAndValuesReadBackExactly() throws IOException {
     String encodedKey = "a%2Fb+c%20%F0%9F%93%A6";
     String body =
-        "{\"address\":\"\",\"status\":null,\"notes\":\"null \\u0000 <b>é\",\"weight_grams\":9007199254740993}";
+        "{\"address\":\"\",\"status\":null,\"notes\":\"null \\u0000 <b>é\",\"weight_grams\":\"9007199254740993\"}";
     app.writeRow("PUT", encodedKey, "v1", body, "Content-Type", "application/x-www-form-urlencoded")
         .assertOk();
     JsonNode reply = app.sendGet(ROWS_PATH + "/" + encodedKey).assertOk();
     assertThat(reply.get("key").asText()).isEqualTo("a/b+c 📦");
     assertThat(reply.get("row")).isEqualTo(Json.MAPPER.readTree(body));
     app.sendGet(ROWS_PATH + "/%FF").assertError(400, "BAD_REQUEST");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "9007199254740991, false",
+    "9007199254740992, true",
+    "106141411234567897, true",
+    "-9007199254740991, false",
+    "-9223372036854775808, true"
+  })
+  void anIntegerThatJavaScriptWouldRoundIsAString(String digits, boolean quoted) {
+    for (String value : List.of(digits, "'" + digits + "'")) {
+      app.writeRow("PUT", "integer", "v1", "{'weight_grams':" + value + "}").assertOk();
+
+      assertThat(app.readRow("integer", "v1").get("weight_grams"))
+          .hasToString(quoted ? '"' + digits + '"' : digits);
+    }
   }
 
   @Test
@@ -237,12 +254,48 @@ class HttpApiIT {
             + "\r\nGET"
             + head
             + "Connection: close\r\n\r\n";
+    assertThat(exchangeText(requests))
+        .containsSubsequence("HTTP/1.1 404", "HTTP/1.1 200", "HTTP/1.1 405", "HTTP/1.1 200");
+  }
+
+  @Test
+  void everyRequestOfALongPipelineIsAnswered() throws IOException {
+    String responses = exchangeText(formatPut("deep", "", "{}").repeat(500));
+
+    assertThat(responses.lines().filter("HTTP/1.1 200 OK"::equals)).hasSize(500);
+  }
+
+  @Test
+  void aWriteAfterTheLastResponseIsNotApplied() throws IOException {
+    for (String lastRequest :
+        List.of(
+            formatPut("last", "Connection: close\r\n", "{}"),
+            formatPut("last", "", " ".repeat(Limits.REQUEST_BYTES_MAX + 1)))) {
+      assertThat(exchangeText(lastRequest + formatPut("after-close", "", "{}")))
+          .containsOnlyOnce("HTTP/1.1 ")
+          .containsIgnoringCase("connection: close");
+    }
+
+    app.sendGet(ROWS_PATH + "/after-close?shape=v1").assertError(404, "NOT_FOUND");
+  }
+
+  private static String formatPut(String key, String headers, String body) {
+    return "PUT %s HTTP/1.1\r\nAuthorization: Bearer %s\r\n%sContent-Length: %d\r\n\r\n%s"
+        .formatted(
+            HttpCaller.formatWritePath(key, "v1", app.readEpoch(key)),
+            app.token(),
+            headers,
+            body.length(),
+            body);
+  }
+
+  private static String exchangeText(String requests) throws IOException {
     URI address = URI.create(app.baseUrl());
     try (Socket socket = new Socket(address.getHost(), address.getPort())) {
       socket.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());
       socket.getOutputStream().write(requests.getBytes(StandardCharsets.UTF_8));
-      assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
-          .containsSubsequence("HTTP/1.1 404", "HTTP/1.1 200", "HTTP/1.1 405", "HTTP/1.1 200");
+      socket.shutdownOutput();
+      return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     }
   }
 }

@@ -23,11 +23,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Maps a row to and from a JSON object. An absent column is an absent member. Bytes are Base64
- * strings, and non-finite doubles are the strings "NaN", "Infinity" and "-Infinity". Bad input
- * throws {@link RefusalException} with BAD_REQUEST.
+ * strings, and non-finite doubles are the strings "NaN", "Infinity" and "-Infinity". An integer may
+ * be a string. Bad input throws {@link RefusalException} with BAD_REQUEST.
  */
 public final class RowJson {
   public static final JsonFactory FACTORY = new JsonFactory();
+
+  /** JavaScript's Number.MAX_SAFE_INTEGER. */
+  private static final long SAFE_INTEGER_MAX = (1L << 53) - 1;
 
   private RowJson() {}
 
@@ -70,11 +73,24 @@ public final class RowJson {
 
   /** Writes {@code row} as one object. */
   public static void write(JsonGenerator generator, Row row) throws IOException {
+    writeObject(generator, row, false);
+  }
+
+  /** Also quotes the integers that a parser with only doubles would round. */
+  public static void writeInteroperable(JsonGenerator generator, Row row) throws IOException {
+    writeObject(generator, row, true);
+  }
+
+  private static void writeObject(JsonGenerator generator, Row row, boolean quoteLargeIntegers)
+      throws IOException {
     generator.writeStartObject();
     for (int i = 0; i < row.size(); i++) {
       generator.writeFieldName(row.getName(i));
       switch (row.getValue(i)) {
         case null -> generator.writeNull();
+        case Long number
+            when quoteLargeIntegers && (number > SAFE_INTEGER_MAX || number < -SAFE_INTEGER_MAX) ->
+            generator.writeString(number.toString());
         case Long number -> generator.writeNumber(number);
         case Double number -> generator.writeNumber(number);
         case Boolean flag -> generator.writeBoolean(flag);
@@ -129,7 +145,7 @@ public final class RowJson {
     boolean matches =
         switch (column.type()) {
           case TEXT, BYTES -> token == JsonToken.VALUE_STRING;
-          case INTEGER -> token == JsonToken.VALUE_NUMBER_INT;
+          case INTEGER -> token == JsonToken.VALUE_NUMBER_INT || token == JsonToken.VALUE_STRING;
           case DOUBLE -> token.isNumeric() || text.equals("NaN") || text.endsWith("Infinity");
           case BOOLEAN -> token.isBoolean();
         };

@@ -71,6 +71,8 @@ final class Connection extends ByteToMessageDecoder {
     this.group = group;
     this.channel = channel;
     this.handshake = handshake;
+    // By default, a stream of large frames grows the input buffer to 4 MiB.
+    setDiscardAfterReads(1);
   }
 
   @Override

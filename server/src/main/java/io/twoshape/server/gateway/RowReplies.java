@@ -40,7 +40,7 @@ final class RowReplies {
     json.writeStringField("key", row.key());
     json.writeNumberField("version", row.version());
     json.writeFieldName("row");
-    RowJson.write(json, row.columns());
+    RowJson.writeInteroperable(json, row.columns());
   }
 
   static void setVersionHeader(HttpExchange exchange, long version) {

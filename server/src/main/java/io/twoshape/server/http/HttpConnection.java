@@ -1,10 +1,12 @@
 package io.twoshape.server.http;
 
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.DecoderResult;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -13,7 +15,6 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.TooLongHttpContentException;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Limits;
@@ -42,6 +43,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   // Bounded by one socket read: reading stops while a request waits here.
   private final Queue<HttpExchange> waiting = new ArrayDeque<>();
   private boolean serving;
+  private boolean inputEnded;
+
+  /** Whether a response has announced the close, after which no request may be served. */
+  private boolean closing;
+
   private long requestBodyBytes;
 
   HttpConnection(HttpServer server, SocketChannel channel, NettyEventLoop loop) {
@@ -52,6 +58,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+    if (closing) {
+      return;
+    }
     setRequestBodyBytes(request.content().readableBytes());
     waiting.add(new HttpExchange(this, request, ByteBufUtil.getBytes(request.content())));
     serveNextRequest();
@@ -71,6 +80,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof IdleStateEvent) {
       var _ = channel.close();
+    } else if (event instanceof ChannelInputShutdownEvent) {
+      inputEnded = true;
+      serveNextRequest();
     }
   }
 
@@ -135,16 +147,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   }
 
   void writeResponse(HttpRequest request, FullHttpResponse response) {
-    // The aggregator discards the rest of a refused body. Closing earlier would reset the
-    // connection before the client has read the response.
-    Throwable failure = request.decoderResult().cause();
-    boolean keepAlive =
-        failure == null
-            ? HttpUtil.isKeepAlive(request)
-            : (failure instanceof TooLongHttpContentException
-                || failure instanceof RefusalException);
-    HttpUtil.setKeepAlive(
-        response.headers(), request.protocolVersion(), keepAlive && failure == null);
+    closing = request.decoderResult().isFailure() || !HttpUtil.isKeepAlive(request);
+    HttpUtil.setKeepAlive(response.headers(), request.protocolVersion(), !closing);
     setRequestBodyBytes(0);
     int responseBytes = response.content().readableBytes();
     ChannelFuture written = channel.writeAndFlush(response);
@@ -152,12 +156,19 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
       server.getBodyBudget().reserveBytes(responseBytes);
       var _ = written.addListener(_ -> server.getBodyBudget().releaseBytes(responseBytes));
     }
-    if (!keepAlive) {
-      var _ = written.addListener(ChannelFutureListener.CLOSE);
-      return;
+    if (closing) {
+      // Closing with unread input would reset the connection before the client has read the
+      // response. So input is discarded until the client closes.
+      waiting.clear();
+      updateAutoRead();
+      var _ =
+          written.addListener(
+              _ -> {
+                var _ = channel.shutdownOutput();
+              });
     }
     serving = false;
-    if (!waiting.isEmpty()) {
+    if (!waiting.isEmpty() || inputEnded) {
       loop.execute(this::serveNextRequest);
     }
   }
@@ -172,13 +183,22 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     requestBodyBytes = bodyBytes;
   }
 
+  private void updateAutoRead() {
+    // A read after the end of the input would close the channel.
+    channel.config().setAutoRead(waiting.isEmpty() && !inputEnded);
+  }
+
   private void serveNextRequest() {
     HttpExchange exchange = serving || !channel.isWritable() ? null : waiting.poll();
-    channel.config().setAutoRead(waiting.isEmpty());
+    serving |= exchange != null;
+    updateAutoRead();
     if (exchange == null) {
+      if (inputEnded && !serving && waiting.isEmpty()) {
+        var _ =
+            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+      }
       return;
     }
-    serving = true;
     try {
       exchange.runOrRefuse(
           () -> {

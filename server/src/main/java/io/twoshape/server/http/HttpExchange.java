@@ -159,7 +159,9 @@ public final class HttpExchange {
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1,
             status,
-            Unpooled.wrappedBuffer(content),
+            getMethod().equals(HttpMethod.HEAD)
+                ? Unpooled.EMPTY_BUFFER
+                : Unpooled.wrappedBuffer(content),
             responseHeaders,
             EmptyHttpHeaders.INSTANCE);
     responseHeaders

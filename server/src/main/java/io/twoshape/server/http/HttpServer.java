@@ -8,7 +8,8 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.internal.PlatformDependent;
@@ -83,12 +84,15 @@ public final class HttpServer {
     if (tls != null) {
       channel.pipeline().addLast(tls.newHandler(channel.alloc()));
     }
+    channel.config().setAllowHalfClosure(true);
     HttpConnection connection = new HttpConnection(this, channel, loop);
     channel
         .pipeline()
         .addLast(
             new IdleStateHandler(0, IDLE_TIMEOUT_SECONDS, 0),
-            new HttpServerCodec(
+            // HttpServerCodec would close a connection with over 128 pipelined requests.
+            new HttpResponseEncoder(),
+            new HttpRequestDecoder(
                 new HttpDecoderConfig()
                     .setMaxInitialLineLength(HEADER_BYTES_MAX)
                     .setMaxHeaderSize(HEADER_BYTES_MAX)),
