@@ -175,6 +175,8 @@ paths:
                 id: {type: string, description: Unique per command. A known id only reads its result.}
                 operator: {type: string}
                 expected_epoch: {type: integer, description: Refuse the command at any other epoch.}
+                age_millis: {type: integer, description: Refuse an advance or rollback without a target if the phase changed within this time.}
+                timeout_millis: {type: integer, description: Cancel the remaining steps after this time; 0 for never.}
                 command: {$ref: "#/components/schemas/Command"}
       responses: &commandResponses
         "200":
@@ -324,6 +326,8 @@ components:
         force: {type: boolean, description: "advance, rollback, discard"}
         allow_saturated: {type: boolean, description: "advance, rollback"}
         accept_loss: {type: boolean, description: advance}
+        table: {type: string, description: discard}
+        request_id: {type: string, description: cancel}
         rows_per_second_max: {type: integer, description: throttle}
         schema_text: {type: string, description: create_tables}
         node: {type: object, description: add_node; use the node add command.}

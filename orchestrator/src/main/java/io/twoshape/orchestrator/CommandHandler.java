@@ -8,6 +8,7 @@ import io.twoshape.orchestrator.api.CommandResult;
 import io.twoshape.orchestrator.log.Change;
 import io.twoshape.orchestrator.log.ControlState;
 import io.twoshape.orchestrator.log.Goal;
+import io.twoshape.orchestrator.log.Topology;
 import io.twoshape.orchestrator.log.WorkState;
 import io.twoshape.orchestrator.placement.NodeCommands;
 import io.twoshape.orchestrator.placement.PlacementPlanner;
@@ -56,9 +57,13 @@ final class CommandHandler {
     if (receipt.verificationId() != 0) {
       return findVerificationResult(receipt.verificationId());
     }
-    return receipt.result() instanceof CommandResult.Done && isDraining(request.command())
-        ? null
-        : receipt.result();
+    if (!(receipt.result() instanceof CommandResult.Done)) {
+      return receipt.result();
+    }
+    if (request.command() instanceof Command.DrainNode(int nodeId) && isServing(nodeId)) {
+      return new CommandResult.Refused("the drain of node " + nodeId + " was undone", false);
+    }
+    return isDraining(request.command()) ? null : receipt.result();
   }
 
   CommandResult describeWait(CommandRequest request) {
@@ -80,18 +85,19 @@ final class CommandHandler {
       throw new IllegalTransitionException(
           state.getEpoch(), "the command expected epoch " + request.expectedEpoch());
     }
+    if (request.command() instanceof Command.PhaseChange change && change.to() == null) {
+      requireUnchangedPhase(request);
+    }
     Change.Pacing pacing = state.getPacing();
     return switch (request.command()) {
       case Command.Goal goal -> replaceGoal(request, planner.resolveTarget(goal));
       case Command.Verify _ -> {
         WorkState verifying = work.planVerification();
-        yield acknowledgeRequest(request, List.of(verifying), verifying.verificationId());
+        yield acknowledgeRequest(request, List.of(verifying), "done", verifying.verificationId());
       }
-      case Command.Cancel _ -> acknowledgeRequest(request, planCancellation(request.operator()), 0);
-      case Command.Pause _ ->
-          acknowledgeRequest(request, new Change.Pacing(true, pacing.rowsPerSecondMax()));
-      case Command.Resume _ ->
-          acknowledgeRequest(request, new Change.Pacing(false, pacing.rowsPerSecondMax()));
+      case Command.Cancel cancel -> planCancellation(request, cancel.requestId());
+      case Command.Pause _ -> planPause(request, true);
+      case Command.Resume _ -> planPause(request, false);
       case Command.Throttle(long rate) when rate < 0 ->
           throw new CommandRefusedException("the row rate " + rate + " is negative");
       case Command.Throttle(long rate) ->
@@ -99,6 +105,21 @@ final class CommandHandler {
       case Command.NodeCommand command ->
           acknowledgeRequest(request, NodeCommands.applyCommand(state.getTopology(), command));
     };
+  }
+
+  /** Otherwise two concurrent commands that each mean the adjacent phase would move by two. */
+  private void requireUnchangedPhase(CommandRequest request) {
+    long phaseAgeMillis = context.loop().currentTimeMillis() - state.findPhaseStartMillis();
+    Goal goal = state.getGoal();
+    boolean sameStepPending =
+        goal != null
+            && goal.command().getClass() == request.command().getClass()
+            && goals.hasCommittedLastStep();
+    if (sameStepPending || (phaseAgeMillis >= 0 && phaseAgeMillis < request.ageMillis())) {
+      throw new IllegalTransitionException(
+          state.getEpoch(),
+          "a concurrent command has changed the phase, so this one changed nothing; to go further, name the phase with --to");
+    }
   }
 
   private List<Change> replaceGoal(CommandRequest request, Command.Goal command) {
@@ -112,48 +133,104 @@ final class CommandHandler {
                 + previous.command().formatCommandLine()
                 + "' is in progress: wait for it or cancel it");
       }
+      String cause = "replaced by '" + command.formatCommandLine() + "' from " + request.operator();
+      // A rollback may supersede a committed epoch, which then never becomes active.
       changes.addAll(
-          previous.finishWith(
-              new CommandResult.Refused(
-                  "replaced by '" + command.formatCommandLine() + "' from " + request.operator(),
-                  false)));
+          command instanceof Command.Rollback && state.isEpochSupersedable()
+              ? previous.finishWith(
+                  new CommandResult.Refused(cause + " " + context.describePhaseAndSite(), false))
+              : goals.stopGoal(previous, cause));
     }
+    long deadlineMillis =
+        request.timeoutMillis() == CommandRequest.NO_TIMEOUT
+            ? Goal.NO_DEADLINE
+            : context.loop().currentTimeMillis() + request.timeoutMillis();
     changes.add(
         new Change.GoalChange(
-            new Goal(request.id(), request.operator(), command, false, false, 0)));
+            new Goal(
+                request.id(),
+                request.operator(),
+                command,
+                false,
+                false,
+                0,
+                false,
+                deadlineMillis)));
     changes.add(
         context.createEvent(request.operator(), command.formatCommandLine(), state.getEpoch()));
     return changes;
   }
 
   /** The verification that follows backfill stays: no gate could open without it. */
-  private List<Change> planCancellation(String operator) {
-    List<Change> changes = new ArrayList<>();
-    Goal goal = state.getGoal();
-    if (goal != null) {
-      changes.addAll(goal.finishWith(new CommandResult.Refused("cancelled by " + operator, false)));
+  private List<Change> planCancellation(CommandRequest request, @Nullable String cancelledId) {
+    String cause = "cancelled by " + request.operator();
+    if (cancelledId != null && !isAccepted(cancelledId)) {
+      // The request may still be in a socket buffer, or queued at an earlier leader.
+      Change refusal =
+          new Change.Receipt(
+              cancelledId, new CommandResult.Refused(cause + " before it started", false), 0);
+      return acknowledgeRequest(
+          request, List.of(refusal), "that request is unknown, and will not run", 0);
     }
-    if (state.getWork().verificationId() != 0 && state.getWork().rewriteId() == 0) {
+    List<Change> changes = new ArrayList<>();
+    List<String> commandLines = new ArrayList<>();
+    Goal goal = state.getGoal();
+    if (goal != null && (cancelledId == null || cancelledId.equals(goal.requestId()))) {
+      if (goals.hasCommittedLastStep()) {
+        throw new CommandRefusedException(
+            "'%s' cannot be cancelled: its last step is committed, %s"
+                .formatted(goal.command().formatCommandLine(), context.describePhaseAndSite()));
+      }
+      changes.addAll(goals.stopGoal(goal, cause));
+      commandLines.add(goal.command().formatCommandLine());
+    }
+    if (cancelledId == null
+        && state.getWork().verificationId() != 0
+        && state.getWork().rewriteId() == 0) {
       changes.add(state.getWork().stopWork());
+      commandLines.add(new Command.Verify().formatCommandLine());
     }
     if (changes.isEmpty()) {
-      throw new IllegalTransitionException(state.getEpoch(), "no command is in progress");
+      throw new CommandRefusedException(
+          (cancelledId == null
+                  ? "no migration command is in progress"
+                  : "request " + cancelledId + " has already ended")
+              + "; the cluster is "
+              + context.describePhaseAndSite());
     }
-    return changes;
+    return acknowledgeRequest(
+        request,
+        changes,
+        "cancelled '%s' %s"
+            .formatted(String.join("' and '", commandLines), context.describePhaseAndSite()),
+        0);
+  }
+
+  /** A later goal is not paused, so that an operator can pause and then roll back. */
+  private List<Change> planPause(CommandRequest request, boolean paused) {
+    Change pacing = new Change.Pacing(paused, state.getPacing().rowsPerSecondMax());
+    Goal goal = state.getGoal();
+    String outcome = paused ? "paused background work " : "resumed background work ";
+    List<Change> changes = new ArrayList<>(List.of(pacing));
+    if (goal != null && !goals.hasCommittedLastStep()) {
+      changes.add(new Change.GoalChange(goal.withPaused(paused)));
+      outcome += "and '" + goal.command().formatCommandLine() + "' ";
+    }
+    return acknowledgeRequest(request, changes, outcome + context.describePhaseAndSite(), 0);
   }
 
   private List<Change> acknowledgeRequest(CommandRequest request, Change effect) {
-    return acknowledgeRequest(request, List.of(effect), 0);
+    return acknowledgeRequest(request, List.of(effect), "done", 0);
   }
 
   private List<Change> acknowledgeRequest(
-      CommandRequest request, List<Change> effects, long verificationId) {
+      CommandRequest request, List<Change> effects, String outcome, long verificationId) {
     String commandLine = request.command().formatCommandLine();
     List<Change> changes = new ArrayList<>(effects);
     changes.add(
         new Change.Receipt(
             request.id(),
-            new CommandResult.Done(state.getEpoch().summarize(), commandLine + ": done"),
+            new CommandResult.Done(state.getEpoch().summarize(), commandLine + ": " + outcome),
             verificationId));
     changes.add(context.createEvent(request.operator(), commandLine, state.getEpoch()));
     return changes;
@@ -171,6 +248,11 @@ final class CommandHandler {
             state.getEpoch().summarize(), WorkScheduler.describeCleanVerdict(verdict))
         : new CommandResult.Refused(
             "verification found a mismatch in " + verdict.mismatch(), false);
+  }
+
+  private boolean isServing(int nodeId) {
+    Topology topology = state.getTopology();
+    return topology.findNode(nodeId).isPresent() && !topology.drainingNodeIds().contains(nodeId);
   }
 
   private boolean isDraining(Command command) {

@@ -1,6 +1,7 @@
 package io.twoshape.orchestrator;
 
 import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandRequest;
 import io.twoshape.orchestrator.api.CommandResult;
 import io.twoshape.orchestrator.log.Change;
@@ -8,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** The callers that wait for a command's result. */
@@ -26,9 +28,11 @@ final class CommandQueue {
     }
   }
 
+  private record Arrival(CommandRequest request, long arrivalNanos) {}
+
   private final EventLoop loop;
   private final CommandHandler handler;
-  private final LinkedHashMap<String, CommandRequest> unaccepted = new LinkedHashMap<>();
+  private final LinkedHashMap<String, Arrival> unaccepted = new LinkedHashMap<>();
   private final List<Waiter> waiters = new ArrayList<>();
 
   CommandQueue(EventLoop loop, CommandHandler handler) {
@@ -38,7 +42,11 @@ final class CommandQueue {
 
   void addRequest(CommandRequest request, Duration timeout, Consumer<CommandResult> onResult) {
     Waiter waiter = new Waiter(request, onResult);
-    if (request.id().length() > NAME_LENGTH_MAX || request.operator().length() > NAME_LENGTH_MAX) {
+    if (request.id().length() > NAME_LENGTH_MAX
+        || request.operator().length() > NAME_LENGTH_MAX
+        || (request.command() instanceof Command.Cancel cancel
+            && cancel.requestId() != null
+            && cancel.requestId().length() > NAME_LENGTH_MAX)) {
       answerWaiter(
           waiter,
           new CommandResult.Refused(
@@ -50,7 +58,7 @@ final class CommandQueue {
       waiters.add(waiter);
       waiter.timer =
           loop.schedule(timeout, () -> answerWaiter(waiter, handler.describeWait(request)));
-      unaccepted.putIfAbsent(request.id(), request);
+      unaccepted.putIfAbsent(request.id(), new Arrival(request, loop.nanoTime()));
     }
   }
 
@@ -59,9 +67,10 @@ final class CommandQueue {
    */
   List<Change> acceptNextRequest() {
     while (!unaccepted.isEmpty()) {
-      CommandRequest request = unaccepted.pollFirstEntry().getValue();
-      if (!handler.isAccepted(request.id())) {
-        return handler.acceptRequest(request);
+      Arrival arrival = unaccepted.pollFirstEntry().getValue();
+      if (!handler.isAccepted(arrival.request().id())) {
+        long queuedMillis = TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - arrival.arrivalNanos());
+        return handler.acceptRequest(arrival.request().addElapsedTime(queuedMillis));
       }
     }
     return List.of();
@@ -72,6 +81,15 @@ final class CommandQueue {
       CommandResult result = handler.findResult(waiter.request);
       if (result != null) {
         answerWaiter(waiter, result);
+      }
+    }
+  }
+
+  /** Answers {@code Waiting} now, so that a caller that is still attached polls again. */
+  void endLongPolls(String requestId) {
+    for (Waiter waiter : List.copyOf(waiters)) {
+      if (waiter.request.id().equals(requestId)) {
+        answerWaiter(waiter, handler.describeWait(waiter.request));
       }
     }
   }

@@ -1,6 +1,7 @@
 package io.twoshape.orchestrator;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
 import io.twoshape.core.epoch.Transitions;
@@ -17,6 +18,8 @@ import java.util.Optional;
 
 /** Lists the gates of each step. Dry runs, status and the goal runner all read this one list. */
 final class Gates {
+  private static final int LISTED_APP_SERVER_COUNT_MAX = 10;
+
   private final LeaderContext context;
   private final EpochTracker epochs;
   private final WorkScheduler work;
@@ -179,9 +182,35 @@ final class Gates {
         quietMillis >= requiredMillis,
         String.format(
             Locale.ROOT,
-            "shape %s is known to be unused for %.1f s of the required %.1f s",
+            "shape %s is known to be unused for %.1f s of the required %.1f s%s",
             shape.name(),
             quietMillis / 1000.0,
-            requiredMillis / 1000.0));
+            requiredMillis / 1000.0,
+            quietMillis >= requiredMillis
+                ? ""
+                : describeAppServers(step.getTable().name(), shape.name(), requiredMillis)));
+  }
+
+  private String describeAppServers(String table, String shape, long idleMillisMax) {
+    List<String> names =
+        context.shards().getShapeUsage().stream()
+            .filter(
+                usage ->
+                    usage.table().equals(table)
+                        && usage.shape().equals(shape)
+                        && usage.idleMillis() < idleMillisMax)
+            .map(ShapeUsage::clientName)
+            .sorted()
+            .toList();
+    if (names.isEmpty()) {
+      return "; no app server is known to use it, but time without reports from a store node does not count";
+    }
+    int listedCount = Math.min(names.size(), LISTED_APP_SERVER_COUNT_MAX);
+    return "; it was used by "
+        + String.join(", ", names.subList(0, listedCount))
+        + (listedCount == names.size() ? "" : " and " + (names.size() - listedCount) + " more")
+        + " (see 'migrate clients --shape "
+        + shape
+        + "')";
   }
 }

@@ -5,6 +5,7 @@ import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
+import io.twoshape.core.epoch.Transitions;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandResult;
 import io.twoshape.orchestrator.api.Gate;
@@ -17,7 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Takes the goal's next step whenever its gates are open. */
@@ -38,6 +39,8 @@ final class GoalRunner {
   private final Gates gates;
   private final CutoverGates cutoverGates;
   private final Runnable onProgress;
+  private final Consumer<String> requestPoll;
+  private final CommandAttachment attachment;
 
   private @Nullable Step nextStep;
   private CommandResult.@Nullable Refused planningRefusal;
@@ -50,13 +53,16 @@ final class GoalRunner {
       EpochTracker epochs,
       Gates gates,
       CutoverGates cutoverGates,
-      Runnable onProgress) {
+      Runnable onProgress,
+      Consumer<String> requestPoll) {
     this.context = context;
     this.epochs = epochs;
     this.gates = gates;
     this.cutoverGates = cutoverGates;
     this.onProgress = onProgress;
+    this.requestPoll = requestPoll;
     state = context.state();
+    attachment = new CommandAttachment(context.loop());
   }
 
   void onStateChanged() {
@@ -65,6 +71,7 @@ final class GoalRunner {
     nextStep = null;
     planningRefusal = null;
     if (goal != null && !state.getEpoch().sealed()) {
+      attachment.trackRequest(goal.requestId());
       planNextStep(goal);
     }
     int previousAbortCount = abortCount;
@@ -74,6 +81,32 @@ final class GoalRunner {
           context.loop().nanoTime()
               + (RETRY_DELAY_MIN.toNanos() << Math.min(abortCount - 1, RETRY_DOUBLINGS_MAX));
     }
+  }
+
+  void recordPoll(String requestId) {
+    attachment.recordPoll(requestId);
+  }
+
+  /** Returns whether the goal only waits for its last epoch to become active. */
+  boolean hasCommittedLastStep() {
+    return nextStep == null && planningRefusal == null;
+  }
+
+  /** Ends {@code goal} early. It has not failed if its last step is already committed. */
+  List<Change> stopGoal(Goal goal, String cause) {
+    if (hasCommittedLastStep()) {
+      return goal.finishWith(createDoneResult(goal));
+    }
+    String blocker =
+        Optional.ofNullable(evaluateNextStep())
+            .flatMap(GatedStep::findBlocker)
+            .map(reason -> "; it was waiting for " + reason)
+            .orElse("");
+    return goal.finishWith(
+        new CommandResult.Refused(
+            "%s %s, and no further step will run%s"
+                .formatted(cause, context.describePhaseAndSite(), blocker),
+            false));
   }
 
   boolean isBlockedBy(ShardStatus status) {
@@ -87,16 +120,18 @@ final class GoalRunner {
       return null;
     }
     GatedStep step = gates.evaluateGates(nextStep, goal.command());
-    if (abortCount == 0 || context.loop().nanoTime() - retryNanos >= 0) {
-      return step;
+    List<Gate> allGates = new ArrayList<>(step.gates());
+    if (goal.paused()) {
+      allGates.addFirst(new Gate("pause", false, "'migrate resume' continues this command"));
     }
-    Gate delay =
-        new Gate(
-            "retry-delay",
-            false,
-            "cutover attempt " + abortCount + " was aborted, and the next is delayed");
-    return new GatedStep(
-        step.description(), Stream.concat(step.gates().stream(), Stream.of(delay)).toList());
+    if (abortCount > 0 && context.loop().nanoTime() - retryNanos < 0) {
+      allGates.add(
+          new Gate(
+              "retry-delay",
+              false,
+              "cutover attempt " + abortCount + " was aborted, and the next is delayed"));
+    }
+    return new GatedStep(step.description(), allGates);
   }
 
   /** Returns what the goal is waiting for. */
@@ -105,10 +140,14 @@ final class GoalRunner {
       return "drain: " + epochs.describeDrain();
     }
     GatedStep step = evaluateNextStep();
-    if (step == null) {
+    if (step == null || nextStep == null) {
       return epochs.isActive() ? "" : epochs.createActiveGate().formatReason();
     }
-    return step.findBlocker().orElse("preflight: the store nodes have not all answered");
+    return step.findBlocker()
+        .orElse(
+            nextStep.isIrreversible()
+                ? "confirmation: this step is irreversible, and runs only while its command is attached"
+                : "preflight: the store nodes have not all answered");
   }
 
   List<Change> findChanges() {
@@ -120,8 +159,14 @@ final class GoalRunner {
     if (planningRefusal != null) {
       return goal.finishWith(planningRefusal);
     }
+    if (goal.isExpired(context.loop().currentTimeMillis())) {
+      return abandonGoal(goal, "timed out");
+    }
     if (step == null) {
-      return epochs.isActive() ? goal.finishWith(createDoneResult()) : List.of();
+      return epochs.isActive() ? goal.finishWith(createDoneResult(goal)) : List.of();
+    }
+    if (step.isIrreversible() && attachment.isDetached()) {
+      return abandonGoal(goal, "stopped polling before an irreversible step");
     }
     Optional<String> fault = gates.findFault(step);
     if (fault.isPresent()) {
@@ -130,6 +175,11 @@ final class GoalRunner {
     if (Objects.requireNonNull(evaluateNextStep()).findBlocker().isPresent()) {
       boolean newlyHeld = step.to().sealed() && !goal.heldByLag() && cutoverGates.isLagging();
       return newlyHeld ? recordHeldByLag(goal) : List.of();
+    }
+
+    if (step.isIrreversible() && !attachment.isConfirming()) {
+      requestPoll.accept(goal.requestId());
+      return List.of();
     }
     if ((step.to().sealed() || step.startsAttempt()) && preflight != Preflight.COMPLETE) {
       requestPreflight(step);
@@ -201,16 +251,32 @@ final class GoalRunner {
     return changes;
   }
 
-  private CommandResult createDoneResult() {
+  private List<Change> abandonGoal(Goal goal, String cause) {
+    List<Change> changes = new ArrayList<>(stopGoal(goal, cause));
+    if (!hasCommittedLastStep()) {
+      changes.add(
+          context.createAutomaticEvent(
+              "cancel '" + goal.command().formatCommandLine() + "', which " + cause));
+    }
+    return changes;
+  }
+
+  private CommandResult createDoneResult(Goal goal) {
     Epoch epoch = state.getEpoch();
-    return new CommandResult.Done(
-        epoch.summarize(),
-        "epoch "
-            + epoch.number()
-            + " is active: phase "
-            + epoch.phase()
-            + ", primary site "
-            + epoch.primarySite());
+    String message =
+        "epoch %s is %s: phase %s, primary site %s"
+            .formatted(
+                epoch.number(),
+                epochs.isActive() ? "active" : "committed",
+                epoch.phase(),
+                epoch.primarySite());
+    if (!epochs.isActive()) {
+      message += "; it is still pending: " + epochs.createActiveGate().reason();
+    }
+    if (goal.command() instanceof Command.Detach && Transitions.isPurging(epoch)) {
+      message += "; site " + epoch.primarySite().getOther() + " keeps its unpurged copy";
+    }
+    return new CommandResult.Done(epoch.summarize(), message);
   }
 
   private List<Change> recordHeldByLag(Goal goal) {

@@ -29,6 +29,11 @@ record LeaderContext(
     return state.getEpoch();
   }
 
+  /** Returns what a report must state so that the operator knows which steps have committed. */
+  String describePhaseAndSite() {
+    return "in phase " + getEpoch().phase() + " with primary site " + getEpoch().primarySite();
+  }
+
   int getShardCount() {
     return state.getMap().getShardCount();
   }

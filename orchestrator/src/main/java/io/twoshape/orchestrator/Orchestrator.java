@@ -50,6 +50,7 @@ final class Orchestrator {
   private final SealDecider seals;
   private final CommandQueue commands;
   private final StatusBuilder statusBuilder;
+  private final UsageRecorder usage;
 
   private EventLoop.Timer tickTimer = () -> {};
   private int outstandingProposalCount;
@@ -70,17 +71,20 @@ final class Orchestrator {
             context.settings().deadNodeTimeout());
     cutoverGates = new CutoverGates(context);
     gates = new Gates(context, epochs, work, voters, cutoverGates);
-    goals = new GoalRunner(context, epochs, gates, cutoverGates, this::makeProgress);
+    goals =
+        new GoalRunner(context, epochs, gates, cutoverGates, this::makeProgress, this::requestPoll);
     seals = new SealDecider(context, epochs, this::proposeChanges);
     commands =
         new CommandQueue(context.loop(), new CommandHandler(context, goals, work, placement));
     statusBuilder = new StatusBuilder(context, epochs, goals, gates, work);
+    usage = new UsageRecorder(context);
     nextPlacementNanos = context.loop().nanoTime() + PLACEMENT_INTERVAL.toNanos();
   }
 
   void startTerm(long term) {
     context.shards().startTerm(term, this::onStatus);
     seals.abortInheritedSeal();
+    usage.restoreUsage();
     onStateChanged();
     tickTimer = context.loop().schedule(VOTER_MOVE_TICK_INTERVAL, this::onTick);
   }
@@ -99,6 +103,7 @@ final class Orchestrator {
 
   void submitCommand(CommandRequest request, Duration timeout, Consumer<CommandResult> onResult) {
     commands.addRequest(request, timeout, onResult);
+    goals.recordPoll(request.id());
     makeProgress();
   }
 
@@ -134,6 +139,10 @@ final class Orchestrator {
     }
   }
 
+  private void requestPoll(String requestId) {
+    commands.endLongPolls(requestId);
+  }
+
   private void onTick() {
     makeProgress();
     tickTimer =
@@ -153,7 +162,8 @@ final class Orchestrator {
               commands::acceptNextRequest,
               () -> work.findChanges(epochs.isActive()),
               goals::findChanges,
-              this::planPlacement)
+              this::planPlacement,
+              () -> isOpeningSite() ? List.of() : usage.findChanges())
           .map(Supplier::get)
           .filter(changes -> !changes.isEmpty())
           .findFirst()

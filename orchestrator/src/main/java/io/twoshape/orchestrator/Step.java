@@ -1,6 +1,7 @@
 package io.twoshape.orchestrator;
 
 import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
 import io.twoshape.core.epoch.Transitions;
 import io.twoshape.core.schema.Migration;
@@ -29,6 +30,13 @@ record Step(Transition transition, Epoch from, Epoch to) {
   /** Returns the epoch after this step and, if it seals, after the handover. */
   Epoch getOutcome() {
     return to.sealed() ? to.handOver() : to;
+  }
+
+  /** Returns whether no rollback can undo this step. */
+  boolean isIrreversible() {
+    return transition instanceof Transition.Discard
+        || transition instanceof Transition.Detach
+        || (transition instanceof Transition.Advance && to.phase() == Phase.CONTRACT);
   }
 
   String getDescription() {

@@ -97,7 +97,8 @@ final class StepPlanner {
               new Transition.Rollback(movesSite, scope != null && scope.replicatedBefore()),
               Objects.requireNonNull(rollback.to()));
       case Command.Detach _ -> List.of(new Step(new Transition.Detach(), epoch));
-      case Command.Discard _ -> List.of(new Step(new Transition.Discard(), epoch));
+      case Command.Discard discard ->
+          List.of(new Step(new Transition.Discard(discard.table()), epoch));
       case Command.CreateTables create -> {
         List<Table> tables = SchemaFile.parse(create.fileName(), create.schemaText());
         yield List.of(checkSize(new Step(new Transition.CreateTables(tables), epoch)));

@@ -167,7 +167,20 @@ final class ControlCluster {
 
   /** Submits a command and abandons it, as a closed CLI does. */
   CommandRequest startCommand(Command command) {
+    return startRequest(createRequest(command));
+  }
+
+  /**
+   * Submits a command and polls once more, which confirms an irreversible step whose gates are
+   * open.
+   */
+  CommandRequest startAttachedCommand(Command command) {
     CommandRequest request = createRequest(command);
+    submitRequest(request);
+    return startRequest(request);
+  }
+
+  CommandRequest startRequest(CommandRequest request) {
     Member leader = getLeader();
     leader
         .process

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.schema.Shape;
@@ -156,12 +157,18 @@ class MigrationTest {
   @Test
   void trafficBlocksContractAndRollbackUnlessForced() {
     store.quietTime = Duration.ofSeconds(9);
+    store.shapeUsage =
+        List.of(
+            new ShapeUsage("billing-7", "orders", "v1", 9_000, 1, 0, 0),
+            new ShapeUsage("stopped-1", "orders", "v1", 60_000, 1, 0, 0),
+            new ShapeUsage("other-1", "invoices", "v1", 0, 1, 0, 0));
     cluster.migrateTo(Phase.DUAL_SHAPE);
     cluster.assertBlocked(new Command.Rollback(null, false), "shape-quiet: shape v2");
     cluster.runCommand(new Command.Rollback(null, true));
 
     cluster.runCommand(new Command.Advance(Phase.SITE_CUTOVER, false));
     cluster.assertBlocked(ADVANCE, "shape-quiet: shape v1");
+    assertThat(cluster.getStatus().blocker()).contains("used by billing-7 (");
     cluster.runCommand(FORCED_ADVANCE);
   }
 
@@ -182,7 +189,7 @@ class MigrationTest {
     cluster.awaitVoters(4, 5, 6);
     store.getShard(Site.B, 5).stallsAt = epoch -> epoch.phase() == Phase.CONTRACT;
     int orderCount = store.workOrders.size();
-    CommandRequest contract = cluster.startCommand(ADVANCE);
+    CommandRequest contract = cluster.startAttachedCommand(ADVANCE);
     cluster.waitUntil(() -> store.getShard(Site.B, 0).epoch.phase() == Phase.CONTRACT);
 
     cluster.assertRefused(new Command.Rollback(null, true), "contract cannot be rolled back");

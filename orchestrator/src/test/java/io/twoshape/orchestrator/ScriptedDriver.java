@@ -99,8 +99,11 @@ final class ScriptedDriver implements ShardDriver, NodeDriver {
 
   @Override
   public List<ShapeUsage> getShapeUsage() {
-    return List.of();
+    return store.shapeUsage;
   }
+
+  @Override
+  public void restoreShapeUsage(List<ShapeUsage> usages) {}
 
   @Override
   public TrafficTotals getTraffic() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.driver.ShardStatus.Replication;
 import io.twoshape.core.driver.WorkOrder;
@@ -66,6 +67,7 @@ final class ScriptedStore {
   Duration requestDelay = Duration.ZERO;
   Duration quietTime = Duration.ofDays(1);
   List<String> translatorConflicts = List.of();
+  List<ShapeUsage> shapeUsage = List.of();
 
   ScriptedStore(SimWorld world, ClusterMap map) {
     this.map = map;

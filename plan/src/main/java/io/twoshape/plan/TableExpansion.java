@@ -137,7 +137,9 @@ final class TableExpansion {
                     + names
                     + " of the rolled-back plan "
                     + previous.planName()
-                    + "; keep those columns, with their types and inputs, or run 'migrate discard' first");
+                    + "; keep those columns, with their types and inputs, or run 'migrate discard --table "
+                    + table.name()
+                    + "' first");
       }
       previous.target().columns().stream()
           .filter(column -> names.contains(column.name()))

@@ -32,8 +32,16 @@ public final class ClusterCommand {
       name = "stop",
       description = "Stop the cluster's nodes on this machine. Their data stays.")
   void stopCluster() {
-    LocalCluster.attach(directory.getPath()).stop();
-    System.out.println("Stopped the cluster in " + directory.getPath() + ".");
+    LocalCluster cluster = LocalCluster.attach(directory.getPath());
+    ClusterConfig config = cluster.getDirectory().getConfig();
+    long runningCount =
+        config.nodes().stream().filter(node -> cluster.isRunning(node.id())).count();
+    cluster.stop();
+    System.out.println(
+        config.local()
+            ? "Stopped the cluster in " + directory.getPath() + "."
+            : "Stopped %d of the cluster's %d nodes. Nodes on other machines are not affected."
+                .formatted(runningCount, config.nodes().size()));
   }
 
   @Command(

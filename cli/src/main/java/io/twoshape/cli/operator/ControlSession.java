@@ -9,15 +9,15 @@ import io.twoshape.orchestrator.api.GatedStep;
 import io.twoshape.server.Deadline;
 import io.twoshape.server.launcher.LocalCluster;
 import io.twoshape.server.operator.OperatorClient;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a command to the control leader, and turns its result into output and an exit status. */
 final class ControlSession {
-  private static final Duration NO_TIMEOUT = Duration.ofDays(36_500);
+
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(20);
 
   private final OperatorClient client;
@@ -41,30 +41,12 @@ final class ControlSession {
    * failure.
    */
   void runCommand(Command command, long expectedEpoch, @Nullable Duration timeout) {
-    CommandRequest request = OperatorClient.createRequest(command, expectedEpoch);
+    Duration age = Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime());
     CommandResult result =
         client.submitCommand(
-            request,
-            Objects.requireNonNullElse(timeout, NO_TIMEOUT),
+            OperatorClient.createRequest(command, expectedEpoch, age, timeout),
             new WaitReporter()::reportWait);
-    if (result instanceof CommandResult.Waiting waiting) {
-      result = cancelRequest(request, waiting.blocker());
-    }
     System.out.println(requireAccepted(result, CommandResult.Done.class).message());
-  }
-
-  /** Returns the final result of {@code request}, which may finish before the cancellation. */
-  private CommandResult cancelRequest(CommandRequest request, String blocker) {
-    CommandRequest cancel =
-        OperatorClient.createRequest(new Command.Cancel(), CommandRequest.ANY_EPOCH);
-    // A cancellation waits for a running site switch, so only its own result has the final phase.
-    if (client.submitCommand(cancel, NO_TIMEOUT, _ -> {}) instanceof CommandResult.Done done) {
-      return new CommandResult.Refused(
-          "timed out in phase %s with primary site %s, and cancelled the remaining steps: %s"
-              .formatted(done.epoch().phase(), done.epoch().primarySite(), blocker),
-          false);
-    }
-    return client.submitCommand(request, NO_TIMEOUT, _ -> {});
   }
 
   List<GatedStep> planSteps(Command.Goal goal) {

@@ -1,7 +1,9 @@
 package io.twoshape.cli.operator;
 
+import io.twoshape.cli.CommandException;
 import io.twoshape.cli.DirectoryOption;
 import io.twoshape.cli.Terminal;
+import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.Command.Advance;
 import io.twoshape.orchestrator.api.Command.Cancel;
@@ -38,7 +40,7 @@ import picocli.CommandLine.Parameters;
     synopsisSubcommandLabel = "COMMAND",
     addMethodSubcommands = false, // TwoshapeCommand adds only the one that runs.
     footer =
-        "%nThe control leader runs each step, so closing the command stops nothing; use 'migrate cancel'.")
+        "%nClosing a command stops only contract, discard and detach. 'migrate cancel' stops any step.")
 public final class MigrateCommand {
   private static final String CLEAR_SCREEN = "\033[H\033[2J";
 
@@ -116,11 +118,21 @@ public final class MigrateCommand {
   void printAppServers(
       @Option(names = "--shape", paramLabel = "NAME", description = "List this shape only.")
           @Nullable String shape) {
-    System.out.print(
-        StatusText.formatAppServers(
-            openSession().getClient().getStatus().appServers().stream()
-                .filter(usage -> shape == null || usage.shape().equals(shape))
-                .toList()));
+    OperatorClient client = openSession().getClient();
+    Status status = client.getStatus();
+    List<ShapeUsage> usages =
+        status.appServers().stream()
+            .filter(usage -> shape == null || usage.shape().equals(shape))
+            .toList();
+    // An empty list for a misspelled name would report a shape in use as unused.
+    if (shape != null
+        && usages.isEmpty()
+        && (status.migration() == null || !status.migration().sourceShape().equals(shape))
+        && client.getEpoch().tables().stream()
+            .noneMatch(table -> table.readableShapes().contains(shape))) {
+      throw CommandException.forBadInput("no table has a shape " + shape + "; see 'table list'");
+    }
+    System.out.print(StatusText.formatAppServers(usages));
   }
 
   @Command(name = "history", description = "Show who did what, and when.")
@@ -130,7 +142,10 @@ public final class MigrateCommand {
         json ? Json.formatIndented(history) + "\n" : StatusText.formatHistory(history));
   }
 
-  @Command(name = "pause", description = "Stop backfill, verification, purge and new site copies.")
+  @Command(
+      name = "pause",
+      description =
+          "Stop backfill, verification, purge, new site copies and the command that is waiting at a gate.")
   void pauseWork() {
     openSession().runCommand(new Pause());
   }
@@ -155,8 +170,14 @@ public final class MigrateCommand {
   @Command(
       name = "cancel",
       description = "Drop the command that is waiting at a gate. Steps already taken stay.")
-  void cancelGoal() {
-    openSession().runCommand(new Cancel());
+  void cancelGoal(
+      @Option(
+              names = "--request",
+              paramLabel = "ID",
+              description =
+                  "Cancel only this request, which a command of unknown outcome has printed.")
+          @Nullable String requestId) {
+    openSession().runCommand(new Cancel(requestId));
   }
 
   @Command(
@@ -175,8 +196,16 @@ public final class MigrateCommand {
   }
 
   @Command(name = "discard", description = "After a rollback to baseline, delete the new shape.")
-  void discardShape(@Mixin ForceOptions force, @Mixin StepOptions step) {
-    runGoal(new Discard(force.force), step, force.isConfirmed());
+  void discardShape(
+      @Option(
+              names = "--table",
+              paramLabel = "NAME",
+              description =
+                  "The table (default: the one whose rolled-back migration started last).")
+          @Nullable String table,
+      @Mixin ForceOptions force,
+      @Mixin StepOptions step) {
+    runGoal(new Discard(force.force, table), step, force.isConfirmed());
   }
 
   private ControlSession openSession() {

@@ -8,6 +8,7 @@ import io.twoshape.orchestrator.api.Command.AddNode;
 import io.twoshape.orchestrator.api.Command.DrainNode;
 import io.twoshape.orchestrator.api.Command.RemoveNode;
 import io.twoshape.orchestrator.api.Command.UndoDrain;
+import io.twoshape.server.ClusterException;
 import io.twoshape.server.config.ClusterConfig;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.NodeEntry;
@@ -15,6 +16,7 @@ import io.twoshape.server.disk.DataDirectory;
 import io.twoshape.server.launcher.LocalCluster;
 import io.twoshape.server.launcher.NodeProcesses;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -178,11 +180,25 @@ public final class NodeCommand {
 
   private void startInBackground(List<Integer> nodeIds) {
     LocalCluster cluster = LocalCluster.attach(directory.getPath());
-    nodeIds.forEach(cluster::startNode);
+    List<Integer> stoppedIds = nodeIds.stream().filter(id -> !cluster.isRunning(id)).toList();
+    stoppedIds.forEach(cluster::startNode);
+    List<String> failures = new ArrayList<>();
     for (int nodeId : nodeIds) {
-      cluster.awaitListening(nodeId);
-      NodeEntry node = cluster.getDirectory().getConfig().getNode(nodeId);
-      System.out.printf("Node %d runs as process %d at %s.%n", nodeId, node.pid(), node.httpUrl());
+      try {
+        cluster.awaitListening(nodeId);
+        NodeEntry node = cluster.getDirectory().getConfig().getNode(nodeId);
+        System.out.printf(
+            "Node %d runs as process %d at %s.%n", nodeId, node.pid(), node.httpUrl());
+      } catch (ClusterException e) {
+        // A node that is only slow must not come up after its failure has been reported.
+        if (stoppedIds.contains(nodeId)) {
+          cluster.killNode(nodeId);
+        }
+        failures.add(String.valueOf(e.getMessage()));
+      }
+    }
+    if (!failures.isEmpty()) {
+      throw CommandException.forFailure(String.join("\n", failures));
     }
   }
 }

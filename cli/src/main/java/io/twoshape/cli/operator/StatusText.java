@@ -32,7 +32,9 @@ final class StatusText {
     summary.addRow("Phase", status.phase() + (status.sealed() ? ", switching sites" : ""));
     if (status.phase() == Phase.BASELINE && status.migration() != null) {
       summary.addRow(
-          "Rolled back", "'migrate start' tries again; 'migrate discard' deletes the new shape");
+          "Rolled back",
+          "'migrate start' tries again; 'migrate discard --table %s' deletes the new shape"
+              .formatted(status.migration().table()));
     }
     summary.addRow("Epoch", status.epoch() + (status.active() ? ", active" : ", pending"));
     summary.addRow("Primary site", status.primarySite());
@@ -50,7 +52,10 @@ final class StatusText {
                 status.nodes().stream().filter(Status.NodeHealth::live).count(),
                 status.nodes().size()));
     addWork(summary, status.work());
-    addShapeUsage(summary, status.appServers());
+    Status.MigrationInfo migration = status.migration();
+    if (migration != null) {
+      addShapeUsage(summary, status.appServers().stream().filter(migration::coversUsage).toList());
+    }
     if (!status.goal().isEmpty()) {
       summary.addRow("Running", status.goal());
     }

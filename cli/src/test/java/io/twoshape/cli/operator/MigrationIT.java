@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twoshape.cli.Installation;
+import io.twoshape.cli.support.CommandRun;
 import io.twoshape.cli.support.HttpCaller;
 import io.twoshape.cli.support.TestCluster;
 import io.twoshape.core.cluster.NodeInfo;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -166,6 +168,49 @@ class MigrationIT {
   }
 
   @Test
+  void concurrentKilledAndDisconnectedCommandsTakeNoUnreportedStep() throws Exception {
+    cluster.runCommand(0, START);
+    cluster.runCommand(0, "migrate advance --to read-flip");
+    List<Integer> exitStatuses = new ArrayList<>();
+    for (Process rollback :
+        List.of(startCommand("migrate rollback"), startCommand("migrate rollback"))) {
+      exitStatuses.add(rollback.waitFor());
+    }
+    assertThat(exitStatuses).containsExactlyInAnyOrder(0, 1);
+    assertThat(cluster.getStatus().phase()).isEqualTo(Phase.BACKFILL);
+
+    cluster.getStoreIds(Site.B).forEach(cluster.nodes()::freezeNode);
+    Process cutover = startCommand("migrate advance --to site-cutover --timeout 15s");
+    cluster.waitUntil(status -> !status.goal().isEmpty());
+    List<Integer> controlIds =
+        cluster
+            .getDirectory()
+            .getConfig()
+            .createInitialMap()
+            .getNodeIds(NodeInfo.Role.CONTROL, Site.A);
+    controlIds.forEach(cluster.nodes()::killNode);
+    cluster.getStoreIds(Site.B).forEach(cluster.nodes()::resumeNode);
+    assertThat(cutover.errorReader(StandardCharsets.UTF_8).readAllAsString())
+        .contains("unknown outcome", "migrate cancel --request");
+    assertThat(cutover.waitFor()).isEqualTo(1);
+    controlIds.forEach(cluster.nodes()::startNode);
+    cluster.waitUntil(status -> status.goal().isEmpty());
+    assertThat(cluster.getStatus().primarySite()).isEqualTo(Site.A);
+
+    HttpCaller app = cluster.createAppCaller(Site.A);
+    app.sendGet(HttpCaller.ROWS_PATH + "/polled?shape=v1").assertError(404, "NOT_FOUND");
+    Process contract = startCommand("migrate advance --to contract --yes");
+    cluster.waitUntil(
+        status -> {
+          app.sendGet(HttpCaller.ROWS_PATH + "/polled?shape=v1");
+          return status.blocker().contains("it was used by http:127.0.0.1");
+        });
+    contract.destroyForcibly().waitFor();
+    cluster.waitUntil(status -> status.goal().isEmpty() && status.blocker().isEmpty());
+    assertThat(cluster.getStatus().phase()).isEqualTo(Phase.SITE_CUTOVER);
+  }
+
+  @Test
   void confirmationsNameOnlyTheShapeThatIsDeleted() throws IOException {
     Path examples = Installation.resolvePath("examples");
     cluster.runCommand(0, "table create " + examples.resolve("customers.yaml"));
@@ -195,6 +240,10 @@ class MigrationIT {
     cluster.waitUntil(status -> status.migration().finished());
     assertThat(cluster.runCommand(1, "migrate discard").errors())
         .contains("discard shape v2 of table shipments", "--yes");
+  }
+
+  private Process startCommand(String arguments) throws IOException {
+    return new ProcessBuilder(CommandRun.createCommandLine(directory, arguments)).start();
   }
 
   private void checkPhase(Phase phase) {

@@ -8,4 +8,25 @@ public record ShapeUsage(
     long idleMillis,
     long readCount,
     long writeCount,
-    long refusedCount) {}
+    long refusedCount) {
+  /**
+   * The number of (app server, shape) pairs that are kept; the least recently updated are dropped.
+   */
+  public static final int ENTRY_COUNT_MAX = 10_000;
+
+  /** Identifies an entry. */
+  public record Key(String clientName, String table, String shape) {}
+
+  public Key createKey() {
+    return new Key(clientName, table, shape);
+  }
+
+  public long countRequests() {
+    return readCount + writeCount + refusedCount;
+  }
+
+  public ShapeUsage addIdleTime(long elapsedMillis) {
+    return new ShapeUsage(
+        clientName, table, shape, idleMillis + elapsedMillis, readCount, writeCount, refusedCount);
+  }
+}

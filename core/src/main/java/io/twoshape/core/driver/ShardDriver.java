@@ -56,8 +56,13 @@ public interface ShardDriver {
    */
   Duration getQuietTime(String table, String shape);
 
-  /** Returns when each app server last used each shape of a table with a migration. */
+  /** Returns when each app server last used each shape. Its counts never fall within a term. */
   List<ShapeUsage> getShapeUsage();
+
+  /**
+   * Adds the usage that earlier terms observed. Call it once, directly after {@link #startTerm}.
+   */
+  void restoreShapeUsage(List<ShapeUsage> usages);
 
   /** Returns the sum over all nodes. It drops when a node restarts. */
   TrafficTotals getTraffic();

@@ -18,5 +18,9 @@ public record WorkOrder(
     long verificationId,
     boolean paused,
     double rowsPerSecondMax) {
-  public static final WorkOrder NONE = new WorkOrder(0, 0, 0, 0, false, 0);
+  /**
+   * The order of a node that has received none. It is paused, because the operator's limits are
+   * unknown.
+   */
+  public static final WorkOrder NONE = new WorkOrder(0, 0, 0, 0, true, 0);
 }

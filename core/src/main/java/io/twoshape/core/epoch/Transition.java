@@ -2,6 +2,7 @@ package io.twoshape.core.epoch;
 
 import io.twoshape.core.schema.Table;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A step from one epoch to the next. {@code movesSite} says whether the migration's plan changes
@@ -33,8 +34,12 @@ public sealed interface Transition {
   /** Decides a seal for the source site. */
   record Abort() implements Transition {}
 
-  /** Starts the purge of the most recent target shape that a rollback has retained. */
-  record Discard() implements Transition {}
+  /**
+   * Starts the purge of a target shape that a rollback has retained.
+   *
+   * @param table null for the table whose migration started last
+   */
+  record Discard(@Nullable String table) implements Transition {}
 
   /** Drops the migration whose purge is complete. */
   record FinishPurge() implements Transition {}

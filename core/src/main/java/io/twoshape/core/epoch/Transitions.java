@@ -61,8 +61,8 @@ public final class Transitions {
       return current.handOver();
     } else if (transition instanceof Transition.Abort) {
       return replaceTables(current, current.tables());
-    } else if (transition instanceof Transition.Discard) {
-      return discardRetainedShape(current);
+    } else if (transition instanceof Transition.Discard discard) {
+      return discardRetainedShape(current, discard.table());
     } else if (transition instanceof Transition.FinishPurge) {
       requireState(current, isPurging(current), "no purge is running");
       return replaceTables(current, current.tables().stream().map(Table::finishMigration).toList());
@@ -151,18 +151,21 @@ public final class Transitions {
     return createSuccessor(current, phase, replicating, substituteTable(current, table));
   }
 
-  private static Epoch discardRetainedShape(Epoch current) {
+  private static Epoch discardRetainedShape(Epoch current, @Nullable String tableName) {
     requireIdle(current);
     Table retained =
         current.tables().stream()
             .filter(Table::hasTwoReadableShapes)
+            .filter(table -> tableName == null || table.name().equals(tableName))
             .max(
                 Comparator.comparingLong(
                     table -> Objects.requireNonNull(table.migration()).attempt()))
             .orElseThrow(
                 () ->
                     new IllegalTransitionException(
-                        current, "no rolled-back migration has left a shape to discard"));
+                        current,
+                        "no rolled-back migration has left a shape to discard"
+                            + (tableName == null ? "" : " in table " + tableName)));
     Table discarded = retained.withStage(Stage.DISCARDED, current.number() + 1);
     return replaceTables(current, substituteTable(current, discarded));
   }

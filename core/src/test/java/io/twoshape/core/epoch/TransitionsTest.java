@@ -105,7 +105,7 @@ class TransitionsTest {
         new Transition.Rollback(true, false),
         new Transition.HandOver(),
         new Transition.Abort(),
-        new Transition.Discard(),
+        new Transition.Discard(null),
         new Transition.FinishPurge(),
         new Transition.Detach());
   }

@@ -24,9 +24,13 @@ public sealed interface Command {
       case Rollback rollback -> "migrate rollback" + formatOptions(rollback);
       case Verify _ -> "migrate verify";
       case Detach _ -> "migrate detach";
-      case Discard discard -> "migrate discard" + (discard.force() ? " --force" : "");
+      case Discard discard ->
+          "migrate discard"
+              + (discard.table() == null ? "" : " --table " + discard.table())
+              + (discard.force() ? " --force" : "");
       case CreateTables create -> "table create " + create.fileName();
-      case Cancel _ -> "migrate cancel";
+      case Cancel cancel ->
+          "migrate cancel" + (cancel.requestId() == null ? "" : " --request " + cancel.requestId());
       case Pause _ -> "migrate pause";
       case Resume _ -> "migrate resume";
       case Throttle throttle -> "migrate throttle " + throttle.rowsPerSecondMax();
@@ -108,19 +112,36 @@ public sealed interface Command {
   @Tag(5)
   record Detach() implements Goal {}
 
-  /** Deletes the target shape of a migration that was rolled back to baseline. */
+  /**
+   * Deletes the target shape of a migration that was rolled back to baseline.
+   *
+   * @param table null for the table whose migration started last
+   */
   @Tag(6)
-  record Discard(boolean force) implements Goal {}
+  record Discard(boolean force, @Since(2) @Nullable String table) implements Goal {
+    public Discard(boolean force) {
+      this(force, null);
+    }
+  }
 
   /** Adds the tables of a schema file. The control log assigns their ids. */
   @Tag(7)
   record CreateTables(String fileName, String schemaText) implements Goal {}
 
-  /** Drops the current goal. Steps that it has taken stay. */
+  /**
+   * Drops a goal. Steps that it has taken stay.
+   *
+   * @param requestId the request to cancel, even if it has not arrived yet; null for whichever is
+   *     in progress
+   */
   @Tag(8)
-  record Cancel() implements Command {}
+  record Cancel(@Nullable String requestId) implements Command {
+    public Cancel() {
+      this(null);
+    }
+  }
 
-  /** Stops backfill, verification, purge and new site copies. */
+  /** Stops backfill, verification, purge, new site copies and the goal in progress. */
   @Tag(9)
   record Pause() implements Command {}
 

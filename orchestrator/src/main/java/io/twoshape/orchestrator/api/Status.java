@@ -60,6 +60,11 @@ public record Status(
       @Nullable Site targetSite,
       List<String> contractDeletes,
       boolean finished) {
+    public boolean coversUsage(ShapeUsage usage) {
+      return usage.table().equals(table)
+          && (usage.shape().equals(sourceShape) || usage.shape().equals(targetShape));
+    }
+
     public boolean changesShape() {
       return !sourceShape.equals(targetShape);
     }

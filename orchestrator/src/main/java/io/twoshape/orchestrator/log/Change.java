@@ -2,6 +2,7 @@ package io.twoshape.orchestrator.log;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.codec.Tag;
+import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.schema.Table;
 import io.twoshape.orchestrator.api.CommandResult;
@@ -20,6 +21,7 @@ public sealed interface Change
         Change.SwitchCounts,
         Change.Receipt,
         Change.Event,
+        Change.Usage,
         Topology,
         WorkState {
   /**
@@ -64,4 +66,8 @@ public sealed interface Change
   /** An addition to the history. */
   @Tag(7)
   record Event(HistoryEntry entry) implements Change {}
+
+  /** One app server's use of one shape, as of the wall-clock time {@code timeMillis}. */
+  @Tag(10)
+  record Usage(ShapeUsage usage, long timeMillis) implements Change {}
 }

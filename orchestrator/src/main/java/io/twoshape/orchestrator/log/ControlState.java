@@ -1,6 +1,7 @@
 package io.twoshape.orchestrator.log;
 
 import io.twoshape.core.cluster.ClusterMap;
+import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.orchestrator.api.HistoryEntry;
 import io.twoshape.orchestrator.api.Status;
@@ -19,6 +20,7 @@ public final class ControlState {
 
   private final LinkedHashMap<String, Change.Receipt> receipts = new LinkedHashMap<>();
   private final Deque<HistoryEntry> history = new ArrayDeque<>();
+  private final LinkedHashMap<ShapeUsage.Key, Change.Usage> usages = new LinkedHashMap<>();
   private Change.EpochChange epoch = new Change.EpochChange(Epoch.INITIAL, false);
   private Change.Pacing pacing = new Change.Pacing(false, 0);
   private Status.Switches switches = new Status.Switches(0, 0, 0);
@@ -71,8 +73,30 @@ public final class ControlState {
     return receipts.get(requestId);
   }
 
+  public Change.@Nullable Usage findUsage(ShapeUsage.Key key) {
+    return usages.get(key);
+  }
+
+  public List<Change.Usage> getUsages() {
+    return List.copyOf(usages.values());
+  }
+
   public List<HistoryEntry> getHistory() {
     return List.copyOf(history);
+  }
+
+  /**
+   * Returns the wall-clock time at which the current phase began, or 0 if it predates the history.
+   */
+  public long findPhaseStartMillis() {
+    long startMillis = 0;
+    for (HistoryEntry entry : history.reversed()) {
+      if (entry.epoch().phase() != getEpoch().phase()) {
+        return startMillis;
+      }
+      startMillis = entry.timeMillis();
+    }
+    return 0;
   }
 
   void applyChange(Change change) {
@@ -88,6 +112,12 @@ public final class ControlState {
         receipts.put(receipt.requestId(), receipt);
         if (receipts.size() > RECEIPT_COUNT_MAX) {
           receipts.pollFirstEntry();
+        }
+      }
+      case Change.Usage value -> {
+        usages.putLast(value.usage().createKey(), value);
+        if (usages.size() > ShapeUsage.ENTRY_COUNT_MAX) {
+          usages.pollFirstEntry();
         }
       }
       case Change.Event event -> {
@@ -114,6 +144,7 @@ public final class ControlState {
       changes.add(scope);
     }
     changes.addAll(receipts.values());
+    changes.addAll(usages.values());
     history.forEach(entry -> changes.add(new Change.Event(entry)));
     return changes;
   }

@@ -1,5 +1,6 @@
 package io.twoshape.orchestrator.log;
 
+import io.twoshape.core.codec.Since;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandResult;
 import java.util.List;
@@ -10,6 +11,8 @@ import java.util.List;
  * @param command an advance or a rollback names its target phase
  * @param stepTaken whether at least one of its epochs has committed
  * @param heldByLag whether replication lag has held its cutover back
+ * @param paused whether {@code migrate pause} has stopped it
+ * @param deadlineMillis the wall-clock time from which it takes no step; or {@link #NO_DEADLINE}
  */
 public record Goal(
     String requestId,
@@ -17,17 +20,33 @@ public record Goal(
     Command.Goal command,
     boolean stepTaken,
     boolean heldByLag,
-    int abortCount) {
+    int abortCount,
+    @Since(2) boolean paused,
+    @Since(2) long deadlineMillis) {
+  public static final long NO_DEADLINE = 0;
+
   public Goal markStepTaken() {
-    return new Goal(requestId, operator, command, true, heldByLag, abortCount);
+    return new Goal(
+        requestId, operator, command, true, heldByLag, abortCount, paused, deadlineMillis);
   }
 
   public Goal markHeldByLag() {
-    return new Goal(requestId, operator, command, stepTaken, true, abortCount);
+    return new Goal(
+        requestId, operator, command, stepTaken, true, abortCount, paused, deadlineMillis);
   }
 
   public Goal countAbort() {
-    return new Goal(requestId, operator, command, stepTaken, heldByLag, abortCount + 1);
+    return new Goal(
+        requestId, operator, command, stepTaken, heldByLag, abortCount + 1, paused, deadlineMillis);
+  }
+
+  public Goal withPaused(boolean newPaused) {
+    return new Goal(
+        requestId, operator, command, stepTaken, heldByLag, abortCount, newPaused, deadlineMillis);
+  }
+
+  public boolean isExpired(long nowMillis) {
+    return deadlineMillis != NO_DEADLINE && nowMillis - deadlineMillis >= 0;
   }
 
   /** Returns the changes that end this goal with {@code result}. */

@@ -5,6 +5,7 @@ import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.plan.input.YamlNode;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -17,6 +18,10 @@ public final class TopologyFile {
   private static final int NODE_COUNT_MAX = 10_000;
   private static final Pattern HOST_RANGE =
       Pattern.compile("([^{]*)\\{(\\d{1,4})\\.\\.(\\d{1,4})}(.*)");
+
+  // Production has periodic jobs, which the short quiet period of a local cluster would miss.
+  private static final NodeSettings DEFAULT_SETTINGS =
+      NodeSettings.DEFAULT.withSetting("quiet_period_ms", Duration.ofHours(1).toMillis());
 
   private final List<NodeInfo> nodes = new ArrayList<>();
   private final int firstPort;
@@ -53,13 +58,17 @@ public final class TopologyFile {
         replicationFactor,
         reader.nodes,
         schemaFile,
-        root.find("settings").map(TopologyFile::readSettings).orElse(NodeSettings.DEFAULT),
+        root.find("settings")
+            .map(mapping -> readSettings(mapping, DEFAULT_SETTINGS))
+            .orElse(DEFAULT_SETTINGS),
         root.getBoolean("tls_on_loopback", false));
   }
 
-  /** Reads a mapping of setting names to values. Settings that it omits keep their defaults. */
-  public static NodeSettings readSettings(YamlNode mapping) {
-    NodeSettings settings = NodeSettings.DEFAULT;
+  /**
+   * Reads a mapping of setting names to values. Settings that it omits keep their {@code defaults}.
+   */
+  public static NodeSettings readSettings(YamlNode mapping, NodeSettings defaults) {
+    NodeSettings settings = defaults;
     for (String name : mapping.getKeys()) {
       YamlNode value = mapping.get(name);
       try {

@@ -23,6 +23,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -51,12 +52,24 @@ public final class OperatorClient {
     http = new NodeHttpClient(directory);
   }
 
-  /** Returns a request with a new id, in the name of {@code TWOSHAPE_OPERATOR} or else the user. */
-  public static CommandRequest createRequest(Command command, long expectedEpoch) {
+  /**
+   * Returns a request with a new id, in the name of {@code TWOSHAPE_OPERATOR} or else the user.
+   *
+   * @param age the time since the operator issued the command
+   * @param timeout null for none
+   */
+  public static CommandRequest createRequest(
+      Command command, long expectedEpoch, Duration age, @Nullable Duration timeout) {
     String operator =
         Objects.requireNonNullElse(
             System.getenv("TWOSHAPE_OPERATOR"), System.getProperty("user.name"));
-    return new CommandRequest(UUID.randomUUID().toString(), operator, expectedEpoch, command);
+    return new CommandRequest(
+        UUID.randomUUID().toString(),
+        operator,
+        expectedEpoch,
+        command,
+        age.toMillis(),
+        timeout == null ? CommandRequest.NO_TIMEOUT : Math.max(1, timeout.toMillis()));
   }
 
   /** Builds the JSON readers that the first call would otherwise wait for. */
@@ -90,33 +103,89 @@ public final class OperatorClient {
   /** Runs {@code command} to its end; throws ClusterException if it is refused or times out. */
   public CommandResult.Done execute(
       Command command, Duration timeout, Consumer<CommandResult.Waiting> onProgress) {
-    return switch (submitCommand(
-        createRequest(command, CommandRequest.ANY_EPOCH), timeout, onProgress)) {
-      case CommandResult.Done done -> done;
-      case CommandResult.Refused refused -> throw new ClusterException(refused.reason());
-      case CommandResult.Waiting waiting ->
-          throw new ClusterException(
-              "timed out after " + timeout.toSeconds() + " s: " + waiting.blocker());
-      case CommandResult other -> throw new IllegalStateException("unexpected result " + other);
-    };
+    CommandResult result =
+        submitCommand(
+            createRequest(command, CommandRequest.ANY_EPOCH, Duration.ZERO, timeout), onProgress);
+    if (result instanceof CommandResult.Refused refused) {
+      throw new ClusterException(refused.reason());
+    }
+    return (CommandResult.Done) result;
   }
 
   /**
-   * Submits {@code request}, which takes effect once however often it is resent.
+   * Runs {@code request}, which takes effect once however often it is resent.
    *
-   * @return {@code Done}, {@code Refused}, or after {@code timeout} {@code Waiting}, in which case
-   *     the command keeps running
+   * @return {@code Done} or {@code Refused}, after which the command takes no step
+   * @throws ClusterException whose message says whether the command may still take effect
    */
   public CommandResult submitCommand(
-      CommandRequest request, Duration timeout, Consumer<CommandResult.Waiting> onProgress) {
-    Deadline deadline = Deadline.after(timeout);
+      CommandRequest request, Consumer<CommandResult.Waiting> onProgress) {
+    long startNanos = System.nanoTime();
+    try {
+      getLeaderId();
+    } catch (ClusterException e) {
+      throw new ClusterException(e.getMessage() + "; the command was not sent", e);
+    }
+    try {
+      return awaitResult(request, startNanos, onProgress);
+    } catch (ClusterException e) {
+      throw new ClusterException(describeUnknownOutcome(request, e), e);
+    }
+  }
+
+  private CommandResult awaitResult(
+      CommandRequest request, long startNanos, Consumer<CommandResult.Waiting> onProgress) {
+    CommandResult result = pollResult(request, startNanos, onProgress);
+    if (result instanceof CommandResult.Waiting && request.command() instanceof Command.Goal) {
+      // The leader enforces the timeout by its wall clock, which may have been set back.
+      CommandRequest cancellation =
+          createRequest(
+              new Command.Cancel(request.id()),
+              CommandRequest.ANY_EPOCH,
+              Duration.ZERO,
+              leaderTimeout);
+      pollResult(cancellation, System.nanoTime(), _ -> {});
+      result = pollResult(request, startNanos, onProgress);
+    }
+    if (result instanceof CommandResult.Waiting waiting) {
+      throw new ClusterException(
+          "it timed out, and could not be cancelled (" + waiting.blocker() + ")");
+    }
+    return result;
+  }
+
+  /** Returns {@code Waiting} only if the leader has not ended {@code request} at its timeout. */
+  private CommandResult pollResult(
+      CommandRequest request, long startNanos, Consumer<CommandResult.Waiting> onProgress) {
     while (true) {
-      CommandResult result = callLeader("POST", "/v1/commands", request, CommandResult.class);
-      if (!(result instanceof CommandResult.Waiting waiting) || deadline.hasExpired()) {
+      long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+      CommandResult result =
+          callLeader(
+              "POST", "/v1/commands", request.addElapsedTime(elapsedMillis), CommandResult.class);
+      if (!(result instanceof CommandResult.Waiting waiting)
+          || (request.timeoutMillis() != CommandRequest.NO_TIMEOUT
+              && elapsedMillis >= request.timeoutMillis())) {
         return result;
       }
       onProgress.accept(waiting);
     }
+  }
+
+  private static String describeUnknownOutcome(CommandRequest request, ClusterException cause) {
+    String remedy =
+        request.command() instanceof Command.Goal
+            ? "To cancel it, run 'twoshape migrate cancel --request %s'; 'twoshape migrate history' shows the steps that it took."
+                .formatted(request.id())
+            : "Check 'twoshape migrate history' once a control leader answers.";
+    return "unknown outcome of '%s': %s. It may have taken effect, or may still%s. %s"
+        .formatted(
+            request.command().formatCommandLine(),
+            cause.getMessage(),
+            request.command() instanceof Command.Goal
+                    && request.timeoutMillis() != CommandRequest.NO_TIMEOUT
+                ? " until its timeout"
+                : "",
+            remedy);
   }
 
   private <T> T callLeader(String method, String path, @Nullable Object body, Class<T> replyType) {

@@ -37,6 +37,16 @@ class TopologyFileTest {
     assertThat(topology.requiresTls()).isTrue();
   }
 
+  @Test
+  void quietPeriodDefaultsToAnHour() throws IOException {
+    assertThat(loadTopology(TEXT).settings().quietPeriodMs()).isEqualTo(3_600_000);
+    assertThat(loadTopology(TEXT.replaceAll("settings.*", "")).settings().quietPeriodMs())
+        .isEqualTo(3_600_000);
+    assertThat(
+            loadTopology(TEXT.replace("memory_mib", "quiet_period_ms")).settings().quietPeriodMs())
+        .isEqualTo(2048);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

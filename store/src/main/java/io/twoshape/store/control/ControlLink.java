@@ -49,7 +49,7 @@ public final class ControlLink {
     /** Returns the status of every local replica. */
     List<GroupStatus> getGroupStatuses();
 
-    /** Returns, in a stable order, who used the tables that have a migration. */
+    /** Returns, in a stable order, who used which shape. */
     List<ShapeUsage> getShapeUsage();
 
     TrafficTotals getTraffic();
@@ -170,7 +170,6 @@ public final class ControlLink {
     if (received != null && received.number() > epoch.number()) {
       epoch = received;
       node.onEpoch(received);
-      reports.observeEpoch(received);
       if (received.sealed()) {
         scheduleSealRetry(received.number(), SEAL_RETRY_DELAY_MIN);
       }

@@ -95,12 +95,14 @@ public sealed interface ControlMessage {
       long requestDelayMillis) {}
 
   /**
-   * Who uses the shapes of the tables with a migration.
+   * Who uses which shape.
    *
+   * @param incarnation identifies the node's process, whose counts start at 0
    * @param observedMillis for how long the node has been recording
    * @param latest the most recent user of each shape, which is all that gates need
    * @param sample a rotating subset of all users, so the size does not grow with the app server
    *     count
    */
-  record Usage(long observedMillis, List<ShapeUsage> latest, List<ShapeUsage> sample) {}
+  record Usage(
+      int incarnation, long observedMillis, List<ShapeUsage> latest, List<ShapeUsage> sample) {}
 }

@@ -6,7 +6,6 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.NodeDriver;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.driver.TrafficTotals;
-import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
 import io.twoshape.plan.Translators;
@@ -35,10 +34,6 @@ final class ReportBuilder {
     this.network = network;
     this.node = node;
     usageSampler = new UsageSampler(loop);
-  }
-
-  void observeEpoch(Epoch epoch) {
-    usageSampler.observeEpoch(epoch);
   }
 
   /** Makes the next report repeat every shard. */

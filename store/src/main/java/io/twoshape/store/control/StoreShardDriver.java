@@ -152,6 +152,11 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
   }
 
   @Override
+  public void restoreShapeUsage(List<ShapeUsage> usages) {
+    usages.forEach(getTerm().usage()::restoreUser);
+  }
+
+  @Override
   public TrafficTotals getTraffic() {
     return storeNodes.stream()
         .flatMap(node -> getReports().findHeartbeat(node.id()).stream())

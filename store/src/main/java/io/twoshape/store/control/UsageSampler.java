@@ -1,9 +1,7 @@
 package io.twoshape.store.control;
 
 import io.twoshape.core.driver.ShapeUsage;
-import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.runtime.EventLoop;
-import io.twoshape.core.schema.Table;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,26 +16,15 @@ final class UsageSampler {
   private static final int NODE_SAMPLE_SIZE_MIN = 2;
 
   private final EventLoop loop;
-  private List<String> migratingTables = List.of();
-  private long observedSinceNanos;
+  private final long observedSinceNanos;
+  private final int incarnation;
   private int cursor;
 
   UsageSampler(EventLoop loop) {
     this.loop = loop;
     observedSinceNanos = loop.nanoTime();
-    cursor = loop.getRandom().nextInt(1 << 20);
-  }
-
-  void observeEpoch(Epoch epoch) {
-    List<String> tables =
-        epoch.tables().stream()
-            .filter(table -> table.migration() != null)
-            .map(Table::name)
-            .toList();
-    if (!migratingTables.containsAll(tables)) {
-      observedSinceNanos = loop.nanoTime();
-    }
-    migratingTables = tables;
+    incarnation = loop.getRandom().nextInt(1 << 20);
+    cursor = incarnation;
   }
 
   ControlMessage.Usage sampleUsage(List<ShapeUsage> usages, int nodeCount) {
@@ -56,6 +43,7 @@ final class UsageSampler {
       sample.add(usages.get(cursor));
     }
     long observedMillis = TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - observedSinceNanos);
-    return new ControlMessage.Usage(observedMillis, List.copyOf(latest.values()), sample);
+    return new ControlMessage.Usage(
+        incarnation, observedMillis, List.copyOf(latest.values()), sample);
   }
 }

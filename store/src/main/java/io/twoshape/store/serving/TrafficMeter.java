@@ -4,7 +4,6 @@ import io.twoshape.core.driver.LatencyCounts;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.driver.TrafficTotals;
 import io.twoshape.core.row.ErrorCode;
-import io.twoshape.core.schema.Table;
 import io.twoshape.rpc.message.Result;
 import io.twoshape.store.shard.NodeContext;
 import java.util.ArrayList;
@@ -91,10 +90,7 @@ public final class TrafficMeter {
   public List<ShapeUsage> getShapeUsage() {
     List<ShapeUsage> usages = new ArrayList<>();
     shapes.forEach(
-        (key, shape) -> {
-          Table table = node.control().getEpoch().findTable(key.table);
-          if (table != null
-              && (table.migration() != null || table.retiredShapes().contains(key.shape))) {
+        (key, shape) ->
             shape.byClient.forEach(
                 (name, counts) ->
                     usages.add(
@@ -106,9 +102,7 @@ public final class TrafficMeter {
                                 node.computeElapsedNanos(counts.lastSeenNanos)),
                             counts.readCount,
                             counts.writeCount,
-                            counts.refusedCount)));
-          }
-        });
+                            counts.refusedCount))));
     return usages;
   }
 

@@ -4,6 +4,7 @@ import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.plan.input.InvalidInputException;
 import io.twoshape.plan.input.TextFiles;
 import io.twoshape.plan.input.YamlNode;
+import io.twoshape.server.config.NodeSettings;
 import io.twoshape.server.config.TopologyFile;
 import io.twoshape.testkit.data.ShipmentGenerator;
 import io.twoshape.testkit.scenario.LoadProfile.KeyDistribution;
@@ -103,7 +104,7 @@ public final class ScenarioFile {
         node.getInt("nodes_per_site", replicationFactor, replicationFactor, 200),
         node.getInt("control_nodes_per_site", 3, 1, 5),
         replicationFactor,
-        TopologyFile.readSettings(getSection(node, "settings")));
+        TopologyFile.readSettings(getSection(node, "settings"), NodeSettings.DEFAULT));
   }
 
   private static Scenario.Rows parseRows(YamlNode node, Path scenarioFile) {
