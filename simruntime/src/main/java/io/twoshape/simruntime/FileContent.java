@@ -11,6 +11,7 @@ final class FileContent {
   private final List<Change> unsyncedChanges = new ArrayList<>();
   private final Buffer durable;
   private Buffer visible;
+  private long unreadablePosition = -1;
 
   /** A write of {@code bytes} at {@code position}, or without bytes a truncation to it. */
   private record Change(int position, byte @Nullable [] bytes) {}
@@ -66,7 +67,19 @@ final class FileContent {
     addChange(new Change(Math.toIntExact(size), null));
   }
 
+  void makeUnreadable(long position) {
+    unreadablePosition = position;
+  }
+
+  boolean isReadable(long position, int length) {
+    return unreadablePosition < position || unreadablePosition >= position + length;
+  }
+
   private void addChange(Change change) {
+    byte[] bytes = change.bytes();
+    if (!isReadable(change.position(), bytes == null ? Integer.MAX_VALUE : bytes.length)) {
+      unreadablePosition = -1;
+    }
     visible.apply(change);
     unsyncedChanges.add(change);
   }
@@ -76,7 +89,13 @@ final class FileContent {
     unsyncedChanges.clear();
   }
 
-  /** Keeps, drops or tears each unsynced change. */
+  /** Models a failed fsync on Linux: the unsynced writes stay readable, and no sync stores them. */
+  void failSync() {
+    unsyncedChanges.removeIf(change -> change.bytes() != null);
+    sync();
+  }
+
+  /** Keeps, drops or tears each unsynced change, and empties the page cache. */
   void losePower(RandomGenerator random) {
     for (Change change : unsyncedChanges) {
       switch (random.nextInt(3)) {

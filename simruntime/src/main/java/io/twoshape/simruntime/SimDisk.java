@@ -3,6 +3,7 @@ package io.twoshape.simruntime;
 import io.twoshape.core.runtime.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.ClosedChannelException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,20 +13,32 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** An in-memory directory. A crash keeps unsynced data; {@link #losePower} may not. */
 public final class SimDisk implements Disk {
   private final SplittableRandom random;
   private final Map<String, FileContent> files = new TreeMap<>();
   private final Map<String, FileContent> durableFiles = new TreeMap<>();
-  private final List<Consumer<Map<String, FileContent>>> unsyncedDirectoryChanges =
-      new ArrayList<>();
+  private final List<DirectoryChange> unsyncedDirectoryChanges = new ArrayList<>();
+  private final Disk root = getDirectory("");
   private int operationsUntilFailure = -1;
   private boolean nextSyncFails;
+  private boolean failedSyncKeepsCache;
   private boolean full;
+
+  private record DirectoryChange(String directoryName, Consumer<Map<String, FileContent>> action) {}
 
   SimDisk(SplittableRandom random) {
     this.random = random;
+  }
+
+  /**
+   * Returns a view of the same files, whose {@link Disk#syncDirectory} covers only the changes made
+   * through views named {@code directoryName}.
+   */
+  public Disk getDirectory(String directoryName) {
+    return new Directory(directoryName);
   }
 
   /**
@@ -34,7 +47,7 @@ public final class SimDisk implements Disk {
    */
   public void losePower() {
     unsyncedDirectoryChanges.removeIf(change -> random.nextBoolean());
-    applyDirectoryChanges();
+    applyDirectoryChanges(change -> true);
     files.clear();
     files.putAll(durableFiles);
     files.values().forEach(content -> content.losePower(random));
@@ -44,11 +57,22 @@ public final class SimDisk implements Disk {
   /** Returns a durable copy of the current files, on which a node can restart later. */
   public SimDisk copy() {
     SimDisk copy = new SimDisk(random.split());
-    files.forEach(
-        (name, content) ->
-            copy.files.put(name, new FileContent(content.read(0, content.getSize()))));
-    copy.durableFiles.putAll(copy.files);
+    files.keySet().forEach(name -> copy.restoreFile(name, this));
     return copy;
+  }
+
+  /** Durably makes the file {@code name} as it is on {@code backup}, where it may be missing. */
+  public void restoreFile(String name, SimDisk backup) {
+    FileContent source = backup.files.get(name);
+    FileContent restored =
+        source == null ? null : new FileContent(source.read(0, source.getSize()));
+    files.compute(name, (key, previous) -> restored);
+    durableFiles.compute(name, (key, previous) -> restored);
+  }
+
+  /** Fails each read of the byte at {@code position}, until it is overwritten or truncated. */
+  public void makeUnreadable(String name, long position) {
+    getContent(name).makeUnreadable(position);
   }
 
   /** Durably flips one bit of the byte at {@code position}. */
@@ -60,9 +84,18 @@ public final class SimDisk implements Disk {
     content.sync();
   }
 
-  /** Makes the next sync of a file throw, and lose or tear the writes that it covered. */
+  /** As {@link #failNextSync(boolean)}, in either way. */
   public void failNextSync() {
+    failNextSync(random.nextBoolean());
+  }
+
+  /**
+   * Makes the next sync of a file throw, and lose or tear the writes that it covered. With {@code
+   * keepingCache}, they stay readable until a power loss.
+   */
+  public void failNextSync(boolean keepingCache) {
     nextSyncFails = true;
+    failedSyncKeepsCache = keepingCache;
   }
 
   /**
@@ -95,44 +128,29 @@ public final class SimDisk implements Disk {
 
   @Override
   public Disk.File open(String name) {
-    if (!files.containsKey(name)) {
-      FileContent content = new FileContent(new byte[0]);
-      changeDirectory("create", directory -> directory.put(name, content));
-    }
-    return new OpenFile(name, getContent(name));
+    return root.open(name);
   }
 
   @Override
   public void rename(String from, String to) {
-    FileContent content = getContent(from);
-    changeDirectory(
-        "rename",
-        directory -> {
-          directory.remove(from);
-          directory.put(to, content);
-        });
+    root.rename(from, to);
   }
 
   @Override
   public void delete(String name) {
-    changeDirectory("delete", directory -> directory.remove(name));
+    root.delete(name);
   }
 
   @Override
   public void syncDirectory() {
-    countOperation("directory sync");
-    applyDirectoryChanges();
+    root.syncDirectory();
   }
 
-  private void applyDirectoryChanges() {
-    unsyncedDirectoryChanges.forEach(change -> change.accept(durableFiles));
-    unsyncedDirectoryChanges.clear();
-  }
-
-  private void changeDirectory(String operation, Consumer<Map<String, FileContent>> change) {
-    countOperation(operation);
-    change.accept(files);
-    unsyncedDirectoryChanges.add(change);
+  private void applyDirectoryChanges(Predicate<DirectoryChange> filter) {
+    unsyncedDirectoryChanges.stream()
+        .filter(filter)
+        .forEach(change -> change.action.accept(durableFiles));
+    unsyncedDirectoryChanges.removeIf(filter);
   }
 
   private void countOperation(String operation) {
@@ -147,6 +165,61 @@ public final class SimDisk implements Disk {
       throw new UncheckedIOException(new IOException("file " + name + " does not exist"));
     }
     return content;
+  }
+
+  private final class Directory implements Disk {
+    private final String directoryName;
+
+    Directory(String directoryName) {
+      this.directoryName = directoryName;
+    }
+
+    @Override
+    public List<String> listFiles() {
+      return SimDisk.this.listFiles();
+    }
+
+    @Override
+    public boolean exists(String name) {
+      return SimDisk.this.exists(name);
+    }
+
+    @Override
+    public Disk.File open(String name) {
+      if (!exists(name)) {
+        FileContent content = new FileContent(new byte[0]);
+        changeDirectory("create", directory -> directory.put(name, content));
+      }
+      return new OpenFile(name, getContent(name));
+    }
+
+    @Override
+    public void rename(String from, String to) {
+      FileContent content = getContent(from);
+      changeDirectory(
+          "rename",
+          directory -> {
+            directory.remove(from);
+            directory.put(to, content);
+          });
+    }
+
+    @Override
+    public void delete(String name) {
+      changeDirectory("delete", directory -> directory.remove(name));
+    }
+
+    @Override
+    public void syncDirectory() {
+      countOperation("directory sync");
+      applyDirectoryChanges(change -> change.directoryName.equals(directoryName));
+    }
+
+    private void changeDirectory(String operation, Consumer<Map<String, FileContent>> action) {
+      countOperation(operation);
+      action.accept(files);
+      unsyncedDirectoryChanges.add(new DirectoryChange(directoryName, action));
+    }
   }
 
   private final class OpenFile implements Disk.File {
@@ -166,7 +239,10 @@ public final class SimDisk implements Disk {
 
     @Override
     public int read(long position, byte[] target, int length) {
-      byte[] bytes = requireOpen().read(position, length);
+      if (!requireOpen().isReadable(position, length)) {
+        throw new InjectedDiskException("read");
+      }
+      byte[] bytes = content.read(position, length);
       System.arraycopy(bytes, 0, target, 0, bytes.length);
       return bytes.length;
     }
@@ -193,7 +269,11 @@ public final class SimDisk implements Disk {
       countOperation("sync");
       if (nextSyncFails) {
         nextSyncFails = false;
-        content.losePower(random);
+        if (failedSyncKeepsCache) {
+          content.failSync();
+        } else {
+          content.losePower(random);
+        }
         throw new InjectedDiskException("sync");
       }
       requireOpen().sync();
@@ -206,7 +286,7 @@ public final class SimDisk implements Disk {
 
     private FileContent requireOpen() {
       if (closed) {
-        throw new UncheckedIOException(new IOException("file " + name + " is closed"));
+        throw new UncheckedIOException("file " + name + " is closed", new ClosedChannelException());
       }
       return content;
     }
@@ -218,8 +298,7 @@ public final class SimDisk implements Disk {
   }
 
   private String readText(String name) {
-    try (Disk.File file = open(name)) {
-      return new String(file.read(0, (int) file.size()), StandardCharsets.ISO_8859_1);
-    }
+    FileContent content = getContent(name);
+    return new String(content.read(0, content.getSize()), StandardCharsets.ISO_8859_1);
   }
 }

@@ -2,6 +2,7 @@ package io.twoshape.simruntime;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.runtime.Disk;
@@ -60,6 +61,24 @@ class SimDiskTest {
     world.runFor(Duration.ofSeconds(1));
     assertThat(process.isAlive()).isFalse();
     assertThat(disk.listFiles()).doesNotContain("log");
+  }
+
+  @Test
+  void failedSyncMayLeaveReadableBytesThatNoLaterSyncStores() {
+    Set<String> outcomes = new TreeSet<>();
+    for (int seed = 0; seed < 50; seed++) {
+      SimDisk disk = new SimWorld(seed).createDisk();
+      disk.replaceFile("log", "a".getBytes(UTF_8));
+      Disk.File file = disk.open("log");
+      file.write(0, "b".getBytes(UTF_8), 0, 1);
+      disk.failNextSync();
+      assertThatThrownBy(file::sync).isInstanceOf(InjectedDiskException.class);
+      file.sync();
+      String cached = readText(disk, "log");
+      disk.losePower();
+      outcomes.add(cached + readText(disk, "log"));
+    }
+    assertThat(outcomes).containsExactly("aa", "ba", "bb");
   }
 
   private static String readText(Disk disk, String name) {

@@ -64,6 +64,16 @@ class GuardRemovalTest {
         "VALID_HISTORY.*"),
     FSYNC_BEFORE_ACKNOWLEDGEMENT(
         "raft.log.WriteAheadLog", "target.sync();", "", "(IDENTICAL_LOGS|SINGLE_LEADER).*"),
+    REWRITE_AFTER_FAILED_FSYNC(
+        "raft.log.LogReplay",
+        "file.write(0, content, 0, Math.min(lastLength, readableLength));",
+        "",
+        "(IDENTICAL_LOGS|SINGLE_LEADER).*"),
+    CHECKPOINT_BINDING(
+        "store.lsm.StoreFiles",
+        "checkpointIds.contains(checkpointId)",
+        "true",
+        "(CLEAN_VERIFICATION|CONVERGED_REPLICAS|VALID_HISTORY).*"),
     RESTART_RECOVERY(
         "raft.MultiRaft", "settings.trustDisk()", "true", "(IDENTICAL_LOGS|SINGLE_LEADER).*");
 

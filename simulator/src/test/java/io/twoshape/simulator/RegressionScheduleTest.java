@@ -172,7 +172,7 @@ class RegressionScheduleTest extends ScriptedCluster {
     SimNode added = drainOntoNewNode(getStoreNodes(Site.A).getLast());
     cluster.getNodes(NodeInfo.Role.CONTROL).forEach(SimNode::losePower);
     added.getProcess().crash();
-    added.getDisk().delete("cluster.map");
+    added.getDisk().getDirectory("state").delete("cluster.map");
     cluster.restartNode(added);
     runMillis(3000);
     cluster.getNodes().forEach(cluster::restartNode);

@@ -67,6 +67,9 @@ public final class StoreNode implements ControlLink.Node, NodeContext.Control {
       RaftHost raft,
       SortedStores stores) {
     this.raft = raft;
+    // After a process crash, a power loss could still restore a manifest whose generations and log
+    // entries are about to be deleted.
+    disk.syncDirectory();
     mapFile = new ClusterMapFile(disk, loop, config.initialMap);
     network.updateNodes(mapFile.getMap().nodes());
     clock = new MedianClock(config.self, loop, network, mapFile::getMap);

@@ -1,5 +1,7 @@
 package io.twoshape.core.runtime;
 
+import java.io.UncheckedIOException;
+import java.nio.channels.ClosedChannelException;
 import java.util.Arrays;
 import java.util.List;
 
@@ -11,6 +13,9 @@ import java.util.List;
 public interface Disk {
   /** Ends the name of the file that an interrupted {@link #replaceFile} may leave. */
   String TEMPORARY_SUFFIX = ".tmp";
+
+  /** The smallest unit that a disk can fail to read. */
+  int SECTOR_BYTES = 512;
 
   /** The start of a file in memory. It stays valid after the file is closed. */
   interface Mapping extends AutoCloseable {
@@ -34,6 +39,36 @@ public interface Disk {
 
     /** As {@link #read(long, int)}, into the start of {@code target}. Returns the byte count. */
     int read(long position, byte[] target, int length);
+
+    /**
+     * As {@link #read(long, byte[], int)}, but the file appears to end at an unreadable sector, so
+     * the caller repairs it like any short file. A failed read is repeated sector by sector, which
+     * also keeps one transient error from counting as damage.
+     */
+    default int readUntilError(long position, byte[] target, int length) {
+      try {
+        return read(position, target, length);
+      } catch (UncheckedIOException e) {
+        return readSectors(position, target, length);
+      }
+    }
+
+    private int readSectors(long position, byte[] target, int length) {
+      byte[] sector = new byte[SECTOR_BYTES];
+      int readCount = 0;
+      try {
+        for (int count = 1; count > 0 && readCount < length; readCount += count) {
+          int bytesToBoundary = SECTOR_BYTES - Math.floorMod(position + readCount, SECTOR_BYTES);
+          count = read(position + readCount, sector, Math.min(bytesToBoundary, length - readCount));
+          System.arraycopy(sector, 0, target, readCount, count);
+        }
+      } catch (UncheckedIOException e) {
+        if (e.getCause() instanceof ClosedChannelException) {
+          throw e;
+        }
+      }
+      return readCount;
+    }
 
     /** Maps the first {@code length} bytes, which must not change. By default they are copied. */
     default Mapping map(long length) {

@@ -20,14 +20,17 @@ public record VersionedFile<T>(
     this(disk, name, formatVersion, formatVersion, codec);
   }
 
-  /** Returns the value, or null if the file is missing or corrupt. */
+  /** Returns the value, or null if the file is missing, unreadable or corrupt. */
   public @Nullable T read() {
     if (!disk.exists(name)) {
       return null;
     }
     byte[] content;
     try (Disk.File file = disk.open(name)) {
-      content = file.read(0, Math.toIntExact(file.size()));
+      content = new byte[Math.toIntExact(file.size())];
+      if (file.readUntilError(0, content, content.length) < content.length) {
+        return null;
+      }
     }
     ByteBuffer header = ByteBuffer.wrap(content);
     if (content.length < HEADER_BYTES || header.getInt() != computeChecksum(content)) {

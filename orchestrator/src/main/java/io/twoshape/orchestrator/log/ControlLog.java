@@ -63,6 +63,9 @@ public final class ControlLog implements StateMachine {
     this.listener = listener;
     state = new ControlState(initialMap);
     if (disk.exists(CHECKPOINT_FILE)) {
+      // A process crash may have left the file's rename unsynced, and the log is truncated up to
+      // it.
+      disk.syncDirectory();
       loadCheckpoint();
     }
   }

@@ -2,13 +2,14 @@ package io.twoshape.raft.log;
 
 import io.twoshape.core.runtime.Disk;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads the write-ahead log at start-up, up to the first invalid record. What remains after
- * corruption is an earlier state of the disk, which restart recovery repairs from peers.
+ * Reads the write-ahead log at start-up, up to the first invalid or unreadable record. What remains
+ * after corruption is an earlier state of the disk, which restart recovery repairs from peers.
  */
 final class LogReplay {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogReplay.class);
@@ -56,7 +57,8 @@ final class LogReplay {
     List<Segment> headers = new ArrayList<>();
     for (int sequence : sequences) {
       try (Disk.File file = disk.open(Segment.formatFileName(sequence))) {
-        Segment header = Segment.readHeader(sequence, file.read(0, Segment.HEADER_BYTES));
+        int headerLength = readContent(file, Segment.HEADER_BYTES);
+        Segment header = Segment.readHeader(sequence, Arrays.copyOf(content, headerLength));
         boolean consecutive = sequence == sequences.getFirst() + headers.size();
         if (header == null || !consecutive) {
           if (!consecutive || sequence != sequences.getLast()) {
@@ -76,13 +78,20 @@ final class LogReplay {
       boolean last = segments.size() == headers.size();
       int lengthMax = last ? Integer.MAX_VALUE : headers.get(segments.size()).previousLength();
       try (Disk.File file = disk.open(Segment.formatFileName(segment.sequence()))) {
-        lastLength =
-            replayRecords(segment, readContent(file, (int) Math.min(lengthMax, file.size())));
-        if (last) {
-          // After a process crash, the tail may be in the page cache only.
-          file.sync();
-        } else if (lastLength < lengthMax) {
+        int length = (int) Math.min(lengthMax, file.size());
+        int readableLength = readContent(file, length);
+        lastLength = replayRecords(segment, readableLength);
+        boolean damaged = readableLength < length || (!last && lastLength < lengthMax);
+        if (damaged) {
           reportCorruption(segment.sequence(), lastLength);
+          // The file may be recycled, and must not take an unreadable sector with it.
+          file.truncate(lastLength);
+        }
+        if (last || damaged) {
+          // A failed fsync leaves its pages in the cache and marks them clean. No later fsync
+          // stores them, unless they are written again.
+          file.write(0, content, 0, Math.min(lastLength, readableLength));
+          file.sync();
           return;
         }
       }
@@ -95,7 +104,7 @@ final class LogReplay {
       // Segments differ in length by up to one batch.
       content = new byte[length + length / 8];
     }
-    return file.read(0, content, length);
+    return file.readUntilError(0, content, length);
   }
 
   private int replayRecords(Segment segment, int end) {
@@ -142,7 +151,7 @@ final class LogReplay {
 
   private static void reportCorruption(int sequence, int offset) {
     LOGGER.warn(
-        "{} is corrupt or missing at offset {}; the log from there on is discarded and will be fetched from peers",
+        "{} is corrupt, unreadable or missing at offset {}; the log from there on is discarded and will be fetched from peers",
         Segment.formatFileName(sequence),
         offset);
   }

@@ -129,13 +129,17 @@ final class SegmentStore {
   }
 
   private static Entry readEntry(Segment segment, Disk.File file, int offset, int length) {
-    byte[] content = file.read(offset, length);
-    if (segment.readRecord(content, 0, content.length) instanceof LogRecord.EntryStored stored) {
+    byte[] content = new byte[length];
+    int readableLength = file.readUntilError(offset, content, length);
+    if (segment.readRecord(content, 0, readableLength) instanceof LogRecord.EntryStored stored) {
       return stored.entry();
     }
     throw new UncheckedIOException(
         new IOException(
-            "%s is corrupt at offset %d; restart the node to repair it from peers"
-                .formatted(Segment.formatFileName(segment.sequence()), offset)));
+            "%s is %s at offset %d; restart the node to repair it from peers"
+                .formatted(
+                    Segment.formatFileName(segment.sequence()),
+                    readableLength < length ? "unreadable" : "corrupt",
+                    offset)));
   }
 }

@@ -55,6 +55,47 @@ class NodeLogTest {
     }
   }
 
+  @Property(tries = 50, seed = "1")
+  void entriesSyncedAfterAFailedFsyncSurviveAPowerLoss(@ForAll long seed) {
+    world = new SimWorld(seed);
+    disk = world.createDisk();
+    restart();
+    appendEntries(world.getRandom().nextInt(20));
+    disk.failNextSync();
+    appendEntries(3);
+    assertThat(process.isAlive()).isFalse();
+    restart();
+    appendEntries(3);
+    long durableIndex = log.getDurableIndex();
+
+    disk.losePower();
+    restart();
+
+    assertThat(log.getLastIndex()).isEqualTo(durableIndex);
+    assertEntriesAreIntact();
+  }
+
+  @Property(tries = 100, seed = "1")
+  void unreadableSectorLeavesAnIntactPrefixAndIsNotReadAgain(@ForAll long seed) {
+    world = new SimWorld(seed);
+    disk = world.createDisk();
+    restart();
+    for (int i = 0; i < 3; i++) {
+      appendEntries(50);
+    }
+    int sequence = world.getRandom().nextInt(1, 4);
+    String name = Segment.formatFileName(sequence);
+    disk.makeUnreadable(name, world.getRandom().nextLong(disk.open(name).size()));
+
+    restart();
+
+    assertThat(log.getLastIndex()).isBetween(50L * (sequence - 1), 50L * sequence - 1);
+    disk.listFiles().forEach(remaining -> disk.open(remaining).read(0, 4096));
+    appendEntries(5);
+    restart();
+    assertEntriesAreIntact();
+  }
+
   @Test
   void corruptionOfAnyByteLeavesAnIntactPrefix() {
     restart();

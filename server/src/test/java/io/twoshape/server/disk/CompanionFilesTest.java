@@ -12,6 +12,7 @@ import io.twoshape.store.lsm.LsmSettings;
 import io.twoshape.store.lsm.LsmStores;
 import io.twoshape.store.storage.SortedStore;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -79,6 +80,19 @@ final class CompanionFilesTest {
     }
 
     assertThatThrownBy(() -> assertValues(RECORD)).hasMessageContaining("checksum mismatch");
+    store.close();
+  }
+
+  /** A truncated mapping raises the same signal as an unreadable sector. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void faultInAMappingMarksTheStoreCorrupt() {
+    try (Disk.File file = new FileDisk(directory).open("store.2.companion.run")) {
+      file.truncate(0);
+    }
+
+    assertThatThrownBy(() -> assertValues(RECORD)).isInstanceOf(UncheckedIOException.class);
+    assertThat(directory.resolve("store.corrupt")).exists();
     store.close();
   }
 

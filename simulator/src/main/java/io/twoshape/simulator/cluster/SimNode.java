@@ -48,7 +48,7 @@ public final class SimNode {
     trace(() -> "starts: " + info.role() + " at site " + info.site());
     process = cluster.getWorld().startNode(info.id(), info.site());
     process.setOnDiskFailure(() -> cluster.onDiskFailure(this));
-    stores = new SimStores(disk, process.getLoop());
+    stores = new SimStores(disk.getDirectory("rows"), process.getLoop());
     stores.setRefusingDrops(refusingDrops);
     store = null;
     control = null;
@@ -64,7 +64,7 @@ public final class SimNode {
     Network network = process.getNetwork();
     RaftHost raft =
         new ObservedRaftHost(
-            MultiRaft.open(info.id(), settings.raft(), loop, network, disk),
+            MultiRaft.open(info.id(), settings.raft(), loop, network, disk.getDirectory("log")),
             this,
             cluster.getObservers());
     if (info.role() == NodeInfo.Role.STORE) {
@@ -73,7 +73,7 @@ public final class SimNode {
               new StoreNode.Config(info, initialMap, founding, settings.store()),
               loop,
               network,
-              disk,
+              disk.getDirectory("state"),
               raft,
               stores);
     } else {
@@ -83,7 +83,7 @@ public final class SimNode {
               new ControlNode.Genesis(initialMap, cluster.getTables(), founding),
               settings.control(),
               loop,
-              disk,
+              disk.getDirectory("state"),
               raft,
               driver,
               driver);

@@ -18,6 +18,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +47,10 @@ final class DataLossFaults {
         new Fault(
             "old disk", node -> replaceDisk(node, Draws.pickOne(random, backUpDisk(node)).copy())),
         new Fault("old disk between two majorities", this::switchMajority),
-        new Fault("corrupt disk", node -> replaceDisk(node, corruptFile(node.getDisk().copy()))));
+        new Fault("files of different ages", node -> replaceDisk(node, mixBackups(node))),
+        new Fault("copy of a running node", this::restoreSlowCopy),
+        new Fault("corrupt disk", node -> damageFile(node, disk -> disk::corrupt)),
+        new Fault("unreadable sector", node -> damageFile(node, disk -> disk::makeUnreadable)));
   }
 
   /** Adds a copy of the disk of {@code node} to its backups, and returns them. */
@@ -134,13 +139,48 @@ final class DataLossFaults {
     };
   }
 
-  private SimDisk corruptFile(SimDisk disk) {
+  /** Copies the log and the rows, and then {@code state/} a moment later, as tar would. */
+  private Runnable restoreSlowCopy(SimNode node) {
+    SimDisk copy = node.getDisk().copy();
+    return () -> {
+      if (canDamage(node)) {
+        node.getDisk().listFiles().stream()
+            .filter(name -> !name.startsWith("raft-") && !name.contains(".run"))
+            .forEach(name -> copy.restoreFile(name, node.getDisk()));
+        replaceDisk(node, copy).run();
+      }
+    };
+  }
+
+  /** Restores each file from one of a few moments. */
+  private SimDisk mixBackups(SimNode node) {
+    List<SimDisk> copies = backUpDisk(node);
+    List<SimDisk> moments = new ArrayList<>(List.of(copies.getLast()));
+    for (int remaining = random.nextInt(1, 3); remaining > 0; remaining--) {
+      moments.add(Draws.pickOne(random, copies));
+    }
+    // An archive that is unpacked over the directory leaves no file missing.
+    boolean overlaid = random.nextInt(4) > 0;
+    SimDisk mixed = cluster.getWorld().createDisk();
+    for (String name :
+        moments.stream().flatMap(disk -> disk.listFiles().stream()).distinct().toList()) {
+      mixed.restoreFile(
+          name,
+          Draws.pickOne(
+              random, moments.stream().filter(disk -> !overlaid || disk.exists(name)).toList()));
+    }
+    return mixed;
+  }
+
+  /** Applies {@code damage}, which takes a file name and a position, to a random byte. */
+  private Runnable damageFile(SimNode node, Function<SimDisk, ObjLongConsumer<String>> damage) {
+    SimDisk disk = node.getDisk().copy();
     List<String> names =
         disk.listFiles().stream().filter(name -> disk.open(name).size() > 0).toList();
     if (!names.isEmpty()) {
       String name = Draws.pickOne(random, names);
-      disk.corrupt(name, random.nextLong(disk.open(name).size()));
+      damage.apply(disk).accept(name, random.nextLong(disk.open(name).size()));
     }
-    return disk;
+    return replaceDisk(node, disk);
   }
 }

@@ -37,6 +37,7 @@ final class MachineFaults {
         new Fault("slow disk", this::slowPool),
         new Fault("full disk", MachineFaults::fillDisk),
         new Fault("disk error", this::failDiskOperation),
+        new Fault("failed fsync at a site, then power loss", this::failSiteSync),
         new Fault("storage overload", MachineFaults::overloadStorage));
   }
 
@@ -50,6 +51,25 @@ final class MachineFaults {
 
   private Runnable cutSitePower(SimNode node) {
     return stopNodes(cluster.getNodes(node.getInfo().site()), SimNode::losePower);
+  }
+
+  /**
+   * A volume that the site's machines share fills for a moment, and they restart without a reboot.
+   */
+  private Runnable failSiteSync(SimNode node) {
+    List<SimNode> nodes =
+        cluster.getNodes(node.getInfo().role(), node.getInfo().site()).stream()
+            .filter(target -> target.getProcess().isAlive())
+            .toList();
+    for (SimNode target : nodes) {
+      Duration restartDelay = Draws.drawDuration(random, 1, 100);
+      target.getDisk().failNextSync(true);
+      target
+          .getProcess()
+          .setOnDiskFailure(
+              () -> cluster.getWorld().schedule(restartDelay, () -> cluster.restartNode(target)));
+    }
+    return () -> stopNodes(nodes, SimNode::losePower).run();
   }
 
   private Runnable stopNodes(List<SimNode> nodes, Consumer<SimNode> stop) {

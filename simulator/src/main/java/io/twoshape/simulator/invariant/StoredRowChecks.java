@@ -4,12 +4,10 @@ import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.row.Bytes;
-import io.twoshape.core.runtime.Disk;
 import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.SimCluster;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.store.shard.ShardContext;
-import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -71,12 +69,9 @@ public final class StoredRowChecks {
    */
   public static void requirePurged(SimCluster cluster, Epoch epoch, String text) {
     for (SimNode node : listCurrentNodes(cluster, epoch)) {
-      for (String name : node.getStores().listFiles()) {
-        try (Disk.File file = node.getDisk().open(name)) {
-          String content = new String(file.read(0, (int) file.size()), StandardCharsets.ISO_8859_1);
-          Invariant.PURGED_COLUMNS.require(
-              !content.contains(text), () -> "file " + name + " on " + node);
-        }
+      for (String name : node.getDisk().listFilesContaining(text)) {
+        Invariant.PURGED_COLUMNS.require(
+            !node.getStores().listFiles().contains(name), () -> "file " + name + " on " + node);
       }
     }
   }

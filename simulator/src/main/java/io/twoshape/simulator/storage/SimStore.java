@@ -139,6 +139,16 @@ final class SimStore implements SortedStore {
   }
 
   @Override
+  public long checkpoint() {
+    return store.checkpoint();
+  }
+
+  @Override
+  public boolean resumeFromCheckpoint(long checkpointId) {
+    return store.resumeFromCheckpoint(checkpointId);
+  }
+
+  @Override
   public long estimateEntryCount() {
     return store.estimateEntryCount();
   }

@@ -141,12 +141,22 @@ final class LsmStore implements SortedStore {
   @Override
   public void flush() {
     synchronized (flushLock) {
-      if (getUnflushedBytes() > 0) {
-        writeMemtables(current.freezeMemtables());
-        compactor.requestCompaction();
-      }
+      flushMemtables();
       files.saveRunList(current);
     }
+  }
+
+  @Override
+  public long checkpoint() {
+    synchronized (flushLock) {
+      flushMemtables();
+      return files.saveCheckpoint(current);
+    }
+  }
+
+  @Override
+  public boolean resumeFromCheckpoint(long checkpointId) {
+    return files.resumeFromCheckpoint(checkpointId);
   }
 
   /** Frees the larger part of {@link #getReclaimableBytes}. After {@link #close} there is none. */
@@ -186,6 +196,13 @@ final class LsmStore implements SortedStore {
     }
     files.unloadFiles();
     onClosed.run();
+  }
+
+  private void flushMemtables() {
+    if (getUnflushedBytes() > 0) {
+      writeMemtables(current.freezeMemtables());
+      compactor.requestCompaction();
+    }
   }
 
   private void writeMemtables(List<Memtable> frozen) {

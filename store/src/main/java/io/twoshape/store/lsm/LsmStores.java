@@ -106,7 +106,9 @@ public final class LsmStores implements SortedStores {
       return imported;
     }
     StoreFiles files = StoreFiles.open(directory, name, shared.settings().sectionBytes());
-    return files == null || (verifying && !files.verifyChecksums()) ? null : loadStore(name, files);
+    return files == null || (verifying && !files.verifyRuns(Run::verifyChecksums))
+        ? null
+        : loadStore(name, files);
   }
 
   private LsmStore loadStore(String name, StoreFiles files) {

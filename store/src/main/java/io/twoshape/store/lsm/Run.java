@@ -87,6 +87,11 @@ final class Run {
     streamParts().flatMap(part -> part.listSections().stream()).forEach(Section::loadIndex);
   }
 
+  /** Throws unless each file holds its last section, which an older copy of it does not. */
+  void verifyLastSections() {
+    streamParts().forEach(part -> part.listSections().getLast().loadIndex());
+  }
+
   RunFile getFile() {
     return file;
   }

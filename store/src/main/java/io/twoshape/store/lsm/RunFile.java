@@ -75,9 +75,8 @@ final class RunFile {
     return sections.getLast();
   }
 
-  /** Returns a value that makes an entry's checksum invalid in another file or position. */
-  int computeSalt(long position) {
-    return Long.hashCode(number * 0x9e3779b97f4a7c15L + position);
+  long createSalt() {
+    return directory.createId();
   }
 
   void readRange(long position, byte[] target, Lookup lookup) {
@@ -89,17 +88,13 @@ final class RunFile {
   void readFully(long position, byte[] target, int length) {
     Descriptor open = retainDescriptor();
     try {
-      if (open.file.read(position, target, length) < length) {
-        throw reportCorruption("unexpected end of file", position);
+      int readCount = open.file.readUntilError(position, target, length);
+      if (readCount < length) {
+        throw reportCorruption("unreadable or missing bytes", position + readCount);
       }
     } finally {
       open.references.release();
     }
-  }
-
-  /** Throws unless {@code buffer}, read from {@code position}, starts with an intact entry. */
-  void verifyEntry(byte[] buffer, long position) {
-    requireChecksumMatch(EntryFormat.isIntact(buffer, computeSalt(position)), position);
   }
 
   /** Reads and verifies the entries of a section. */
@@ -176,13 +171,13 @@ final class RunFile {
     return opened;
   }
 
-  private void requireChecksumMatch(boolean matches, long position) {
+  void requireChecksumMatch(boolean matches, long position) {
     if (!matches) {
       throw reportCorruption("checksum mismatch", position);
     }
   }
 
-  private CorruptFileException reportCorruption(String problem, long position) {
+  CorruptFileException reportCorruption(String problem, long position) {
     directory.markCorrupt(storeName);
     return new CorruptFileException(problem + " in " + name + " at position " + position);
   }

@@ -29,6 +29,7 @@ final class RunFileWriter implements RunWriter {
   private final ByteSlice lastKey;
   private final long[] hashes;
   private final int[] offsets;
+  private long sectionSalt;
   private int sectionStart;
   private int entryCount;
   private int tombstoneCount;
@@ -50,6 +51,7 @@ final class RunFileWriter implements RunWriter {
         ByteSlice.of(sections.isEmpty() ? Keys.START : sections.getLast().getExtent().lastKey());
     hashes = new long[Math.min(SECTION_ENTRY_COUNT_MAX, sectionBytes)];
     offsets = new int[hashes.length];
+    sectionSalt = file.createSalt();
   }
 
   @Override
@@ -94,7 +96,8 @@ final class RunFileWriter implements RunWriter {
             entryCount,
             tombstoneCount,
             Checksums.computeCrc32c(output.getBuffer(), sectionStart, dataBytes),
-            lastKey.toByteArray());
+            lastKey.toByteArray(),
+            sectionSalt);
     int[] slots = SectionIndex.buildSlots(hashes, offsets, entryCount);
     writeEntry(new ByteSlice(), ByteSlice.of(SectionIndex.encodeSlots(slots)));
     sections.add(file.addSection(extent));
@@ -102,6 +105,7 @@ final class RunFileWriter implements RunWriter {
     lastKey.wrap(extent.lastKey(), 0, extent.lastKey().length);
     entryCount = 0;
     tombstoneCount = 0;
+    sectionSalt = file.createSalt();
     writeOutput(
         output.size()
             - Math.floorMod(
@@ -122,6 +126,6 @@ final class RunFileWriter implements RunWriter {
 
   private void writeEntry(ByteSlice key, @Nullable ByteSlice value) {
     EntryFormat.writeEntry(
-        output, key, value, file.computeSalt(file.getEndPosition() + output.size()));
+        output, key, value, Section.computeEntrySalt(sectionSalt, output.size() - sectionStart));
   }
 }

@@ -2,6 +2,7 @@ package io.twoshape.store.lsm;
 
 import io.twoshape.core.codec.Codec;
 import io.twoshape.core.codec.Codecs;
+import io.twoshape.core.codec.Since;
 import io.twoshape.plan.record.RecordSplitter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,9 +14,15 @@ import org.jspecify.annotations.Nullable;
  * @param hashSeed random, so that no client can choose keys that collide
  * @param splitter null unless new runs get companions
  * @param runs newest first
+ * @param checkpointIds the last checkpoints that these runs continue, oldest first
  */
-record RunList(long hashSeed, @Nullable RecordSplitter splitter, List<StoredRun> runs) {
-  static final int FORMAT_VERSION = 2;
+record RunList(
+    long hashSeed,
+    @Nullable RecordSplitter splitter,
+    List<StoredRun> runs,
+    @Since(3) List<Long> checkpointIds) {
+  static final int OLDEST_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
   static final Codec<RunList> CODEC = Codecs.derive(RunList.class);
 
   /** See {@link Run.Companion} for {@code hasWholeValue}. */

@@ -1,5 +1,6 @@
 package io.twoshape.store.lsm;
 
+import io.twoshape.core.codec.Since;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,8 @@ final class Section extends FifoCache.Slot<int[]> {
    * @param dataBytes the size of the entries without the index
    * @param entryCount includes the tombstones
    * @param checksum of all entries, which a scan verifies faster than that of each
+   * @param salt a random value in each entry's checksum, which invalidates any other bytes at this
+   *     position. It is 0 in format version 2, which derives it from the file number.
    */
   record Extent(
       long position,
@@ -22,7 +25,8 @@ final class Section extends FifoCache.Slot<int[]> {
       int entryCount,
       int tombstoneCount,
       int checksum,
-      byte[] lastKey) {
+      byte[] lastKey,
+      @Since(3) long salt) {
     long computeEndPosition() {
       return position + dataBytes + computeIndexBytes(entryCount);
     }
@@ -31,8 +35,11 @@ final class Section extends FifoCache.Slot<int[]> {
   /** The array's header and the cache's node. */
   private static final int INDEX_OVERHEAD_BYTES = 64;
 
+  private static final long VERSION_2_SALT_FACTOR = 0x9e3779b97f4a7c15L;
+
   private final RunFile file;
   private final long position;
+  private final long salt;
   private final int dataBytes;
   private final int entryCount;
   private final Extent extent;
@@ -41,8 +48,13 @@ final class Section extends FifoCache.Slot<int[]> {
     this.file = file;
     this.extent = extent;
     position = extent.position;
+    salt = extent.salt != 0 ? extent.salt : file.getNumber() * VERSION_2_SALT_FACTOR + position;
     dataBytes = extent.dataBytes;
     entryCount = extent.entryCount;
+  }
+
+  static int computeEntrySalt(long sectionSalt, int offset) {
+    return Long.hashCode(sectionSalt + offset);
   }
 
   Extent getExtent() {
@@ -70,7 +82,7 @@ final class Section extends FifoCache.Slot<int[]> {
   int[] loadIndex() {
     byte[] entry = new byte[computeIndexBytes(entryCount)];
     file.readFully(position + dataBytes, entry, entry.length);
-    file.verifyEntry(entry, position + dataBytes);
+    verifyEntry(entry, dataBytes);
     int[] slots = SectionIndex.decodeSlots(entry, EntryFormat.HEADER_BYTES);
     cacheIndex(slots);
     return slots;
@@ -94,6 +106,15 @@ final class Section extends FifoCache.Slot<int[]> {
   }
 
   private byte[] readEntry(int offset, Lookup lookup) {
+    try {
+      return readVerifiedEntry(offset, lookup);
+    } catch (InternalError e) {
+      // The JVM reports a disk error in a mapping this way, and possibly after the read returns.
+      throw file.reportCorruption(String.valueOf(e.getMessage()), position + offset);
+    }
+  }
+
+  private byte[] readVerifiedEntry(int offset, Lookup lookup) {
     int bytesMax = dataBytes - offset;
     // The index has no lengths, so an entry of over 1.5 times the mean takes a second read.
     byte[] entry = readBytes(offset, Math.min(bytesMax, dataBytes / entryCount * 3 / 2), lookup);
@@ -101,8 +122,13 @@ final class Section extends FifoCache.Slot<int[]> {
     if (entryBytes > entry.length && entryBytes <= bytesMax) {
       entry = readBytes(offset, (int) entryBytes, lookup);
     }
-    file.verifyEntry(entry, position + offset);
+    verifyEntry(entry, offset);
     return entry;
+  }
+
+  private void verifyEntry(byte[] entry, int offset) {
+    file.requireChecksumMatch(
+        EntryFormat.isIntact(entry, computeEntrySalt(salt, offset)), position + offset);
   }
 
   private static int computeIndexBytes(int entryCount) {

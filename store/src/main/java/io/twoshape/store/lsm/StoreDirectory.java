@@ -27,6 +27,9 @@ final class StoreDirectory {
 
   private static final int IDLE_BUFFER_COUNT_MAX = 4;
 
+  /** Makes successive ids differ in both halves. */
+  private static final long ID_INCREMENT = 0xd1b54a32d192ed03L;
+
   final Disk disk;
   final FifoCache<int[]> indexes;
   final FifoCache<RunFile.Descriptor> descriptors;
@@ -38,6 +41,7 @@ final class StoreDirectory {
   private final Set<String> storeNames = new ConcurrentSkipListSet<>();
 
   private final AtomicLong lastFileNumber = new AtomicLong();
+  private final AtomicLong idSequence;
   private final Lock syncLock = new ReentrantLock(true);
   private @Nullable UncheckedIOException syncFailure;
 
@@ -48,6 +52,7 @@ final class StoreDirectory {
     deletions = new TaskQueue(loop);
     mappings = new MappingBudget(settings.mappedBytesMax(), deletions);
     runFiles = new RunFileRegistry(disk);
+    idSequence = new AtomicLong(loop.getRandom().nextLong());
     for (String name : disk.listFiles()) {
       Matcher parts = FILE_NAME.matcher(name);
       if (parts.matches()) {
@@ -75,7 +80,16 @@ final class StoreDirectory {
 
   VersionedFile<RunList> getRunListFile(String storeName) {
     return new VersionedFile<>(
-        disk, storeName + RUN_LIST_SUFFIX, RunList.FORMAT_VERSION, RunList.CODEC);
+        disk,
+        storeName + RUN_LIST_SUFFIX,
+        RunList.OLDEST_VERSION,
+        RunList.FORMAT_VERSION,
+        RunList.CODEC);
+  }
+
+  /** Returns a nonzero id from a sequence with a random start, which no restored disk repeats. */
+  long createId() {
+    return idSequence.addAndGet(ID_INCREMENT) | 1;
   }
 
   RunFile createRunFile(String storeName, RunFile.Kind kind) {
@@ -128,6 +142,10 @@ final class StoreDirectory {
   }
 
   void deleteStore(String storeName) {
+    if (isMarkedCorrupt(storeName)) {
+      // A recycled file would keep its unreadable sectors.
+      runFiles.listFiles(storeName).forEach(runFiles::deleteFile);
+    }
     Stream.of(RUN_LIST_SUFFIX, RUN_LIST_SUFFIX + Disk.TEMPORARY_SUFFIX, MARKER_SUFFIX)
         .map(storeName::concat)
         .filter(disk::exists)

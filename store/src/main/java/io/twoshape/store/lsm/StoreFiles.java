@@ -2,8 +2,10 @@ package io.twoshape.store.lsm;
 
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.plan.record.RecordSplitter;
+import io.twoshape.store.storage.SortedStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,8 +21,13 @@ final class StoreFiles {
   private StoreVersion durable;
   private volatile @Nullable RecordSplitter splitter;
 
-  /** Whether the run list exists, and has the current splitter. */
-  private boolean splitterSaved;
+  private List<Long> checkpointIds = List.of(SortedStore.NO_CHECKPOINT);
+
+  /** Whether the run list exists, and has the current splitter and checkpoint ids. */
+  private boolean headerSaved;
+
+  /** Whether the run list is the one that the last checkpoint wrote. */
+  private boolean atCheckpoint;
 
   private StoreFiles(
       StoreDirectory directory, String storeName, int sectionBytes, long hashSeed, List<Run> runs) {
@@ -39,7 +46,9 @@ final class StoreFiles {
     return new StoreFiles(directory, storeName, sectionBytes, hashSeed, List.of());
   }
 
-  /** Returns null if a file is missing, short, or known to be corrupt. */
+  /**
+   * Returns null if a file is missing, of another age than the run list, or known to be corrupt.
+   */
   static @Nullable StoreFiles open(StoreDirectory directory, String storeName, int sectionBytes) {
     RunList runList = directory.getRunListFile(storeName).read();
     if (runList == null || directory.isMarkedCorrupt(storeName)) {
@@ -54,10 +63,17 @@ final class StoreFiles {
       }
       unlistedFiles.remove(file.getName());
     }
-    unlistedFiles.forEach(directory::deleteInBackground);
+
     StoreFiles files = new StoreFiles(directory, storeName, sectionBytes, runList.hashSeed(), runs);
+    if (!files.verifyRuns(Run::verifyLastSections)) {
+      return null;
+    }
+    unlistedFiles.forEach(directory::deleteInBackground);
+    if (!runList.checkpointIds().isEmpty()) {
+      files.checkpointIds = runList.checkpointIds();
+    }
     files.splitter = runList.splitter();
-    files.splitterSaved = true;
+    files.headerSaved = true;
     return files;
   }
 
@@ -71,7 +87,7 @@ final class StoreFiles {
 
   synchronized void setSplitter(@Nullable RecordSplitter newSplitter) {
     splitter = newSplitter;
-    splitterSaved = false;
+    headerSaved = false;
   }
 
   /** Returns, without blocking, whether a dropped companion has yet to be deleted. */
@@ -85,10 +101,10 @@ final class StoreFiles {
     return durable.runs;
   }
 
-  /** Reads all durable data, and returns whether it is intact. */
-  boolean verifyChecksums() {
+  /** Returns whether {@code check} finds every durable run intact. */
+  boolean verifyRuns(Consumer<Run> check) {
     try {
-      getDurableRuns().forEach(Run::verifyChecksums);
+      getDurableRuns().forEach(check);
       return true;
     } catch (CorruptFileException e) {
       LOG.warn("store {} is corrupt: {}", storeName, e.getMessage());
@@ -129,18 +145,42 @@ final class StoreFiles {
   synchronized void saveRunList(CurrentVersion current) {
     // A failure leaks this reference, because the run list on disk may then be either.
     StoreVersion next = current.retainRuns();
-    if (!splitterSaved || !next.runs.equals(durable.runs)) {
+    if (!headerSaved || !next.runs.equals(durable.runs)) {
       listFiles(next.runs).forEach(RunFile::trimAndSync);
       if (!listFiles(durable.runs).containsAll(listFiles(next.runs))) {
         directory.disk.syncDirectory();
       }
       List<RunList.StoredRun> runs = next.runs.stream().map(RunList.StoredRun::of).toList();
-      directory.getRunListFile(storeName).write(new RunList(hashSeed, splitter, runs));
-      splitterSaved = true;
+      directory
+          .getRunListFile(storeName)
+          .write(new RunList(hashSeed, splitter, runs, checkpointIds));
+      headerSaved = true;
+      atCheckpoint = false;
     }
     durable.references.release();
     durable = next;
     directory.mappings.enforceLimit();
+  }
+
+  /** See {@link SortedStore#checkpoint}. A store that has not changed keeps its id. */
+  synchronized long saveCheckpoint(CurrentVersion current) {
+    if (!atCheckpoint || !headerSaved || !current.peekVersion().runs.equals(durable.runs)) {
+      checkpointIds = List.of(checkpointIds.getLast(), directory.createId());
+      headerSaved = false;
+      saveRunList(current);
+      atCheckpoint = true;
+    }
+    return checkpointIds.getLast();
+  }
+
+  /** See {@link SortedStore#resumeFromCheckpoint}. */
+  synchronized boolean resumeFromCheckpoint(long checkpointId) {
+    boolean continued = checkpointIds.contains(checkpointId);
+    if (continued) {
+      // Replay takes the rows back in time, so they no longer continue a later checkpoint.
+      checkpointIds = List.of(checkpointId);
+    }
+    return continued;
   }
 
   void unloadFiles() {

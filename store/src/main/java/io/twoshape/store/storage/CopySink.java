@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,7 +102,7 @@ public final class CopySink implements ChunkSink {
   @Override
   public void finish(Runnable onDurable) {
     worker.run(
-        registry.prepareOpen(layouts)::getAsBoolean,
+        registry.prepareOpen(layouts, Map.of())::getAsBoolean,
         opened -> {
           if (!opened) {
             throw new IllegalStateException(

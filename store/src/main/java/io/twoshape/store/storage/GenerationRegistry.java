@@ -102,17 +102,19 @@ final class GenerationRegistry {
 
   /**
    * Returns the blocking task that opens the retained generations of {@code layouts}, and answers
-   * false if one is missing or corrupt.
+   * false if one is missing, corrupt, or does not continue its entry in {@code checkpointIds}.
    */
-  BooleanSupplier prepareOpen(List<TableLayout> layouts) {
+  BooleanSupplier prepareOpen(List<TableLayout> layouts, Map<String, Long> checkpointIds) {
     Map<String, Generation> retained = Map.copyOf(generations);
-    return () -> layouts.stream().allMatch(layout -> openTable(layout, retained));
+    return () -> layouts.stream().allMatch(layout -> openTable(layout, retained, checkpointIds));
   }
 
-  private static boolean openTable(TableLayout layout, Map<String, Generation> retained) {
+  private static boolean openTable(
+      TableLayout layout, Map<String, Generation> retained, Map<String, Long> checkpointIds) {
     for (String name : layout.listGenerations()) {
       Generation generation = Objects.requireNonNull(retained.get(name));
-      if (!generation.openExisting()) {
+      long checkpointId = checkpointIds.getOrDefault(name, SortedStore.NO_CHECKPOINT);
+      if (!generation.openExisting() || !generation.getStore().resumeFromCheckpoint(checkpointId)) {
         return false;
       }
       if (name.equals(layout.nextGeneration())) {

@@ -5,6 +5,8 @@ import io.twoshape.core.runtime.VersionedFile;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 
 /**
@@ -68,8 +70,12 @@ final class ManifestWriter {
 
   private Manifest write(Manifest manifest, List<Generation> generations) {
     // Data goes first, so that no position or cursor is ever ahead of it.
-    generations.forEach(generation -> generation.getStore().flush());
-    file.write(manifest);
-    return manifest;
+    Map<String, Long> checkpointIds = new TreeMap<>();
+    for (Generation generation : generations) {
+      checkpointIds.computeIfAbsent(generation.getName(), _ -> generation.getStore().checkpoint());
+    }
+    Manifest bound = manifest.withCheckpointIds(checkpointIds);
+    file.write(bound);
+    return bound;
   }
 }

@@ -53,11 +53,14 @@ public final class ShardStorage {
     VersionedFile<Manifest> file =
         new VersionedFile<>(
             disk, "shard-" + shard + ".manifest", 1, FORMAT_VERSION, MANIFEST_CODEC);
-    Manifest stored = Objects.requireNonNullElse(file.read(), Manifest.EMPTY);
+    Manifest intact = file.read();
+    Manifest stored = Objects.requireNonNullElse(intact, Manifest.EMPTY);
     registry.retain(stored.listGenerations());
-    if (!registry.prepareOpen(stored.listLayouts()).getAsBoolean()) {
+    if ((intact == null && disk.exists(file.name()))
+        || !registry.prepareOpen(stored.listLayouts(), stored.checkpointIds()).getAsBoolean()) {
       LOG.warn(
-          "shard {} has missing or corrupt storage, and will be restored from its peers", shard);
+          "shard {} has files that are missing, corrupt or of different ages, and will be restored from its peers",
+          shard);
       file.write(Manifest.EMPTY);
       registry.release(stored.listGenerations());
       stored = Manifest.EMPTY;

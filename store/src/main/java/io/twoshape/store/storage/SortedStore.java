@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * {@link #flush}.
  */
 public interface SortedStore extends AutoCloseable {
+  /** The checkpoint id of a new store, and of one that release 0.1.0 wrote. */
+  long NO_CHECKPOINT = 0;
+
   /** Receives entries in key order. */
   interface Visitor {
     /** Returns whether the scan continues. Both slices are valid during this call only. */
@@ -93,6 +96,18 @@ public interface SortedStore extends AutoCloseable {
   Export beginExport(byte[] afterKey);
 
   void flush();
+
+  /**
+   * As {@link #flush}, and returns an id for the flushed state. The files also keep the previous
+   * id, so the caller must have stored that one durably before this call.
+   */
+  long checkpoint();
+
+  /**
+   * Returns whether the files hold the state of that checkpoint, or continue it. Call it before the
+   * first write.
+   */
+  boolean resumeFromCheckpoint(long checkpointId);
 
   long estimateEntryCount();
 

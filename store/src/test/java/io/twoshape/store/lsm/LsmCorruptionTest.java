@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twoshape.core.runtime.Disk;
+import io.twoshape.simruntime.SimDisk;
 import io.twoshape.store.storage.SortedStore;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -32,12 +33,27 @@ final class LsmCorruptionTest {
       node.disk.corrupt(getRunFile(), position);
       node.restartProcess();
       SortedStore store = node.stores.open("store");
-      assertThatThrownBy(() -> assertValues(store))
-          .as("position %d", position)
-          .isInstanceOf(CorruptFileException.class);
+      // Opening already reads the last index.
+      if (store != null) {
+        assertThatThrownBy(() -> assertValues(store))
+            .as("position %d", position)
+            .isInstanceOf(CorruptFileException.class);
+      }
       node.restartProcess();
       assertThat(node.stores.open("store")).isNull();
     }
+  }
+
+  @Test
+  void unreadableSectorMakesTheNextStartDiscardTheStore() {
+    node.disk.makeUnreadable(getRunFile(), 20);
+    node.restartProcess();
+    SortedStore store = node.stores.open("store");
+    assertThatThrownBy(() -> assertValues(store)).hasMessageContaining("unreadable");
+
+    node.restartProcess();
+
+    assertThat(node.stores.open("store")).isNull();
   }
 
   @Test
@@ -61,6 +77,21 @@ final class LsmCorruptionTest {
   }
 
   @Test
+  void runFileOfTheSameNameAndLayoutFromBeforeARestoreFailsTheOpen() {
+    SimDisk backup = node.disk.copy();
+    node.stores.delete("store");
+    node.deleteSpareFiles();
+    node.restartProcess();
+    createStore("store");
+    assertThat(backup.listFiles()).contains(getRunFile());
+
+    node.disk.restoreFile(getRunFile(), backup);
+    node.restartProcess();
+
+    assertThat(node.stores.open("store")).isNull();
+  }
+
+  @Test
   void corruptionInOneStoreMakesTheNextStartVerifyAll() {
     SortedStore damaged = createStore("damaged");
     node.listRunFiles().forEach(name -> node.disk.corrupt(name, 20));
@@ -78,6 +109,7 @@ final class LsmCorruptionTest {
             () -> node.disk.delete(getRunFile()),
             () -> node.disk.open(getRunFile()).truncate(node.measureRunFileBytes() - 1),
             () -> node.disk.delete("store.runs"),
+            () -> node.disk.makeUnreadable("store.runs", 20),
             () -> node.disk.corrupt("store.runs", 20));
     for (Runnable damage : damages) {
       createNode();

@@ -53,6 +53,7 @@ final class ShardStorageTest {
           .attach(V1, 2)
           .withStage(Migration.Stage.DUAL);
   private static final Table CONTRACTED = DUAL.withStage(Migration.Stage.CONTRACTED);
+  private static final String MANIFEST_FILE = "shard-0.manifest";
   private static final String OLD_VALUE = "value-of-the-old-column";
   private static final List<String> KEYS =
       List.of("\0", "a", "a\0", "a\0\0", "aa", "b", "é", "\uffff", "😀", "😀a");
@@ -224,6 +225,54 @@ final class ShardStorageTest {
     assertThat(readRows(storage)).isEmpty();
   }
 
+  @Test
+  void rowsThatAreOlderThanTheManifestEmptyTheShard() {
+    SimDisk older = checkpointValue("old");
+    checkpointValue("new");
+
+    restartOnRowsOf(older);
+
+    assertThat(storage.getMetadata()).isNull();
+    assertThat(readRows(storage)).isEmpty();
+  }
+
+  @Test
+  void laterRowsFromBeforeARestoreEmptyTheShard() {
+    SimDisk origin = checkpointValue("first");
+    checkpointValue("second");
+    SimDisk abandoned = checkpointValue("third");
+    disk.restoreFile(MANIFEST_FILE, origin);
+    restartOnRowsOf(origin);
+    assertThat(storage.getMetadata()).isNotNull();
+    checkpointValue("fourth");
+
+    restartOnRowsOf(abandoned);
+
+    assertThat(storage.getMetadata()).isNull();
+  }
+
+  @Test
+  void repeatedCrashesBetweenTheRowsAndTheManifestKeepTheShard() {
+    SimDisk origin = checkpointValue("first");
+    for (int crashCount = 0; crashCount < 3; crashCount++) {
+      checkpointValue("later");
+      disk.restoreFile(MANIFEST_FILE, origin);
+      restartNode();
+
+      assertThat(readRows(storage)).containsOnlyKeys("a");
+    }
+  }
+
+  @Test
+  void unreadableManifestEmptiesTheShard() {
+    checkpointValue("first");
+    disk.makeUnreadable(MANIFEST_FILE, 10);
+
+    restartNode();
+
+    assertThat(storage.getMetadata()).isNull();
+  }
+
   /**
    * However far the cursor is, a replica and its copy read as if each rewrite had been
    * instantaneous.
@@ -306,6 +355,20 @@ final class ShardStorageTest {
 
   private void checkpointStorage() {
     awaitCallback(onDone -> storage.checkpoint(position, new byte[1], onDone));
+  }
+
+  /** Returns a copy of the disk after the checkpoint. */
+  private SimDisk checkpointValue(String value) {
+    putRow(V1, "a", value);
+    checkpointStorage();
+    return disk.copy();
+  }
+
+  private void restartOnRowsOf(SimDisk backup) {
+    backup.listFiles().stream()
+        .filter(name -> !name.equals(MANIFEST_FILE))
+        .forEach(name -> disk.restoreFile(name, backup));
+    restartNode();
   }
 
   private void restartNode() {
