@@ -45,6 +45,7 @@ final class Translation {
 
     timeStep("backfill", original, record -> dual.rewrite(ByteSlice.of(record), result));
     timeStep("verify", converted, record -> validFindings.contains(dual.inspect(record)));
+    timeStep("loss check", converted, record -> dual.findLoss(ByteSlice.of(record)) == null);
     timeStep("purge", converted, record -> contracted.rewrite(ByteSlice.of(record), result));
     timeStep("patch", converted, record -> dual.patch(record, "v1", status, 1).length > 0);
     for (String shape : List.of("v1", "v2")) {

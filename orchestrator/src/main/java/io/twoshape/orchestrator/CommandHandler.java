@@ -55,7 +55,7 @@ final class CommandHandler {
       return null;
     }
     if (receipt.verificationId() != 0) {
-      return findVerificationResult(receipt.verificationId());
+      return work.findVerificationResult(receipt.verificationId());
     }
     if (!(receipt.result() instanceof CommandResult.Done)) {
       return receipt.result();
@@ -234,20 +234,6 @@ final class CommandHandler {
             verificationId));
     changes.add(context.createEvent(request.operator(), commandLine, state.getEpoch()));
     return changes;
-  }
-
-  private @Nullable CommandResult findVerificationResult(long verificationId) {
-    WorkState.Verdict verdict = state.getWork().verdict();
-    if (verdict == null || verdict.id() < verificationId) {
-      return state.getWork().verificationId() != 0
-          ? null
-          : new CommandResult.Refused("the verification was cancelled", false);
-    }
-    return verdict.mismatch().isEmpty()
-        ? new CommandResult.Done(
-            state.getEpoch().summarize(), WorkScheduler.describeCleanVerdict(verdict))
-        : new CommandResult.Refused(
-            "verification found a mismatch in " + verdict.mismatch(), false);
   }
 
   private boolean isServing(int nodeId) {

@@ -70,6 +70,9 @@ final class Gates {
           case Command.Detach _ -> List.of(createVotersGate(), createStandbyPurgeGate());
           default -> List.<Gate>of();
         });
+    if (command instanceof Command.Advance advance && phase == Phase.CONTRACT) {
+      gates.add(work.getLosslessGate().createGate(advance.acceptLoss(), gates));
+    }
     return new GatedStep(step.getDescription(), gates);
   }
 
@@ -79,19 +82,11 @@ final class Gates {
     if (!requiresVerification(step)) {
       return Optional.empty();
     }
-    if (!work.getRewriteFailure().isEmpty()) {
-      return Optional.of(
-          "backfill stopped in "
-              + work.getRewriteFailure()
-              + "; correct the row and run 'migrate verify', or roll back");
-    }
-    if (current.verificationId() == 0 && !current.getMismatch().isEmpty()) {
-      return Optional.of(
-          "verification found a mismatch in "
-              + current.getMismatch()
-              + "; repair it and run 'migrate verify'");
-    }
-    return Optional.empty();
+    return current
+        .findFault()
+        .filter(_ -> current.verificationId() == 0)
+        .map(fault -> fault + "; repair the cause and run 'migrate verify'")
+        .or(work.getLosslessGate()::findFault);
   }
 
   private static boolean requiresVerification(Step step) {

@@ -162,6 +162,7 @@ final class Orchestrator {
               commands::acceptNextRequest,
               () -> work.findChanges(epochs.isActive()),
               goals::findChanges,
+              () -> work.getLosslessGate().findChanges(goals::evaluateNextStep),
               this::planPlacement,
               () -> isOpeningSite() ? List.of() : usage.findChanges())
           .map(Supplier::get)

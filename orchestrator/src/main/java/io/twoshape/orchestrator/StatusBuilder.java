@@ -189,11 +189,12 @@ final class StatusBuilder {
     Epoch epoch = state.getEpoch();
     List<String> problems = new ArrayList<>();
     if (!work.getRewriteFailure().isEmpty()) {
-      problems.add("a row cannot be rewritten in " + work.getRewriteFailure());
+      problems.add(
+          "a row cannot be rewritten in "
+              + work.getRewriteFailure()
+              + "; 'migrate rows --failed' lists all such rows");
     }
-    if (!state.getWork().getMismatch().isEmpty()) {
-      problems.add("verification found a mismatch in " + state.getWork().getMismatch());
-    }
+    state.getWork().findFault().ifPresent(problems::add);
     shards.stream()
         .filter(
             shard ->

@@ -70,6 +70,8 @@ final class WorkReporter {
             ? work.backfill().lostRaceCount()
             : sumCounts(rewrites, ShardStatus.Rewrite::lostRaceCount),
         work.verdict() != null ? work.verdict().unparsedCount() : Status.UNKNOWN,
+        scheduler.getLosslessGate().countLossyRows(),
+        work.verdict() != null ? work.verdict().untranslatableCount() : Status.UNKNOWN,
         work.getMismatch());
   }
 

@@ -8,6 +8,7 @@ import io.twoshape.core.epoch.IllegalTransitionException;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
 import io.twoshape.core.epoch.Transitions;
+import io.twoshape.orchestrator.api.CommandResult;
 import io.twoshape.orchestrator.api.Gate;
 import io.twoshape.orchestrator.api.Status;
 import io.twoshape.orchestrator.log.Change;
@@ -26,6 +27,7 @@ final class WorkScheduler {
   private final Milestone rewritten;
   private final Milestone replicated;
   private final Milestone verified;
+  private final LosslessGate losslessGate;
   private final TreeMap<Integer, String> rewriteFailures = new TreeMap<>();
   private WorkState.@Nullable Verdict firstMismatch;
   private long rewriteId;
@@ -36,6 +38,7 @@ final class WorkScheduler {
     rewritten = new Milestone(context.getShardCount());
     replicated = new Milestone(context.getShardCount());
     verified = new Milestone(context.getShardCount());
+    losslessGate = new LosslessGate(context);
   }
 
   /**
@@ -57,7 +60,7 @@ final class WorkScheduler {
           work.startRewrite().startVerification();
       case Transition.Rollback _ when phase == Phase.DUAL_SHAPE ->
           work.resetForTable(work.tableId());
-      default -> work;
+      default -> work.removeLossFence();
     };
   }
 
@@ -80,7 +83,9 @@ final class WorkScheduler {
                 rewriteId,
                 work.verificationId(),
                 pacing.paused(),
-                (double) pacing.rowsPerSecondMax() / context.getShardCount()));
+                (double) pacing.rowsPerSecondMax() / context.getShardCount(),
+                work.lossFenceId(),
+                work.lastId()));
   }
 
   /** Returns whether {@code status} may have made a change due. */
@@ -90,6 +95,7 @@ final class WorkScheduler {
     if (status.site() == primarySite) {
       due |= observeRewrite(status);
       due |= observeVerification(status);
+      due |= losslessGate.observeStatus(status);
     }
     ShardStatus proof = rewritten.findProof(status.shard());
     ShardStatus standby =
@@ -140,18 +146,39 @@ final class WorkScheduler {
           epoch, "verification must follow the purge, which has not started");
     }
     boolean faulty =
-        !getRewriteFailure().isEmpty()
-            || (Transitions.isMigrating(epoch) && !work.getMismatch().isEmpty());
+        isPurgeStopped() || (Transitions.isMigrating(epoch) && !work.getMismatch().isEmpty());
     return (faulty ? work.startRewrite() : work).startVerification();
   }
 
-  /** Returns the row that stops the running rewrite; empty if there is none. */
+  /** Returns the result of an operator's verification {@code id}, or null while it runs. */
+  @Nullable CommandResult findVerificationResult(long id) {
+    WorkState work = state.getWork();
+    WorkState.Verdict verdict = work.verdict();
+    if (verdict != null && verdict.id() >= id) {
+      return verdict.isClean()
+          ? new CommandResult.Done(state.getEpoch().summarize(), verdict.formatResult())
+          : new CommandResult.Refused(verdict.formatResult(), false);
+    }
+    if (isPurgeStopped()) {
+      return new CommandResult.Refused(
+          "verification must follow the purge, which stopped in " + getRewriteFailure(), false);
+    }
+    return work.verificationId() != 0
+        ? null
+        : new CommandResult.Refused("the verification was cancelled", false);
+  }
+
+  /** Returns a row that the running rewrite could not translate; empty if there is none. */
   String getRewriteFailure() {
     return rewriteFailures.isEmpty() ? "" : rewriteFailures.firstEntry().getValue();
   }
 
   boolean isRewritten() {
     return rewritten.isReached();
+  }
+
+  LosslessGate getLosslessGate() {
+    return losslessGate;
   }
 
   Gate createBackfillGate() {
@@ -170,11 +197,7 @@ final class WorkScheduler {
     if (work.verificationId() != 0 || verdict == null) {
       return new Gate("verification", false, describeVerification());
     }
-    boolean clean = verdict.mismatch().isEmpty();
-    return new Gate(
-        "verification",
-        clean,
-        clean ? describeCleanVerdict(verdict) : "mismatch in " + verdict.mismatch());
+    return new Gate("verification", verdict.isClean(), verdict.formatResult());
   }
 
   String describeVerification() {
@@ -188,12 +211,8 @@ final class WorkScheduler {
         : rewritten.describeProgress("are purged") + describePause();
   }
 
-  static String describeCleanVerdict(WorkState.Verdict verdict) {
-    return "verification is clean: "
-        + verdict.checkedCount()
-        + " rows checked, "
-        + verdict.unparsedCount()
-        + " unparsed";
+  private boolean isPurgeStopped() {
+    return Transitions.isPurging(state.getEpoch()) && !rewriteFailures.isEmpty();
   }
 
   private String describePause() {
@@ -203,11 +222,10 @@ final class WorkScheduler {
   private boolean observeRewrite(ShardStatus status) {
     ShardStatus.Rewrite rewrite = status.work().rewrite();
     if (rewriteId != 0 && rewrite.id() == rewriteId && !rewrite.failure().isEmpty()) {
-      return rewriteFailures.put(
-              status.shard(), "shard " + status.shard() + ": " + rewrite.failure())
-          == null;
+      rewriteFailures.put(status.shard(), "shard " + status.shard() + ": " + rewrite.failure());
+    } else {
+      rewriteFailures.remove(status.shard());
     }
-    rewriteFailures.remove(status.shard());
     return rewrite.done() && rewritten.addProof(rewrite.id(), status);
   }
 
@@ -225,7 +243,9 @@ final class WorkScheduler {
               id,
               verification.checkedCount(),
               Status.UNKNOWN,
-              "shard " + status.shard() + ": " + verification.mismatch());
+              "shard " + status.shard() + ": " + verification.mismatch(),
+              Status.UNKNOWN,
+              "");
     }
     return verified.addProof(id, status) || first;
   }
@@ -248,13 +268,9 @@ final class WorkScheduler {
     }
     if (work.verificationId() != 0 && !hasVerdict(work)) {
       WorkState.Verdict verdict =
-          new WorkState.Verdict(
-              work.verificationId(),
-              sumProofs(verified, shard -> shard.verification().checkedCount()),
-              sumProofs(verified, shard -> shard.verification().unparsedCount()),
-              "");
+          Verdicts.combineResults(work.verificationId(), verified.getProofs());
       finished = finished.withVerdict(verdict);
-      changes.add(context.createAutomaticEvent(describeCleanVerdict(verdict)));
+      changes.add(context.createAutomaticEvent(verdict.formatResult()));
     }
     changes.add(finished);
     return changes;

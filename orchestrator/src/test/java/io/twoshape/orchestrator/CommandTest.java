@@ -129,7 +129,7 @@ class CommandTest {
         .containsExactly(
             List.of("backfill", "verification"),
             List.of("verification"),
-            List.of("verification", "shape-quiet"));
+            List.of("verification", "shape-quiet", "lossless"));
     assertThat(cluster.getStatus().nextStep()).isEqualTo(dryRun.steps().getFirst());
   }
 

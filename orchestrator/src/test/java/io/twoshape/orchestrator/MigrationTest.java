@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.FailedRows;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.epoch.Phase;
@@ -143,15 +144,74 @@ class MigrationTest {
   }
 
   @Test
-  void untranslatableRowIsNamedAndBackfillResumesAfterItsRepair() {
-    store.getShard(Site.A, 1).rewriteFailure = "row k7 cannot be translated";
+  void untranslatableRowsAreNamedUntilTheyAreRepaired() {
+    store.getShard(Site.A, 1).untranslatable =
+        FailedRows.NONE.addRow("k7", "not a number").addRow("k8", "too long");
+    store.getShard(Site.A, 5).untranslatable = FailedRows.NONE.addRow("k2", "too long");
     cluster.migrateTo(Phase.BACKFILL);
-    cluster.assertRefused(ADVANCE, "shard 1: row k7");
+    cluster.assertRefused(ADVANCE, "cannot translate 3 rows (k7, k8, k2); row k7: not a number");
+    assertThat(cluster.getStatus().work().failedCount()).isEqualTo(3);
 
-    store.getShard(Site.A, 1).rewriteFailure = "";
+    store.getShard(Site.A, 1).untranslatable = FailedRows.NONE;
+    cluster.assertRefused(new Command.Verify(), "cannot translate 1 row (k2)");
+
+    store.getShard(Site.A, 5).untranslatable = FailedRows.NONE;
     cluster.runCommand(new Command.Verify());
 
     cluster.runCommand(ADVANCE);
+  }
+
+  @Test
+  void verifyIsRefusedWhileARowStopsThePurge() {
+    cluster.migrateTo(Phase.SITE_CUTOVER);
+    store.getShard(Site.B, 1).untranslatable = FailedRows.NONE.addRow("k7", "row k7: too long");
+    cluster.runCommand(ADVANCE);
+    cluster.assertBlocked(new Command.Detach(), "purge");
+
+    cluster.assertRefused(new Command.Verify(), "stopped in shard 1: row k7");
+  }
+
+  @Test
+  void lossyRowsRefuseContractAtOnceUnlessTheLossIsAccepted() {
+    store.quietTime = Duration.ZERO;
+    cluster.migrateTo(Phase.SITE_CUTOVER);
+    store.getShard(Site.B, 1).lossyCount = 2;
+    store.getShard(Site.B, 6).lossyCount = 1;
+
+    cluster.assertRefused(ADVANCE, "lossless: 3 rows");
+    cluster.assertRefused(FORCED_ADVANCE, "lossless: 3 rows");
+    assertThat(cluster.getStatus().work().lossyCount()).isEqualTo(3);
+    cluster.assertBlocked(new Command.Advance(null, false, false, true), "shape-quiet");
+    assertThat(store.workOrders.getLast().lossFenceId()).isZero();
+
+    cluster.runCommand(new Command.Advance(null, true, false, true));
+    assertThat(cluster.getEpoch().phase()).isEqualTo(Phase.CONTRACT);
+  }
+
+  @Test
+  void contractWaitsForTheFenceAndCountsTheRowsWrittenBeforeIt() {
+    cluster.migrateTo(Phase.SITE_CUTOVER);
+    store.fencesHeld = true;
+    cluster.assertBlocked(FORCED_ADVANCE, "lossless: waiting for every shard");
+    cluster.runCommand(new Command.Cancel());
+
+    store.getShard(Site.B, 1).lossyCount = 1;
+    store.fencesHeld = false;
+
+    cluster.assertRefused(FORCED_ADVANCE, "lossless: 1 row");
+  }
+
+  @Test
+  void verificationWithoutACountOfLossyRowsIsRepeated() {
+    cluster.migrateTo(Phase.SITE_CUTOVER);
+    store.workHeld = true;
+    store.getShard(Site.B, 1).countedVerificationId = 0;
+    cluster.assertBlocked(FORCED_ADVANCE, "verification");
+
+    store.getShard(Site.B, 1).lossyCount = 1;
+    store.workHeld = false;
+
+    cluster.assertRefused(FORCED_ADVANCE, "lossless: 1 row");
   }
 
   @Test

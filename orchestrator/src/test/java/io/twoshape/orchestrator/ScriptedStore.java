@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.FailedRows;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.driver.ShardStatus.Replication;
 import io.twoshape.core.driver.WorkOrder;
 import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.epoch.Transitions;
 import io.twoshape.simruntime.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,7 +42,10 @@ final class ScriptedStore {
 
     long lagMillis;
     String mismatch = "";
-    String rewriteFailure = "";
+    FailedRows untranslatable = FailedRows.NONE;
+    long lossyCount;
+    long countedVerificationId;
+    long fenceId;
 
     Shard(Site site, int index) {
       this.site = site;
@@ -64,6 +69,7 @@ final class ScriptedStore {
   boolean reversePathBlocked;
   boolean workHeld;
   boolean movesHeld;
+  boolean fencesHeld;
   Duration requestDelay = Duration.ZERO;
   Duration quietTime = Duration.ofDays(1);
   List<String> translatorConflicts = List.of();
@@ -127,7 +133,13 @@ final class ScriptedStore {
         shard.position,
         replication,
         new ShardStatus.Work(
-            SHARD_ROW_COUNT, SHARD_ROW_COUNT, 0, shard.rewrite, shard.verification, ""));
+            SHARD_ROW_COUNT,
+            SHARD_ROW_COUNT,
+            0,
+            shard.rewrite,
+            shard.verification,
+            new ShardStatus.Loss(shard.countedVerificationId, shard.lossyCount, shard.fenceId),
+            ""));
   }
 
   private void scheduleStep(SimWorld world) {
@@ -158,6 +170,8 @@ final class ScriptedStore {
         && peer.epoch.replicating()
         && peer.epoch.primarySince() == shard.epoch.primarySince()) {
       commitEpoch(shard, peer.epoch, peer.position);
+      shard.verification = peer.verification;
+      shard.countedVerificationId = peer.countedVerificationId;
     }
   }
 
@@ -169,6 +183,9 @@ final class ScriptedStore {
   }
 
   private void runWork(Shard shard, WorkOrder order) {
+    if (!fencesHeld) {
+      shard.fenceId = order.lossFenceId();
+    }
     if (workHeld
         || order.paused()
         || order.epoch() != shard.epoch.number()
@@ -179,18 +196,24 @@ final class ScriptedStore {
       shard.rewrite =
           new ShardStatus.Rewrite(
               order.rewriteId(),
-              shard.rewriteFailure.isEmpty(),
+              shard.untranslatable.count() == 0 || !Transitions.isPurging(shard.epoch),
               SHARD_ROW_COUNT,
               SHARD_ROW_COUNT - 1,
               1,
-              shard.rewriteFailure);
+              shard.untranslatable.firstReason());
       shard.position++;
-    } else if (order.verificationId() != 0
-        && order.verificationId() != shard.verification.id()
-        && shard.rewrite.failure().isEmpty()) {
+    } else if (order.verificationId() != 0 && order.verificationId() != shard.verification.id()) {
       shard.verification =
           new ShardStatus.Verification(
-              order.verificationId(), true, SHARD_ROW_COUNT, 2, shard.mismatch);
+              order.verificationId(),
+              true,
+              SHARD_ROW_COUNT,
+              2,
+              shard.mismatch,
+              shard.untranslatable,
+              List.of(),
+              !shard.epoch.replicating());
+      shard.countedVerificationId = order.verificationId();
     }
   }
 }

@@ -6,6 +6,7 @@ import java.util.Objects;
 
 /**
  * A user's translator, which splits "low..high" and has a defect for text that contains "defect".
+ * It drops outer spaces, which mean nothing, and "#remark", which is a loss.
  */
 public final class RangeTranslator implements Translator {
   @Override
@@ -28,7 +29,12 @@ public final class RangeTranslator implements Translator {
     if (text.contains("defect")) {
       throw new IllegalStateException(text);
     }
-    return text.contains("..") ? text.split("\\.\\.", 2) : null;
+    return text.contains("..") ? text.strip().replace("#remark", "").split("\\.\\.", 2) : null;
+  }
+
+  @Override
+  public boolean isEquivalent(String text, String joinedText) {
+    return text.strip().equals(joinedText);
   }
 
   @Override

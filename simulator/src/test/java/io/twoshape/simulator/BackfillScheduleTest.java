@@ -17,7 +17,6 @@ import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.workload.Shipments;
 import io.twoshape.simulator.workload.Submission;
-import io.twoshape.store.control.ControlMessage;
 import io.twoshape.store.maintenance.MaintenanceMessage;
 import io.twoshape.store.state.Change;
 import io.twoshape.store.storage.TableStorage;
@@ -214,7 +213,7 @@ class BackfillScheduleTest extends ScriptedCluster {
   @Test
   void nothingIsPurgedWhileOneShardLacksContract() {
     advanceTo(Phase.SITE_CUTOVER);
-    MessageFilter orders = holdMessagesTo(waitForLeader(Site.B, 1), ControlMessage.PROTOCOL);
+    MessageFilter orders = holdContractFrom(waitForLeader(Site.B, 1));
     submitAdvance(Phase.CONTRACT);
     waitUntil(() -> getShardEpoch(Site.B, 0).phase() == Phase.CONTRACT);
     waitForLeader(Group.CONTROL).losePower();

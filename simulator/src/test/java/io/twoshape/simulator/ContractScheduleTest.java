@@ -12,7 +12,6 @@ import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.invariant.StoredRowChecks;
 import io.twoshape.simulator.workload.Shipments;
 import io.twoshape.simulator.workload.Submission;
-import io.twoshape.store.control.ControlMessage;
 import io.twoshape.store.state.Change;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -48,7 +47,7 @@ class ContractScheduleTest extends ScriptedCluster {
     runMillis(3000);
     harness.runCommand(new Command.Throttle(10));
     Result.Found expectedRow = readRow("v2", KEY);
-    MessageFilter orders = holdMessagesTo(waitForLeader(Site.B, 1), ControlMessage.PROTOCOL);
+    MessageFilter orders = holdContractFrom(waitForLeader(Site.B, 1));
     if (step != Step.ONE_SHARD_CONTRACTED) {
       orders.release();
     }

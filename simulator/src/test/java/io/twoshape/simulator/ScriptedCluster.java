@@ -29,6 +29,7 @@ import io.twoshape.simulator.workload.AppClient;
 import io.twoshape.simulator.workload.RandomLoad;
 import io.twoshape.simulator.workload.Shipments;
 import io.twoshape.simulator.workload.Submission;
+import io.twoshape.store.control.ControlMessage;
 import io.twoshape.store.shard.StoreSettings;
 import io.twoshape.store.state.Change;
 import io.twoshape.store.storage.TableStorage;
@@ -48,17 +49,7 @@ import org.junit.jupiter.api.BeforeEach;
  */
 abstract class ScriptedCluster {
   static final int ROW_COUNT = 30;
-  static final ClusterSettings SETTINGS =
-      new ClusterSettings(
-          2,
-          3,
-          3,
-          3,
-          Duration.ofMillis(30),
-          Duration.ofMillis(2),
-          RaftSettings.DEFAULTS.withLogSize(16 << 10, 4),
-          new StoreSettings(1 << 20, 8 << 10, 256 << 10, 1, 2, 1),
-          ControlSettings.DEFAULTS);
+  static final ClusterSettings SETTINGS = createSettings(2);
 
   final SimWorld world = new SimWorld(1);
   final SimNetwork network = world.getNetwork();
@@ -82,6 +73,19 @@ abstract class ScriptedCluster {
     harness.finishMigrations(1);
     load.stop();
     harness.checkFinalState();
+  }
+
+  static ClusterSettings createSettings(int shardCount) {
+    return new ClusterSettings(
+        shardCount,
+        3,
+        3,
+        3,
+        Duration.ofMillis(30),
+        Duration.ofMillis(2),
+        RaftSettings.DEFAULTS.withLogSize(16 << 10, 4),
+        new StoreSettings(1 << 20, 8 << 10, 256 << 10, 1, 2, 1),
+        ControlSettings.DEFAULTS);
   }
 
   void startLoad() {
@@ -170,6 +174,15 @@ abstract class ScriptedCluster {
   MessageFilter holdMessagesTo(SimNode node, Protocol<?> protocol) {
     return network.hold(
         message -> message.to() == node.getId() && message.protocol().equals(protocol));
+  }
+
+  /** Withholds the contract epoch from {@code node}, but not the loss fence that precedes it. */
+  MessageFilter holdContractFrom(SimNode node) {
+    return network.hold(
+        message ->
+            message.to() == node.getId()
+                && message.protocol().equals(ControlMessage.PROTOCOL)
+                && getEpoch().phase() == Phase.CONTRACT);
   }
 
   <T extends Change> List<T> listChanges(int shard, Class<T> type) {

@@ -2,10 +2,6 @@ package io.twoshape.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twoshape.client.routing.CallOptions;
-import io.twoshape.client.routing.Outcome;
-import io.twoshape.client.routing.RequestRouter;
-import io.twoshape.client.routing.RouterSettings;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
@@ -14,13 +10,11 @@ import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transitions;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.Row;
-import io.twoshape.core.runtime.Peer;
 import io.twoshape.core.schema.Table;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.Status;
 import io.twoshape.rpc.message.Operation;
 import io.twoshape.rpc.message.Result;
-import io.twoshape.simruntime.SimProcess;
 import io.twoshape.simruntime.SimWorld;
 import io.twoshape.simulator.cluster.ClusterSettings;
 import io.twoshape.simulator.cluster.Draws;
@@ -48,7 +42,7 @@ class SeveralTablesTest {
 
   private Harness harness;
   private RandomGenerator random;
-  private RequestRouter router;
+  private UnrecordedClient client;
 
   static LongStream listSeeds() {
     return LongStream.rangeClosed(1, 10);
@@ -123,13 +117,7 @@ class SeveralTablesTest {
     harness = new Harness(world, ClusterSettings.draw(random));
     harness.cluster.getNodes().forEach(SimNode::allowDrops);
     harness.loadRows(List.of());
-    SimProcess client = world.startClient(Site.A, Peer.Role.APP, "app");
-    router =
-        new RequestRouter(
-            client.getLoop(),
-            client.getNetwork(),
-            harness.cluster.getNodes().stream().map(SimNode::getInfo).toList(),
-            RouterSettings.DEFAULT.withTimeout(Duration.ofMinutes(1)));
+    client = new UnrecordedClient(harness, Site.A);
   }
 
   private void createTable(String name) {
@@ -204,10 +192,9 @@ class SeveralTablesTest {
     }
     if (!batch.isEmpty()) {
       String shape = Draws.pickOne(random, getEpoch().findTable(table).getWritableShapes()).name();
-      Outcome outcome =
-          harness.awaitCallback(
-              onOutcome -> router.write(table, shape, batch, CallOptions.DEFAULT, onOutcome));
-      assertThat(outcome.result()).isInstanceOf(Result.Written.class);
+      Result result =
+          harness.awaitCallback(onResult -> client.write(table, shape, batch, onResult));
+      assertThat(result).isInstanceOf(Result.Written.class);
     }
   }
 
@@ -223,14 +210,9 @@ class SeveralTablesTest {
   private Map<String, Object> scanLabels(String table, String shape) {
     Map<String, Object> labels = new TreeMap<>();
     Operation.Scan scan = new Operation.Scan("", KEY_COUNT + 1, false);
-    for (int shard : IntStream.range(0, getShardCount()).toArray()) {
-      Outcome outcome =
-          harness.awaitCallback(
-              onOutcome -> router.scan(table, shape, shard, scan, CallOptions.DEFAULT, onOutcome));
-      ((Result.Page) outcome.result())
-          .rows()
-          .forEach(row -> labels.put(row.key(), row.columns().get("label")));
-    }
+    client
+        .scanShards(table, shape, scan)
+        .forEach(row -> labels.put(row.key(), row.columns().get("label")));
     return labels;
   }
 

@@ -28,6 +28,11 @@ final class Confirmation {
                   unparsedCount == Status.UNKNOWN
                       ? "not counted yet"
                       : "%,d at the last verification".formatted(unparsedCount)));
+      long lossyCount = status.work().lossyCount();
+      warning.append(
+          "%nLossy rows, whose old value cannot be recovered: %s."
+              .formatted(
+                  lossyCount == Status.UNKNOWN ? "not counted yet" : "%,d".formatted(lossyCount)));
     }
     requireAnswer(warning.toString(), "contract", confirmed);
   }

@@ -156,6 +156,9 @@ final class StatusText {
     addProgress(summary, "Backfill", work.backfill(), "rows");
     addProgress(summary, "Verification", work.verification(), "rows");
     addProgress(summary, "Purge", work.purge(), "rows");
+    if (work.lossyCount() != Status.UNKNOWN) {
+      summary.addRow("Lossy", "%,d rows".formatted(work.lossyCount()));
+    }
     if (work.unparsedCount() != Status.UNKNOWN) {
       summary.addRow("Unparsed", "%,d rows".formatted(work.unparsedCount()));
     }

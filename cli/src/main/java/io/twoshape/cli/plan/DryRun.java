@@ -1,5 +1,6 @@
 package io.twoshape.cli.plan;
 
+import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.row.VersionedRow;
@@ -31,6 +32,7 @@ final class DryRun {
   private enum Outcome {
     TRANSLATED("Translated"),
     UNPARSED("Left unparsed"),
+    LOSSY("Lossy"),
     FAILED("Failed");
 
     private final String label;
@@ -65,6 +67,10 @@ final class DryRun {
     return descriptions.containsKey(Outcome.FAILED);
   }
 
+  boolean hasLossyRows() {
+    return descriptions.containsKey(Outcome.LOSSY);
+  }
+
   /** Returns the mean size of a key and its record in the source shape. */
   double getMeanSourceBytes() {
     return (double) sourceBytes / rowCount;
@@ -97,6 +103,14 @@ final class DryRun {
       byte[] after = Objects.requireNonNullElse(expanded.rewrite(before), before);
       addedBytes += after.length - before.length;
       Row translated = expanded.read(after, plan.to());
+      String loss = expanded.findLoss(ByteSlice.of(after));
+      if (loss != null) {
+        addOutcome(
+            Outcome.LOSSY,
+            row,
+            formatInputs(Row.builder(), translated, Direction.DOWN) + "; " + loss);
+        return;
+      }
       addOutcome(
           isUnparsed(translated) ? Outcome.UNPARSED : Outcome.TRANSLATED,
           row,

@@ -98,9 +98,12 @@ final class PlanCheckCommand implements Callable<Integer> {
     output.printf(
         Locale.ROOT, "%nEstimates for about %,d rows%s, before compression:%n", rowCount, scope);
     estimator.printEstimates(output, plan, cluster.map(), epoch.primarySite(), rowCount, dryRun);
+    if (dryRun.hasLossyRows()) {
+      output.printf("%nThe plan is lossy: contract would need corrected rows, or --accept-loss.%n");
+    }
     if (dryRun.hasFailures()) {
       throw CommandException.forFailure(
-          "the plan cannot translate some rows, and backfill would stop at them");
+          "the plan cannot translate some rows, which would block the read flip");
     }
   }
 

@@ -37,7 +37,7 @@ class RunbookIT {
   void theReadmesExampleSucceedsInTheUnpackedArchive() throws IOException {
     assertThat(runShellBlocks("README.md", "## Migrate your own table"))
         .containsSubsequence(
-            "phase contract, primary site b", "\"full_name\":\"Mary Ann Lee\"", "Stopped");
+            "phase contract, primary site b", "\"full_name\":\"Mary Lee\"", "Stopped");
   }
 
   /**

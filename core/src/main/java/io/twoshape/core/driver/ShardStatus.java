@@ -1,6 +1,8 @@
 package io.twoshape.core.driver;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.codec.Since;
+import java.util.List;
 
 /**
  * What a shard's leader at one site reports, from committed state only. A standby whose {@code
@@ -51,13 +53,16 @@ public record ShardStatus(
       long estimatedBytes,
       Rewrite rewrite,
       Verification verification,
+      Loss loss,
       String throttleReason) {}
 
   /**
    * The progress of one backfill or purge.
    *
    * @param lostRaceCount rows skipped because a client wrote them after they were scanned
-   * @param failure names the row that could not be translated; empty if there is none
+   * @param failure names the first row that could not be translated; empty if there is none. A
+   *     backfill still finishes, and its verification counts all such rows. A purge does not
+   *     finish.
    */
   public record Rewrite(
       long id,
@@ -72,10 +77,35 @@ public record ShardStatus(
   /**
    * The progress of one verification.
    *
-   * @param mismatch what is wrong; empty if the shard is clean
+   * @param mismatch how replicas or shapes differ; empty if they do not
+   * @param skippedNodeIds the nodes whose replica was not compared
+   * @param standbySkipped whether no standby site was attached
    */
   public record Verification(
-      long id, boolean done, long checkedCount, long unparsedCount, String mismatch) {
-    public static final Verification NONE = new Verification(0, false, 0, 0, "");
+      long id,
+      boolean done,
+      long checkedCount,
+      long unparsedCount,
+      String mismatch,
+      @Since(2) FailedRows untranslatable,
+      @Since(2) List<Integer> skippedNodeIds,
+      @Since(2) boolean standbySkipped) {
+    public static final Verification NONE = createRunning(0, 0);
+
+    public static Verification createRunning(long id, long checkedCount) {
+      return new Verification(id, false, checkedCount, 0, "", FailedRows.NONE, List.of(), false);
+    }
+  }
+
+  /**
+   * The rows of the migrating table whose source values contract would lose.
+   *
+   * @param verificationId the last verification that counted them, or 0
+   * @param lossyCount that count, updated by every later write
+   * @param fenceId if not 0, no write increases {@code lossyCount} until the epoch changes or a
+   *     later {@link WorkOrder} removes this fence
+   */
+  public record Loss(long verificationId, long lossyCount, long fenceId) {
+    public static final Loss NONE = new Loss(0, 0, 0);
   }
 }

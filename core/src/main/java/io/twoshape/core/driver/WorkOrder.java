@@ -10,6 +10,8 @@ package io.twoshape.core.driver;
  *     site copy
  * @param paused stops rewriting, verification and new site copies
  * @param rowsPerSecondMax the cap on rewriting, per shard; 0 for none
+ * @param lossFenceId if not 0, the {@link ShardStatus.Loss#fenceId} that each shard commits
+ * @param lastId the highest id of any work or fence so far; an order cannot remove a later fence
  */
 public record WorkOrder(
     long epoch,
@@ -17,10 +19,12 @@ public record WorkOrder(
     long rewriteId,
     long verificationId,
     boolean paused,
-    double rowsPerSecondMax) {
+    double rowsPerSecondMax,
+    long lossFenceId,
+    long lastId) {
   /**
    * The order of a node that has received none. It is paused, because the operator's limits are
    * unknown.
    */
-  public static final WorkOrder NONE = new WorkOrder(0, 0, 0, 0, true, 0);
+  public static final WorkOrder NONE = new WorkOrder(0, 0, 0, 0, true, 0, 0, 0);
 }

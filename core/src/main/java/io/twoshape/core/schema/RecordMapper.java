@@ -3,8 +3,11 @@ package io.twoshape.core.schema;
 import io.twoshape.core.codec.ByteReader;
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.codec.ByteWriter;
+import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.row.Row;
+import io.twoshape.core.row.RowProblem;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,4 +89,28 @@ public interface RecordMapper {
   }
 
   Finding inspect(ByteSlice record);
+
+  /**
+   * Describes the first source value that cannot be recovered from the target shape. Returns null
+   * if there is none, or if the record is unconverted. It never throws for a failed translation.
+   */
+  @Nullable String findLoss(ByteSlice record);
+
+  /** Returns why {@code record} has {@code problem} once it is converted, or null if it has not. */
+  default @Nullable String findProblem(byte[] record, RowProblem problem) {
+    ByteSlice converted;
+    try {
+      converted = ByteSlice.of(Objects.requireNonNullElse(rewrite(record), record));
+    } catch (RefusalException e) {
+      return problem == RowProblem.FAILED ? e.getMessage() : null;
+    }
+    return switch (problem) {
+      case FAILED -> inspect(converted) == Finding.SHAPES_DISAGREE ? "its shapes disagree" : null;
+      case LOSSY -> findLoss(converted);
+      case UNPARSED ->
+          inspect(converted) == Finding.UNPARSED
+              ? "its text is not split, and is kept whole in the unparsed column"
+              : null;
+    };
+  }
 }

@@ -78,6 +78,10 @@ public record Status(
    * @param rowCount the rows of all tables, in the primary shards that have reported recently
    * @param lostRaceCount backfill rows skipped because a client wrote them first
    * @param unparsedCount rows with unparsed text at the last verification, or {@link #UNKNOWN}
+   * @param lossyCount rows whose old value cannot be recovered from the new shape now, or {@link
+   *     #UNKNOWN}
+   * @param failedCount rows that the plan could not translate at the last verification, or {@link
+   *     #UNKNOWN}
    * @param mismatch what the last verification found; empty if it was clean or none has run
    */
   public record BackgroundWork(
@@ -92,6 +96,8 @@ public record Status(
       long estimatedBytes,
       long lostRaceCount,
       long unparsedCount,
+      long lossyCount,
+      long failedCount,
       String mismatch) {}
 
   /**

@@ -24,7 +24,7 @@ public final class ControlState {
   private Change.EpochChange epoch = new Change.EpochChange(Epoch.INITIAL, false);
   private Change.Pacing pacing = new Change.Pacing(false, 0);
   private Status.Switches switches = new Status.Switches(0, 0, 0);
-  private WorkState work = new WorkState(0, 0, 0, 0, null, null);
+  private WorkState work = new WorkState(0, 0, 0, 0, null, null, 0);
   private Topology topology;
   private @Nullable Goal goal;
   private Change.@Nullable Scope scope;

@@ -1,6 +1,8 @@
 package io.twoshape.orchestrator.log;
 
+import io.twoshape.core.codec.Since;
 import io.twoshape.core.codec.Tag;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param verificationId the running verification, or 0
  * @param backfill null until this attempt's backfill has finished
  * @param verdict null until a verification of this attempt has finished or found a mismatch
+ * @param lossFenceId the fence that keeps the shards from adding lossy rows before contract, or 0
  */
 @Tag(9)
 public record WorkState(
@@ -19,40 +22,90 @@ public record WorkState(
     long rewriteId,
     long verificationId,
     @Nullable BackfillTotals backfill,
-    @Nullable Verdict verdict)
+    @Nullable Verdict verdict,
+    @Since(2) long lossFenceId)
     implements Change {
   /** The sums over all shards. */
   public record BackfillTotals(long scannedCount, long lostRaceCount) {}
 
-  /** The result of verification {@code id}; {@code mismatch} is empty if it was clean. */
-  public record Verdict(long id, long checkedCount, long unparsedCount, String mismatch) {}
+  /**
+   * The result of verification {@code id}.
+   *
+   * @param mismatch describes the untranslatable rows or the difference; empty if it was clean
+   * @param skipped names the replicas and the site that were not compared; empty if there are none
+   */
+  public record Verdict(
+      long id,
+      long checkedCount,
+      long unparsedCount,
+      String mismatch,
+      @Since(2) long untranslatableCount,
+      @Since(2) String skipped) {
+    public boolean isClean() {
+      return mismatch.isEmpty();
+    }
+
+    public String formatResult() {
+      if (!isClean()) {
+        return (untranslatableCount > 0
+                ? "the plan cannot translate "
+                : "verification found a mismatch in ")
+            + mismatch;
+      }
+      return "verification is clean: "
+          + checkedCount
+          + " rows checked, "
+          + unparsedCount
+          + " unparsed"
+          + (skipped.isEmpty() ? "" : "; it skipped " + skipped);
+    }
+  }
 
   public String getMismatch() {
     return verdict == null ? "" : verdict.mismatch();
   }
 
+  /** Returns the last verification's result unless it was clean. */
+  public Optional<String> findFault() {
+    return Optional.ofNullable(verdict)
+        .filter(result -> !result.isClean())
+        .map(Verdict::formatResult);
+  }
+
   /** Stops all work and forgets all results. */
   public WorkState resetForTable(int newTableId) {
-    return new WorkState(newTableId, lastId, 0, 0, null, null);
+    return new WorkState(newTableId, lastId, 0, 0, null, null, 0);
   }
 
   public WorkState startRewrite() {
-    return new WorkState(tableId, lastId + 1, lastId + 1, verificationId, backfill, verdict);
+    return new WorkState(
+        tableId, lastId + 1, lastId + 1, verificationId, backfill, verdict, lossFenceId);
   }
 
   public WorkState startVerification() {
-    return new WorkState(tableId, lastId + 1, rewriteId, lastId + 1, backfill, verdict);
+    return new WorkState(
+        tableId, lastId + 1, rewriteId, lastId + 1, backfill, verdict, lossFenceId);
   }
 
   public WorkState stopWork() {
-    return new WorkState(tableId, lastId, 0, 0, backfill, verdict);
+    return new WorkState(tableId, lastId, 0, 0, backfill, verdict, lossFenceId);
+  }
+
+  public WorkState startLossFence() {
+    return new WorkState(
+        tableId, lastId + 1, rewriteId, verificationId, backfill, verdict, lastId + 1);
+  }
+
+  public WorkState removeLossFence() {
+    return new WorkState(tableId, lastId, rewriteId, verificationId, backfill, verdict, 0);
   }
 
   public WorkState withBackfill(BackfillTotals totals) {
-    return new WorkState(tableId, lastId, rewriteId, verificationId, totals, verdict);
+    return new WorkState(tableId, lastId, rewriteId, verificationId, totals, verdict, lossFenceId);
   }
 
   public WorkState withVerdict(Verdict newVerdict) {
-    return new WorkState(tableId, lastId, rewriteId, verificationId, backfill, newVerdict);
+    return new WorkState(
+        tableId, lastId, rewriteId, verificationId, backfill, newVerdict, lossFenceId);
   }
 }

@@ -21,6 +21,7 @@ final class CellGroup {
   private final int[] targetSlots;
   private final BitSet allSlots = new BitSet();
   private final @Nullable SplitCells split;
+  private final RoundTripCheck roundTrip;
 
   CellGroup(PlanOperation operation, SlotIndex index, ShapeView source, ShapeView target) {
     this.operation = operation;
@@ -28,6 +29,7 @@ final class CellGroup {
     sourceSlots = source.getSlots(operation.getInputNames(Direction.UP));
     targetSlots = target.getSlots(operation.getOutputNames(Direction.UP));
     IntStream.concat(Arrays.stream(sourceSlots), Arrays.stream(targetSlots)).forEach(allSlots::set);
+    roundTrip = new RoundTripCheck(operation, sourceSlots, targetSlots);
     split =
         operation instanceof SplitColumn column
             ? new SplitCells(column, sourceSlots[0], targetSlots)
@@ -120,6 +122,13 @@ final class CellGroup {
     boolean targetWritten = isTargetWritten(cells);
     return matchesOutputs(cells, targetWritten ? Direction.DOWN : Direction.UP)
         || matchesOutputs(cells, targetWritten ? Direction.UP : Direction.DOWN);
+  }
+
+  /**
+   * See {@link RoundTripCheck#findLoss}. A source that is derived from the target loses nothing.
+   */
+  @Nullable String findLoss(Cells cells) {
+    return isTargetWritten(cells) ? null : roundTrip.findLoss(cells);
   }
 
   boolean hasInput(Cells cells, Direction direction) {

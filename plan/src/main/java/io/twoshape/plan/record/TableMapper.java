@@ -130,6 +130,21 @@ public final class TableMapper implements RecordMapper {
   }
 
   @Override
+  public @Nullable String findLoss(ByteSlice record) {
+    Cells cells = Cells.load(index, record);
+    if (contracted || !isConverted(cells)) {
+      return null;
+    }
+    for (CellGroup group : groups) {
+      String loss = group.findLoss(cells);
+      if (loss != null) {
+        return loss;
+      }
+    }
+    return null;
+  }
+
+  @Override
   public Finding inspect(ByteSlice record) {
     Cells cells = Cells.load(index, record);
     if (needsRewrite(cells)) {

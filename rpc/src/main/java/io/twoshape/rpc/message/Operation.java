@@ -2,7 +2,9 @@ package io.twoshape.rpc.message;
 
 import io.twoshape.core.codec.Tag;
 import io.twoshape.core.row.Mutation;
+import io.twoshape.core.row.RowProblem;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a request asks of one shard. */
 public sealed interface Operation {
@@ -13,9 +15,19 @@ public sealed interface Operation {
   /**
    * Reads the shard's rows after {@code afterKey} (empty for the start), in the order of their
    * UTF-8 keys.
+   *
+   * @param problem if not null, selects the rows that have it, and replaces their columns by {@link
+   *     #REASON_COLUMN}
    */
   @Tag(2)
-  record Scan(String afterKey, int limit, boolean unparsedOnly) implements Operation {}
+  record Scan(String afterKey, int limit, boolean unparsedOnly, @Nullable RowProblem problem)
+      implements Operation {
+    public static final String REASON_COLUMN = "reason";
+
+    public Scan(String afterKey, int limit, boolean unparsedOnly) {
+      this(afterKey, limit, unparsedOnly, null);
+    }
+  }
 
   /**
    * Applies all {@code mutations} under one version, or none, at most once per session and

@@ -54,7 +54,8 @@ final class RehearsalOperator {
       steps.add(new Step(new Command.Rollback(Phase.READ_FLIP, false), tenth / 2));
       steps.add(new Step(new Command.Advance(Phase.SITE_CUTOVER, false), tenth / 2));
     }
-    steps.add(new Step(new Command.Advance(Phase.CONTRACT, false), tenth));
+    // A user's translator may lose part of its sample texts.
+    steps.add(new Step(new Command.Advance(Phase.CONTRACT, false, false, true), tenth));
     steps.add(new Step(new Command.Detach(), 1));
     workload.startRequests(2 * tenth);
     startNextStep();

@@ -58,6 +58,7 @@ export function renderWork(work) {
     work.lost_race_count > 0 &&
       `Rows that a client wrote first: ${formatCount(work.lost_race_count)}.`,
     work.unparsed_count > 0 && `Unparsed rows: ${formatCount(work.unparsed_count)}.`,
+    work.lossy_count > 0 && `Lossy rows: ${formatCount(work.lossy_count)}.`,
   ];
   setContent(
     "work",

@@ -1,13 +1,22 @@
 package io.twoshape.store.maintenance;
 
+import io.twoshape.core.driver.FailedRows;
+
 /**
  * A replica's rows at one position.
  *
- * @param defect names the first row that is unconverted or whose shapes disagree; empty if there is
- *     none
+ * @param untranslatable the rows that the plan cannot translate
+ * @param inconsistent the other rows that are unconverted, and those whose shapes disagree
  */
 public record Digest(
-    long position, boolean complete, long rowCount, long hash, long unparsedCount, String defect) {
+    long position,
+    boolean complete,
+    long rowCount,
+    long hash,
+    long unparsedCount,
+    long lossyCount,
+    FailedRows untranslatable,
+    FailedRows inconsistent) {
   boolean matches(Digest other) {
     return rowCount == other.rowCount && hash == other.hash;
   }

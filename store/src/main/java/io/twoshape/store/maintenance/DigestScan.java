@@ -1,7 +1,8 @@
 package io.twoshape.store.maintenance;
 
 import io.twoshape.core.codec.ByteSlice;
-import io.twoshape.core.row.RefusalException;
+import io.twoshape.core.driver.FailedRows;
+import io.twoshape.core.row.RowProblem;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.schema.RecordMapper;
 import io.twoshape.core.schema.Table;
@@ -18,7 +19,8 @@ import net.jpountz.xxhash.XXHashFactory;
  */
 final class DigestScan {
   /** A {@code rolledBack} table keeps unconverted rows, which no backfill is due to convert. */
-  private record Source(TableView view, RecordMapper mapper, boolean rolledBack) {}
+  private record Source(
+      TableView view, RecordMapper mapper, boolean rolledBack, boolean countsLossyRows) {}
 
   private static final XXHash64 HASH = XXHashFactory.fastestJavaInstance().hash64();
 
@@ -41,7 +43,9 @@ final class DigestScan {
   private long rowCount;
   private long hash;
   private long unparsedCount;
-  private String defect = "";
+  private long lossyCount;
+  private FailedRows untranslatable = FailedRows.NONE;
+  private FailedRows inconsistent = FailedRows.NONE;
 
   /**
    * With {@code inspecting}, it also checks each row's shapes. One replica does that for all whose
@@ -55,9 +59,10 @@ final class DigestScan {
           new Source(
               state.getStorage().getTable(table.id()).openView(),
               state.getCatalog().getMapper(table),
-              table.isRolledBack()));
+              table.isRolledBack(),
+              state.getCatalog().countsLossyRows(table.id())));
     }
-    digest = new Digest(state.getPosition(), false, 0, 0, 0, "");
+    digest = createDigest(state.getPosition(), false);
   }
 
   Digest getDigest() {
@@ -101,16 +106,14 @@ final class DigestScan {
         cursor = new ScanCursor();
       }
     }
-    return new Digest(
-        position, sourceIndex == sources.size(), rowCount, hash, unparsedCount, defect);
+    return createDigest(position, sourceIndex == sources.size());
   }
 
   private long addRow(Source source, ByteSlice key, ByteSlice record) {
     cursor.moveTo(key);
     hash = computeHash(record, computeHash(key, hash + sourceIndex));
-    String problem = inspecting || rowCount < SAMPLE_ROW_COUNT ? inspectRow(source, record) : "";
-    if (defect.isEmpty() && !problem.isEmpty()) {
-      defect = "row " + key.decodeUtf8() + ": " + problem;
+    if (inspecting || rowCount < SAMPLE_ROW_COUNT) {
+      inspectRow(source, key, record);
     }
     return ++rowCount;
   }
@@ -119,17 +122,41 @@ final class DigestScan {
     return HASH.hash(bytes.getArray(), bytes.getOffset(), bytes.getLength(), seed);
   }
 
-  private String inspectRow(Source source, ByteSlice record) {
-    try {
-      RecordMapper.Finding finding = source.mapper.inspect(record);
-      unparsedCount += finding == RecordMapper.Finding.UNPARSED ? 1 : 0;
-      return switch (finding) {
-        case CLEAN, UNPARSED -> "";
-        case NEEDS_REWRITE -> source.rolledBack ? "" : "not converted";
-        case SHAPES_DISAGREE -> "its shapes disagree";
-      };
-    } catch (RefusalException refusal) {
-      return refusal.getMessage();
+  private void inspectRow(Source source, ByteSlice key, ByteSlice record) {
+    switch (source.mapper.inspect(record)) {
+      case CLEAN -> {}
+      case UNPARSED -> unparsedCount++;
+      case SHAPES_DISAGREE ->
+          inconsistent = inconsistent.addRow(key.decodeUtf8(), "its shapes disagree");
+      case NEEDS_REWRITE -> {
+        if (!source.rolledBack) {
+          addUnconvertedRow(source, key.decodeUtf8(), record);
+        }
+      }
     }
+    if (source.countsLossyRows && source.mapper.findLoss(record) != null) {
+      lossyCount++;
+    }
+  }
+
+  private void addUnconvertedRow(Source source, String key, ByteSlice record) {
+    String failure = source.mapper.findProblem(record.toByteArray(), RowProblem.FAILED);
+    if (failure == null) {
+      inconsistent = inconsistent.addRow(key, "not converted");
+    } else {
+      untranslatable = untranslatable.addRow(key, failure);
+    }
+  }
+
+  private Digest createDigest(long position, boolean complete) {
+    return new Digest(
+        position,
+        complete,
+        rowCount,
+        hash,
+        unparsedCount,
+        lossyCount,
+        untranslatable,
+        inconsistent);
   }
 }

@@ -19,11 +19,12 @@ public sealed interface MaintenanceMessage {
 
   /** Asks for progress. With {@code permit}, the replica may work for a short while. */
   @Tag(1)
-  record Poll(int shard, boolean permit) implements MaintenanceMessage {}
+  record Poll(int shard, boolean permit, long sentNanos) implements MaintenanceMessage {}
 
   /**
    * A replica's progress.
    *
+   * @param pollSentNanos the last poll's {@code sentNanos}, which is on its sender's clock
    * @param restoreId changes whenever the replica continues from a checkpoint or a copy
    * @param scannedCount the rows that the replica has scanned for the last logged rewrite
    * @param rewritten whether every rewrite up to {@code position} is durable and its old files are
@@ -33,6 +34,7 @@ public sealed interface MaintenanceMessage {
   @Tag(2)
   record Progress(
       int shard,
+      long pollSentNanos,
       long position,
       long restoreId,
       long scannedCount,

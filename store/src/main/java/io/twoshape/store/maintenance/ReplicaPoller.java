@@ -26,12 +26,14 @@ final class ReplicaPoller {
   private final ShardContext shard;
   private final NodeContext node;
   private final Map<Integer, Answer> answers = new TreeMap<>();
+  private final RoundTripEstimator link;
   private long lastPollNanos;
   private long pollingSinceNanos;
 
   ReplicaPoller(ShardContext shard) {
     this.shard = shard;
     this.node = shard.node();
+    this.link = new RoundTripEstimator(node.loop().nanoTime());
     this.lastPollNanos = node.loop().nanoTime() - ANSWER_TIMEOUT.toNanos();
   }
 
@@ -53,11 +55,18 @@ final class ReplicaPoller {
                     .send(
                         nodeId,
                         MaintenanceMessage.PROTOCOL,
-                        new MaintenanceMessage.Poll(shard.index(), permit)));
+                        new MaintenanceMessage.Poll(shard.index(), permit, lastPollNanos)));
   }
 
   void onProgress(int senderId, MaintenanceMessage.Progress progress) {
     answers.put(senderId, new Answer(progress, node.loop().nanoTime()));
+    if (shard.getRemoteReplicas().contains(senderId)) {
+      link.addSample(progress.pollSentNanos(), node.loop().nanoTime());
+    }
+  }
+
+  long getLinkRoundTripMillis() {
+    return link.getRoundTripMillis();
   }
 
   /**

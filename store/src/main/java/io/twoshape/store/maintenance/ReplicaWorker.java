@@ -45,6 +45,7 @@ public final class ReplicaWorker {
   private final ShardContext shard;
   private final NodeContext node;
   private int coordinatorId = NodeInfo.NO_NODE;
+  private long pollSentNanos;
   private long restoreId;
   private long permitEndNanos;
   private long digestNeededNanos;
@@ -82,7 +83,8 @@ public final class ReplicaWorker {
       case Change.Write _,
           Change.ExpireSessions _,
           Change.BeginRewrite _,
-          Change.FinishRewrite _ -> {}
+          Change.FinishRewrite _,
+          Change.SetLossFence _ -> {}
     }
   }
 
@@ -91,6 +93,7 @@ public final class ReplicaWorker {
       shard.group().requestCheckpoint();
     }
     coordinatorId = senderId;
+    pollSentNanos = poll.sentNanos();
     digestNeededNanos = node.loop().nanoTime();
     permitEndNanos = node.loop().nanoTime() + (poll.permit() ? PERMIT_DURATION.toNanos() : 0);
     sendProgress();
@@ -210,6 +213,7 @@ public final class ReplicaWorker {
             MaintenanceMessage.PROTOCOL,
             new MaintenanceMessage.Progress(
                 shard.index(),
+                pollSentNanos,
                 shard.state().getPosition(),
                 restoreId,
                 shard.state().getStorage().getRewriteCounts().scannedCount(),

@@ -8,7 +8,9 @@ import io.twoshape.store.state.Change;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +52,7 @@ final class VerificationRound {
             ? List.of(poller.getLocalReplicas(), shard.getRemoteReplicas())
             : List.of(poller.getLocalReplicas());
     Map<Integer, Long> differingRestoreIds = new TreeMap<>();
+    Set<Integer> skippedNodeIds = new TreeSet<>(shard.group().getStatus().membership().learners());
     for (List<Integer> nodeIds : sites) {
       Map<Integer, MaintenanceMessage.Progress> answers =
           poller.collectAnswers(nodeIds, this::isFinished);
@@ -61,6 +64,8 @@ final class VerificationRound {
         appendMark();
         return;
       }
+      skippedNodeIds.addAll(nodeIds);
+      skippedNodeIds.removeAll(answers.keySet());
       answers.forEach(
           (nodeId, progress) -> {
             if (!own.matches(Objects.requireNonNull(progress.digest()))) {
@@ -82,7 +87,7 @@ final class VerificationRound {
     }
     String mismatch =
         differingNodeIds.isEmpty()
-            ? own.defect()
+            ? describeInconsistentRows(own)
             : "the rows on nodes "
                 + differingNodeIds
                 + " differ from those on node "
@@ -92,13 +97,25 @@ final class VerificationRound {
     LOG.info(
         "the verification of shard {} {}",
         shard.index(),
-        mismatch.isEmpty() ? "is clean" : "found a mismatch");
+        mismatch.isEmpty() && own.untranslatable().count() == 0 ? "is clean" : "failed");
     concluded = true;
     log.append(
         new Change.FinishVerification(
             new ShardStatus.Verification(
-                order.verificationId(), true, own.rowCount(), own.unparsedCount(), mismatch)),
+                order.verificationId(),
+                true,
+                own.rowCount(),
+                own.unparsedCount(),
+                mismatch,
+                own.untranslatable(),
+                List.copyOf(skippedNodeIds),
+                sites.size() == 1),
+            own.lossyCount()),
         shard.node().control()::reportNow);
+  }
+
+  private static String describeInconsistentRows(Digest digest) {
+    return digest.inconsistent().count() == 0 ? "" : digest.inconsistent().formatSummary();
   }
 
   private void appendMark() {

@@ -3,6 +3,7 @@ package io.twoshape.store.maintenance;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.driver.ShardStatus.Replication;
 import io.twoshape.core.driver.WorkOrder;
+import io.twoshape.core.epoch.Transitions;
 import io.twoshape.store.replication.StreamSender;
 import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
@@ -23,8 +24,11 @@ import org.slf4j.LoggerFactory;
 public final class WorkCoordinator {
   private static final Logger LOG = LoggerFactory.getLogger(WorkCoordinator.class);
 
-  /** Half of the 500 ms lag target, so the steps that are already running stay under it. */
-  private static final long LAG_MILLIS_MAX = 250;
+  /**
+   * The lag allowed on top of the link's round trip, which no pause can shorten. It is half of the
+   * 500 ms lag target, so the steps that are already running stay under that.
+   */
+  private static final long EXCESS_LAG_MILLIS_MAX = 250;
 
   private final ShardContext shard;
   private final ShardState state;
@@ -45,6 +49,7 @@ public final class WorkCoordinator {
 
   public void advanceWork(StreamSender stream) {
     WorkOrder order = shard.node().control().getWorkOrder();
+    updateLossFence(order);
     boolean rewriting =
         order.rewriteId() != 0
             && !(state.getRewrite().id() == order.rewriteId() && state.getRewrite().done());
@@ -84,9 +89,21 @@ public final class WorkCoordinator {
         state.getRewrite().done() ? state.getRewrite() : describeRewrite(false),
         verification == null || digest == null
             ? state.getVerification()
-            : new ShardStatus.Verification(
-                order.verificationId(), false, digest.rowCount(), digest.unparsedCount(), ""),
+            : ShardStatus.Verification.createRunning(order.verificationId(), digest.rowCount()),
+        state.getLoss(),
         throttleReason);
+  }
+
+  private void updateLossFence(WorkOrder order) {
+    long fenceId = state.getLoss().fenceId();
+    // A new leader may hold an older order than the one on which its predecessor set the fence.
+    if (order.lossFenceId() != fenceId
+        && order.lastId() >= fenceId
+        && log.isWritable()
+        && order.epoch() == log.getEpoch().number()
+        && lastAppendedPosition <= state.getPosition()) {
+      append(new Change.SetLossFence(order.lossFenceId()));
+    }
   }
 
   private void advanceRewrite(WorkOrder order) {
@@ -96,8 +113,12 @@ public final class WorkCoordinator {
       }
       return;
     }
+    // The verification after a backfill reports its failed rows. Nothing follows a purge.
+    boolean purgeFailed =
+        Transitions.isPurging(state.getEpoch())
+            && !state.getStorage().getRewriteCounts().failure().isEmpty();
     // A standby that awaits a copy is waited for too: it keeps its old files until it has the new.
-    if (state.getStorage().getRewriteCounts().failure().isEmpty()
+    if (!purgeFailed
         && isRewritten(poller.getLocalReplicas())
         && (!state.getEpoch().replicating() || isRewritten(shard.getRemoteReplicas()))) {
       LOG.info("the replicas of shard {} have finished the rewrite", shard.index());
@@ -121,7 +142,7 @@ public final class WorkCoordinator {
         != null;
   }
 
-  private static String findThrottleReason(WorkOrder order, StreamSender stream) {
+  private String findThrottleReason(WorkOrder order, StreamSender stream) {
     Replication replication = stream.getStatus();
     if (order.paused()) {
       return "paused";
@@ -129,9 +150,10 @@ public final class WorkCoordinator {
     if (replication.state() != Replication.State.OFF && !replication.peerReachable()) {
       return "replication lag is unknown: the standby does not answer";
     }
+    long lagMillisMax = poller.getLinkRoundTripMillis() + EXCESS_LAG_MILLIS_MAX;
     return replication.state() == Replication.State.STREAMING
-            && replication.lagMillis() > LAG_MILLIS_MAX
-        ? "replication lag is over " + LAG_MILLIS_MAX + " ms"
+            && replication.lagMillis() > lagMillisMax
+        ? "replication lag is over " + lagMillisMax + " ms"
         : "";
   }
 

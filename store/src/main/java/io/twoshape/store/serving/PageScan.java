@@ -4,6 +4,8 @@ import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Limits;
 import io.twoshape.core.row.RefusalException;
+import io.twoshape.core.row.Row;
+import io.twoshape.core.row.RowProblem;
 import io.twoshape.core.row.VersionedRow;
 import io.twoshape.core.schema.RecordMapper;
 import io.twoshape.rpc.message.Operation;
@@ -12,7 +14,7 @@ import io.twoshape.store.storage.TableView;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Collects one page of a scan, bounded in rows, bytes and work. */
 final class PageScan {
@@ -56,20 +58,24 @@ final class PageScan {
     }
     lastKey = key.decodeUtf8();
     byte[] record = value.toByteArray();
-    if (!scan.unparsedOnly() || isUnparsed(record)) {
-      rows.add(
-          new VersionedRow(
-              lastKey,
-              RecordMapper.readVersion(record),
-              target.mapper().read(record, target.shape())));
+    Row columns = selectColumns(record);
+    if (columns != null) {
+      rows.add(new VersionedRow(lastKey, RecordMapper.readVersion(record), columns));
       pageBytes += key.getLength() + record.length;
     }
     return true;
   }
 
-  private boolean isUnparsed(byte[] record) {
+  /** Returns what the page holds for {@code record}, or null if the scan does not select it. */
+  private @Nullable Row selectColumns(byte[] record) {
     RecordMapper mapper = target.mapper();
-    return mapper.inspect(Objects.requireNonNullElse(mapper.rewrite(record), record))
-        == RecordMapper.Finding.UNPARSED;
+    if (scan.problem() != null) {
+      String reason = mapper.findProblem(record, scan.problem());
+      pageBytes += reason == null ? 0 : reason.length();
+      return reason == null ? null : Row.of(Operation.Scan.REASON_COLUMN, reason);
+    }
+    return scan.unparsedOnly() && mapper.findProblem(record, RowProblem.UNPARSED) == null
+        ? null
+        : mapper.read(record, target.shape());
   }
 }

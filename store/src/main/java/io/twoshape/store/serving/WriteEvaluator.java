@@ -1,6 +1,7 @@
 package io.twoshape.store.serving;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Limits;
 import io.twoshape.core.row.Mutation;
@@ -20,9 +21,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteEvaluator {
   /** The effect of a write. A refused write has no rows. */
-  record Evaluation(Result result, int tableId, List<Change.RowChange> rows, int rowCountDelta) {
+  record Evaluation(
+      Result result,
+      int tableId,
+      List<Change.RowChange> rows,
+      int rowCountDelta,
+      int lossyCountDelta) {
     static Evaluation refuse(Result.Refused refusal) {
-      return new Evaluation(refusal, 0, List.of(), 0);
+      return new Evaluation(refusal, 0, List.of(), 0, 0);
     }
   }
 
@@ -35,6 +41,7 @@ final class WriteEvaluator {
   private final Map<String, Change.RowChange> rows = new LinkedHashMap<>();
   private int recordBytes;
   private int rowCountDelta;
+  private int lossyCountDelta;
 
   WriteEvaluator(LeaderLog log, Site site) {
     this.log = log;
@@ -64,7 +71,8 @@ final class WriteEvaluator {
           new Result.Written(version, log.getEpoch().number(), site),
           target.tableId(),
           List.copyOf(rows.values()),
-          rowCountDelta);
+          rowCountDelta,
+          lossyCountDelta);
     } catch (RefusalException refusal) {
       return Evaluation.refuse(Target.toResult(refusal));
     }
@@ -99,7 +107,14 @@ final class WriteEvaluator {
           "the rows of one write exceed " + RECORD_BYTES_MAX + " bytes once stored");
     }
     rowCountDelta += (record == null ? 0 : 1) - (previous == null ? 0 : 1);
+    if (log.getCatalog().countsLossyRows(target.tableId())) {
+      lossyCountDelta += countLossy(target, record) - countLossy(target, previous);
+    }
     rows.put(key, new Change.RowChange(key, record));
     return null;
+  }
+
+  private static int countLossy(Target target, byte @Nullable [] record) {
+    return record == null || target.mapper().findLoss(ByteSlice.of(record)) == null ? 0 : 1;
   }
 }

@@ -86,6 +86,11 @@ final class WriteHandler {
         write.abort()
             ? ABORTED
             : new WriteEvaluator(log, shard.node().getSite()).evaluate(call, write.mutations());
+    if (evaluation.lossyCountDelta() > 0 && log.isLossFenced()) {
+      // Contract may commit on the count that this shard has reported. The retry meets its outcome.
+      call.replyRetry(ErrorCode.OVERLOADED, shard.group().getLeaderId());
+      return;
+    }
     Change.Receipt receipt =
         new Change.Receipt(
             write.session(),
@@ -99,7 +104,11 @@ final class WriteHandler {
     uncommittedCalls.put(id, attempts);
     log.append(
         new Change.Write(
-            receipt, evaluation.tableId(), evaluation.rows(), evaluation.rowCountDelta()),
+            receipt,
+            evaluation.tableId(),
+            evaluation.rows(),
+            evaluation.rowCountDelta(),
+            evaluation.lossyCountDelta()),
         () -> {
           uncommittedCalls.remove(id);
           attempts.removeFirst().reply(receipt.result());

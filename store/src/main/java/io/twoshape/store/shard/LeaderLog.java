@@ -37,6 +37,7 @@ public final class LeaderLog {
   private long pendingBytes;
   private int unproposedBytes;
   private long trimThrough;
+  private long lossFencePosition;
   private boolean open = true;
 
   public LeaderLog(ShardContext shard) {
@@ -77,6 +78,11 @@ public final class LeaderLog {
   /** Returns whether this leader's term still lasts. */
   public boolean isOpen() {
     return open;
+  }
+
+  /** Returns whether the next appended change may follow a loss fence, committed or not. */
+  public boolean isLossFenced() {
+    return lossFencePosition > state.getPosition() || state.getLoss().fenceId() != 0;
   }
 
   public boolean isOverloaded() {
@@ -165,6 +171,8 @@ public final class LeaderLog {
     pendingBytes += entry.encoded.length;
     if (entry.change instanceof Change.Write write) {
       pendingRows.addWrite(write);
+    } else if (entry.change instanceof Change.SetLossFence) {
+      lossFencePosition = entry.position;
     } else if (entry.change instanceof Change.InstallEpoch install) {
       setPendingEpoch(install.epoch());
     }

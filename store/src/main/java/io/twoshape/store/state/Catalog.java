@@ -2,6 +2,8 @@ package io.twoshape.store.state;
 
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.EpochSummary;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.epoch.Transitions;
 import io.twoshape.core.schema.RecordMapper;
 import io.twoshape.core.schema.Shape;
 import io.twoshape.core.schema.ShapeDefinitions;
@@ -15,8 +17,11 @@ import java.util.Objects;
 
 /** An epoch, with the record mappers of its tables. */
 public final class Catalog {
+  private static final int NO_TABLE = -1;
+
   private final Epoch epoch;
   private final EpochSummary summary;
+  private final int lossCountingTableId;
   private final Map<Integer, RecordMapper> mappers = new HashMap<>();
   private final IdentityHashMap<Shape, Long> definitionIds = new IdentityHashMap<>();
 
@@ -28,6 +33,13 @@ public final class Catalog {
           .getReadableShapes()
           .forEach(shape -> definitionIds.put(shape, ShapeDefinitions.computeId(shape)));
     }
+    this.lossCountingTableId =
+        epoch.phase().compareTo(Phase.BACKFILL) >= 0 && Transitions.isMigrating(epoch)
+            ? Transitions.findChangingTable(epoch)
+                .filter(Table::hasTwoReadableShapes)
+                .map(Table::id)
+                .orElse(NO_TABLE)
+            : NO_TABLE;
   }
 
   public Epoch getEpoch() {
@@ -41,6 +53,11 @@ public final class Catalog {
   /** Returns the definition id of one of this epoch's readable shapes. */
   public long getDefinitionId(Shape shape) {
     return Objects.requireNonNull(definitionIds.get(shape));
+  }
+
+  /** Returns whether this epoch counts the table's lossy rows: from backfill until contract. */
+  public boolean countsLossyRows(int tableId) {
+    return tableId == lossCountingTableId;
   }
 
   /** Returns the mapper of one of this epoch's tables. */

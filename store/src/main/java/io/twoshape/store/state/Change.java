@@ -2,6 +2,7 @@ package io.twoshape.store.state;
 
 import io.twoshape.core.codec.Codec;
 import io.twoshape.core.codec.Codecs;
+import io.twoshape.core.codec.Since;
 import io.twoshape.core.codec.Tag;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.epoch.Epoch;
@@ -30,9 +31,15 @@ public sealed interface Change {
    * A write as its leader evaluated it. A final refusal has no rows.
    *
    * @param rowCountDelta the inserted rows minus the deleted ones
+   * @param lossyCountDelta the change in the number of lossy rows; 0 unless the epoch counts them
    */
   @Tag(1)
-  record Write(Receipt receipt, int tableId, List<RowChange> rows, int rowCountDelta)
+  record Write(
+      Receipt receipt,
+      int tableId,
+      List<RowChange> rows,
+      int rowCountDelta,
+      @Since(2) int lossyCountDelta)
       implements Change {}
 
   @Tag(2)
@@ -53,6 +60,12 @@ public sealed interface Change {
   @Tag(6)
   record BeginVerification() implements Change {}
 
+  /** {@code lossyCount} is that of the last mark, or null if format version 1 counted none. */
   @Tag(7)
-  record FinishVerification(ShardStatus.Verification result) implements Change {}
+  record FinishVerification(ShardStatus.Verification result, @Since(2) @Nullable Long lossyCount)
+      implements Change {}
+
+  /** Sets {@link ShardStatus.Loss#fenceId}. */
+  @Tag(8)
+  record SetLossFence(long fenceId) implements Change {}
 }

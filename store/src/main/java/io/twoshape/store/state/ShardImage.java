@@ -16,7 +16,8 @@ public record ShardImage(
     ShardStatus.Rewrite rewrite,
     long rewritePosition,
     ShardStatus.Verification verification,
-    @Since(2) VersionFloors versionFloors) {
+    @Since(2) VersionFloors versionFloors,
+    @Since(2) LossState loss) {
   /**
    * Also the version of {@link Command} and {@link Change}. Each stored value carries its version,
    * because replicas exchange log entries that an earlier release wrote.
@@ -32,5 +33,6 @@ public record ShardImage(
           ShardStatus.Rewrite.NONE,
           0,
           ShardStatus.Verification.NONE,
-          VersionFloors.NONE);
+          VersionFloors.NONE,
+          LossState.NONE);
 }

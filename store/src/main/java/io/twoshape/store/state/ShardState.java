@@ -24,6 +24,7 @@ public final class ShardState {
   private long rewritePosition;
   private ShardStatus.Verification verification;
   private VersionFloors versionFloors;
+  private LossState loss;
 
   public ShardState(ShardImage image, ShardStorage storage, Catalog.Cache catalogs) {
     this.storage = storage;
@@ -41,6 +42,7 @@ public final class ShardState {
     rewritePosition = image.rewritePosition();
     verification = image.verification();
     versionFloors = image.versionFloors();
+    loss = image.loss();
   }
 
   public ShardImage createImage() {
@@ -52,19 +54,21 @@ public final class ShardState {
         rewrite,
         rewritePosition,
         verification,
-        versionFloors);
+        versionFloors,
+        loss);
   }
 
   /** Applies the change at the next position. */
   public void applyChange(Change change) {
     position++;
+    loss = loss.applyChange(change);
     switch (change) {
       case Change.Write write -> applyWrite(write);
       case Change.ExpireSessions expiry -> sessions.expireSessions(expiry.sessions());
       case Change.InstallEpoch install -> installEpoch(install.epoch());
       case Change.BeginRewrite begin -> beginRewrite(begin);
       case Change.FinishRewrite finish -> rewrite = finish.result();
-      case Change.BeginVerification _ -> {}
+      case Change.BeginVerification _, Change.SetLossFence _ -> {}
       case Change.FinishVerification finish -> verification = finish.result();
     }
   }
@@ -127,6 +131,10 @@ public final class ShardState {
 
   public ShardStatus.Verification getVerification() {
     return verification;
+  }
+
+  public ShardStatus.Loss getLoss() {
+    return loss.status();
   }
 
   private void applyWrite(Change.Write write) {

@@ -309,6 +309,6 @@ class ControlProtocolTest {
   }
 
   private static WorkOrder createWork(long rewriteId) {
-    return new WorkOrder(1, 1, rewriteId, 0, false, 0);
+    return new WorkOrder(1, 1, rewriteId, 0, false, 0, 0, rewriteId);
   }
 }

@@ -85,7 +85,13 @@ final class LinkedCluster {
           new ShardStatus.Replication(ShardStatus.Replication.State.STREAMING, 30, true, 0);
       var progress =
           new ShardStatus.Work(
-              0, 0, 0, ShardStatus.Rewrite.NONE, ShardStatus.Verification.NONE, "");
+              0,
+              0,
+              0,
+              ShardStatus.Rewrite.NONE,
+              ShardStatus.Verification.NONE,
+              ShardStatus.Loss.NONE,
+              "");
       return termsByShard.entrySet().stream()
           .map(
               entry ->

@@ -54,6 +54,7 @@ class PendingRowsTest {
             .filter(_ -> random.nextInt(3) == 0)
             .map(key -> new Change.RowChange(key, random.nextBoolean() ? null : new byte[0]))
             .toList(),
+        0,
         0);
   }
 }

@@ -49,10 +49,10 @@ final class MigrationOperator {
     epoch = new EpochSummary(status.epoch(), status.phase(), status.primarySite(), status.sealed());
   }
 
-  void advanceTo(Phase target, boolean force) {
+  void advanceTo(Phase target, boolean force, boolean acceptLoss) {
     for (Phase next : EnumSet.range(epoch.phase(), target).stream().skip(1).toList()) {
       runCommand(
-          next == Phase.EXPAND ? startCommand : new Command.Advance(next, force),
+          next == Phase.EXPAND ? startCommand : new Command.Advance(next, force, false, acceptLoss),
           Event.Step.Kind.ADVANCE,
           next == Phase.SITE_CUTOVER);
     }
@@ -72,7 +72,7 @@ final class MigrationOperator {
     if (epoch.phase() == Phase.SITE_CUTOVER) {
       rollBackTo(Phase.READ_FLIP, false);
     } else {
-      advanceTo(Phase.SITE_CUTOVER, false);
+      advanceTo(Phase.SITE_CUTOVER, false, false);
     }
   }
 

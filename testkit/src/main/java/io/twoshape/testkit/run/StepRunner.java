@@ -124,7 +124,8 @@ final class StepRunner {
   private void runAction(int index, Action action) {
     switch (action) {
       case Action.Wait wait -> sleepWithProgress(wait.duration());
-      case Action.Advance advance -> operator.advanceTo(advance.phase(), advance.force());
+      case Action.Advance advance ->
+          operator.advanceTo(advance.phase(), advance.force(), advance.acceptLoss());
       case Action.Rollback rollback -> operator.rollBackTo(rollback.phase(), rollback.force());
       case Action.Await await -> waiter.awaitTask(await);
       case Action.Switch _ -> operator.switchSites();

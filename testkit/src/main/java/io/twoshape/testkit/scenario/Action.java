@@ -13,7 +13,7 @@ public sealed interface Action {
   record Wait(Duration duration, boolean baseline) implements Action {}
 
   /** Moves forward to {@code phase}, one phase at a time. */
-  record Advance(Phase phase, boolean force) implements Action {}
+  record Advance(Phase phase, boolean force, boolean acceptLoss) implements Action {}
 
   /** Moves backward to {@code phase}, one phase at a time. */
   record Rollback(Phase phase, boolean force) implements Action {}

@@ -23,7 +23,7 @@ final class StepParser {
           Map.ofEntries(
               Map.entry("wait", List.of()),
               Map.entry("baseline", List.of()),
-              Map.entry("advance", List.of("force")),
+              Map.entry("advance", List.of("force", "accept_loss")),
               Map.entry("rollback", List.of("force")),
               Map.entry("await", List.of("share")),
               Map.entry("switch", List.of("interval")),
@@ -121,7 +121,11 @@ final class StepParser {
     YamlNode value = node.get(key);
     return switch (key) {
       case "wait", "baseline" -> new Action.Wait(value.asDuration(), key.equals("baseline"));
-      case "advance" -> new Action.Advance(followPhase(value, 1), node.getBoolean("force", false));
+      case "advance" ->
+          new Action.Advance(
+              followPhase(value, 1),
+              node.getBoolean("force", false),
+              node.getBoolean("accept_loss", false));
       case "rollback" ->
           new Action.Rollback(followPhase(value, -1), node.getBoolean("force", false));
       case "await" -> new Action.Await(parseTask(value), node.getDouble("share", 1, 0, 1));

@@ -42,7 +42,7 @@ class ScenarioFileTest {
             action ->
                 action instanceof Action.Switch
                     || action instanceof Action.LaggedSwitch
-                    || action.equals(new Action.Advance(Phase.SITE_CUTOVER, false)))
+                    || action.equals(new Action.Advance(Phase.SITE_CUTOVER, false, false)))
         .hasSize(21);
   }
 

@@ -1,0 +1,48 @@
+package io.twoshape.store.state;
+
+import io.twoshape.core.driver.ShardStatus;
+
+/**
+ * A shard's replicated count of lossy rows. A verification counts them at its mark, and each write
+ * logs its difference, so the count stays exact without another scan.
+ *
+ * @param deltaSinceMark the sum of the writes' differences since the last verification mark
+ */
+public record LossState(ShardStatus.Loss status, long deltaSinceMark) {
+  static final LossState NONE = new LossState(ShardStatus.Loss.NONE, 0);
+
+  LossState applyChange(Change change) {
+    return switch (change) {
+      case Change.Write write ->
+          write.lossyCountDelta() == 0 ? this : addDelta(write.lossyCountDelta());
+      case Change.BeginVerification _ -> new LossState(status, 0);
+      case Change.FinishVerification finish -> applyVerification(finish);
+      case Change.SetLossFence fence -> withFence(fence.fenceId());
+      case Change.InstallEpoch _ -> withFence(0);
+      default -> this;
+    };
+  }
+
+  private LossState addDelta(int delta) {
+    return new LossState(
+        new ShardStatus.Loss(
+            status.verificationId(), status.lossyCount() + delta, status.fenceId()),
+        deltaSinceMark + delta);
+  }
+
+  private LossState applyVerification(Change.FinishVerification finish) {
+    Long countAtMark = finish.lossyCount();
+    return countAtMark == null
+        ? this
+        : new LossState(
+            new ShardStatus.Loss(
+                finish.result().id(), countAtMark + deltaSinceMark, status.fenceId()),
+            deltaSinceMark);
+  }
+
+  private LossState withFence(long fenceId) {
+    return new LossState(
+        new ShardStatus.Loss(status.verificationId(), status.lossyCount(), fenceId),
+        deltaSinceMark);
+  }
+}
