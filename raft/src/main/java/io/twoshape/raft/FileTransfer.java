@@ -23,6 +23,12 @@ public interface FileTransfer {
   void register(int kind, Acceptor acceptor);
 
   /**
+   * Counts the running inbound transfers of {@code kind}. Each buffers up to 8 MiB, so acceptors
+   * limit them.
+   */
+  int countInbound(int kind);
+
+  /**
    * Sends and then closes {@code source}. Calls back later with true once the sink has finished, or
    * false on refusal or timeout.
    */

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a node's replicas on one event loop, one write-ahead log and one timer. */
 public final class MultiRaft implements RaftHost {
+  /** Every leader of an empty node's groups offers a snapshot at once. A refused one retries. */
+  private static final int INBOUND_SNAPSHOTS_MAX = 4;
+
   private final RaftSettings settings;
   private final FileTransfer fileTransfer;
   private final NodeContext node;
@@ -141,6 +144,9 @@ public final class MultiRaft implements RaftHost {
   }
 
   private @Nullable ChunkSink acceptSnapshot(int senderId, byte[] encodedHeader) {
+    if (fileTransfer.countInbound(SnapshotHeader.TRANSFER_KIND) >= INBOUND_SNAPSHOTS_MAX) {
+      return null;
+    }
     SnapshotHeader header = SnapshotHeader.CODEC.decode(encodedHeader);
     Replica replica = replicas.get(header.groupId());
     return replica == null ? null : replica.acceptSnapshot(senderId, header);

@@ -24,7 +24,7 @@ final class HashStateMachine implements StateMachine {
   private final Queue<byte[]> proposals = new ArrayDeque<>();
   private State state = new State(0, 0);
   private boolean persisting;
-  private boolean installing;
+  boolean installing;
   RaftGroup group;
   boolean leading;
   boolean refuseNextCommand;

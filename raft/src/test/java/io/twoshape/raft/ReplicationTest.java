@@ -229,4 +229,26 @@ class ReplicationTest {
 
     assertThat(cluster.getReplica(2).getCommandCount()).isEqualTo(3);
   }
+
+  @Test
+  void emptyNodeReceivesFourSnapshotsAtATime() {
+    TestCluster cluster = new TestCluster(1, SMALL_LOG, 3, 10).bootstrap(3);
+    cluster.targets.replaceAll(
+        (groupId, target) -> new TestCluster.Target(target.membership(), 1 + groupId % 2));
+    cluster.awaitConvergence();
+    for (int round = 0; round < 20; round++) {
+      cluster.targets.keySet().forEach(id -> cluster.findLeader(id).orElseThrow().propose(100));
+      cluster.world.runFor(Duration.ofMillis(100));
+    }
+
+    TestNode node = cluster.getNode(3);
+    node.restartOn(cluster.world.createDisk());
+    node.process.getLoop().holdPool(EventLoop.Pool.STORAGE);
+    cluster.world.runFor(SETTLE_TIME);
+    assertThat(node.replicas.values()).filteredOn(replica -> replica.installing).hasSize(4);
+
+    node.process.getLoop().releasePool(EventLoop.Pool.STORAGE);
+    cluster.awaitConvergence();
+    assertThat(node.replicas.values()).allMatch(replica -> replica.installedSnapshotCount > 0);
+  }
 }

@@ -27,6 +27,12 @@ import org.slf4j.LoggerFactory;
 final class LocalReplicas {
   private static final Logger LOG = LoggerFactory.getLogger(LocalReplicas.class);
 
+  /**
+   * Bounds the memory of site copies. A relayed copy gets twice the limit, since it has already
+   * crossed the link.
+   */
+  private static final int INBOUND_COPIES_MAX = 8;
+
   private final NodeContext node;
   private final Disk disk;
   private final ReplicationServices replication;
@@ -159,6 +165,9 @@ final class LocalReplicas {
   private @Nullable ChunkSink acceptCopy(int senderId, byte[] encodedHeader) {
     CopyHeader header = CopyHeader.CODEC.decode(encodedHeader);
     ShardReplica replica = find(header.shard());
-    return replica == null ? null : replica.acceptCopy(senderId, header);
+    int runningCount = node.raft().getFileTransfer().countInbound(CopyHeader.TRANSFER_KIND);
+    return replica == null || runningCount >= (header.relayed() ? 2 : 1) * INBOUND_COPIES_MAX
+        ? null
+        : replica.acceptCopy(senderId, header);
   }
 }

@@ -11,10 +11,11 @@ import org.jspecify.annotations.Nullable;
 /** Orders one transfer's chunks and writes them to its sink. */
 final class InboundTransfer {
   private final long transferId;
+  private final int kind;
   private final Consumer<Receipt> reply;
   private final Map<Long, Chunk> unwrittenChunks = new HashMap<>();
 
-  /** Null once the transfer is refused or aborted. */
+  /** Null once the transfer has ended, which releases the sink's buffers. */
   private @Nullable ChunkSink sink;
 
   private long receivedCount = 1;
@@ -23,10 +24,15 @@ final class InboundTransfer {
   private boolean finishing;
   private int silentTicks;
 
-  InboundTransfer(long transferId, @Nullable ChunkSink sink, Consumer<Receipt> reply) {
+  InboundTransfer(long transferId, int kind, @Nullable ChunkSink sink, Consumer<Receipt> reply) {
     this.transferId = transferId;
+    this.kind = kind;
     this.sink = sink;
     this.reply = reply;
+  }
+
+  boolean isRunning(int expectedKind) {
+    return kind == expectedKind && sink != null;
   }
 
   void onChunk(Chunk chunk) {
@@ -83,11 +89,16 @@ final class InboundTransfer {
 
   private void onWritten() {
     writtenCount++;
+    if (finishing) {
+      sink = null;
+    }
     sendReceipt();
     writeNextChunk();
   }
 
   private void sendReceipt() {
-    reply.accept(new Receipt(transferId, pollNumber, receivedCount, writtenCount, sink == null));
+    reply.accept(
+        new Receipt(
+            transferId, pollNumber, receivedCount, writtenCount, sink == null && !finishing));
   }
 }

@@ -49,6 +49,11 @@ public final class WindowedFileTransfer implements FileTransfer {
   }
 
   @Override
+  public int countInbound(int kind) {
+    return (int) inbound.values().stream().filter(transfer -> transfer.isRunning(kind)).count();
+  }
+
+  @Override
   public Handle send(
       int nodeId, int kind, byte[] header, ChunkSource source, Consumer<Boolean> onDone) {
     long transferId = loop.getRandom().nextLong();
@@ -89,7 +94,8 @@ public final class WindowedFileTransfer implements FileTransfer {
       Acceptor acceptor = acceptors.get(chunk.kind());
       ChunkSink sink = acceptor == null ? null : acceptor.accept(senderId, chunk.payload());
       transfer =
-          new InboundTransfer(chunk.transferId(), sink, receipt -> sendMessage(senderId, receipt));
+          new InboundTransfer(
+              chunk.transferId(), chunk.kind(), sink, receipt -> sendMessage(senderId, receipt));
       inbound.put(chunk.transferId(), transfer);
     }
     if (transfer != null) {

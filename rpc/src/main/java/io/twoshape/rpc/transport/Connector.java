@@ -6,16 +6,12 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslContext;
-import io.netty.util.NetUtil;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.RefusalException;
-import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Protocol;
 import io.twoshape.rpc.loop.NettyEventLoop;
-import java.net.InetSocketAddress;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.net.InetAddress;
 import org.jspecify.annotations.Nullable;
 
 /** Opens outbound connections. */
@@ -25,11 +21,13 @@ final class Connector {
 
   private final ConnectionGroup group;
   private final LocalIdentity self;
+  private final HostResolver resolver;
   private final @Nullable SslContext tlsContext;
 
   Connector(ConnectionGroup group, LocalIdentity self) {
     this.group = group;
     this.self = self;
+    resolver = new HostResolver(group.loop);
     tlsContext = self.credentials().createClientContext();
   }
 
@@ -40,12 +38,12 @@ final class Connector {
   void connect(NodeInfo target, Protocol.TrafficClass trafficClass, Runnable onEnded) {
     InitiatorHandshake handshake = new InitiatorHandshake(self, target, trafficClass);
     Runnable reportEnd = () -> group.loop.execute(onEnded);
-    resolveAddress(
-        target,
+    resolver.resolveHost(
+        target.host(),
         address -> {
-          if (address.isUnresolved()) {
+          if (address.isEmpty()) {
             reportEnd.run();
-          } else if (tlsContext == null && !address.getAddress().isLoopbackAddress()) {
+          } else if (tlsContext == null && !address.get().isLoopbackAddress()) {
             group.listener.onRejected(
                 new RefusalException(
                     ErrorCode.FORBIDDEN,
@@ -53,25 +51,13 @@ final class Connector {
                         + " is not a loopback address and requires TLS; configure the cluster's CA certificate"));
             reportEnd.run();
           } else {
-            new StaggeredConnect(() -> openChannel(target, address, handshake), reportEnd)
+            new StaggeredConnect(() -> openChannel(target, address.get(), handshake), reportEnd)
                 .startAttempt();
           }
         });
   }
 
-  @SuppressWarnings("AddressSelection") // A node listens on the first address of its host.
-  private void resolveAddress(NodeInfo target, Consumer<InetSocketAddress> onResolved) {
-    Supplier<InetSocketAddress> resolver =
-        () -> new InetSocketAddress(target.host(), target.port());
-    if (NetUtil.isValidIpV4Address(target.host())) {
-      onResolved.accept(resolver.get());
-    } else {
-      group.loop.offload(EventLoop.Pool.STORAGE, resolver::get, onResolved);
-    }
-  }
-
-  private ChannelFuture openChannel(
-      NodeInfo target, InetSocketAddress address, Handshake handshake) {
+  private ChannelFuture openChannel(NodeInfo target, InetAddress address, Handshake handshake) {
     return new Bootstrap()
         .group(group.loop.getNettyLoop())
         .channel(NettyEventLoop.getChannelClass())
@@ -91,6 +77,6 @@ final class Connector {
                 channel.pipeline().addLast(new Connection(group, channel, handshake));
               }
             })
-        .connect(address);
+        .connect(address, target.port());
   }
 }

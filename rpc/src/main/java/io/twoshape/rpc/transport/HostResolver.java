@@ -1,0 +1,62 @@
+package io.twoshape.rpc.transport;
+
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.twoshape.core.runtime.EventLoop;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+
+/**
+ * Resolves host names off the event loop. A lookup can block for many seconds, so each name gets a
+ * thread of its own: in a bounded pool, slow names would delay other names or disk work.
+ */
+final class HostResolver {
+  private static final Executor LOOKUP_THREADS =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", true));
+
+  private final EventLoop loop;
+  private final Map<String, List<Consumer<Optional<InetAddress>>>> callbacksByHost =
+      new HashMap<>();
+
+  HostResolver(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  /** Calls back on the loop, with empty if {@code host} is unknown. */
+  void resolveHost(String host, Consumer<Optional<InetAddress>> onResolved) {
+    if (NetUtil.isValidIpV4Address(host)) {
+      onResolved.accept(lookUpAddress(host));
+      return;
+    }
+    var callbacks = callbacksByHost.computeIfAbsent(host, unused -> new ArrayList<>());
+    callbacks.add(onResolved);
+    if (callbacks.size() == 1) {
+      LOOKUP_THREADS.execute(
+          () -> {
+            Optional<InetAddress> address = lookUpAddress(host);
+            loop.execute(
+                () -> {
+                  callbacksByHost.remove(host);
+                  callbacks.forEach(callback -> callback.accept(address));
+                });
+          });
+    }
+  }
+
+  @SuppressWarnings("AddressSelection") // A node listens on the first address of its host.
+  private static Optional<InetAddress> lookUpAddress(String host) {
+    try {
+      return Optional.of(InetAddress.getByName(host));
+    } catch (UnknownHostException e) {
+      return Optional.empty();
+    }
+  }
+}
