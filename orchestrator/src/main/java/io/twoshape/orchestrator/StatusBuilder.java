@@ -209,6 +209,15 @@ final class StatusBuilder {
     String subject = "shard " + shard.shard() + " at site " + shard.site();
     for (int nodeId : shard.replicas()) {
       for (NodeDriver.Recovery recovery : context.nodes().getRecoveries(nodeId)) {
+        if (recovery.shard() == shard.shard() && recovery.groupLost()) {
+          return "%s is stopped: most of nodes %s have empty disks; %s"
+              .formatted(
+                  subject,
+                  shard.replicas(),
+                  shard.site() == context.getEpoch().primarySite()
+                      ? "start them on the disks that hold their data"
+                      : "the primary site will recreate it");
+        }
         if (recovery.shard() == shard.shard()) {
           return "%s is stopped: node %d has restarted, and cannot vote until nodes %s answer; start them, or run 'node trust-disk' for node %d if its disk is not an old copy"
               .formatted(subject, nodeId, recovery.awaitedNodeIds(), nodeId);

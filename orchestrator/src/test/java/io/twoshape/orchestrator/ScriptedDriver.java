@@ -154,7 +154,7 @@ final class ScriptedDriver implements ShardDriver, NodeDriver {
   @Override
   public List<NodeDriver.Recovery> getRecoveries(int nodeId) {
     return isLive(nodeId) && !store.deathNanosByNode.isEmpty()
-        ? List.of(new NodeDriver.Recovery(0, List.copyOf(store.deathNanosByNode.keySet())))
+        ? List.of(new NodeDriver.Recovery(0, List.copyOf(store.deathNanosByNode.keySet()), false))
         : List.of();
   }
 

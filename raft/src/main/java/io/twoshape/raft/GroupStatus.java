@@ -9,6 +9,7 @@ import java.util.List;
  * @param changingMembership whether a membership entry is uncommitted or the target is not reached
  * @param healthyMembers on the leader, the members that are recovered, caught up and answering
  * @param awaitedMembers while {@code recovering}, the members whose answer is missing
+ * @param lost see {@link RaftGroup#isGroupLost}
  */
 public record GroupStatus(
     int groupId,
@@ -20,4 +21,5 @@ public record GroupStatus(
     boolean changingMembership,
     List<Integer> healthyMembers,
     boolean recovering,
-    List<Integer> awaitedMembers) {}
+    List<Integer> awaitedMembers,
+    boolean lost) {}

@@ -26,15 +26,22 @@ public final class MultiRaft implements RaftHost {
   /** Every leader of an empty node's groups offers a snapshot at once. A refused one retries. */
   private static final int INBOUND_SNAPSHOTS_MAX = 4;
 
+  private final int nodeId;
+  private final EventLoop loop;
+  private final Network network;
   private final RaftSettings settings;
   private final FileTransfer fileTransfer;
   private final NodeContext node;
   private final RemovalChecks removalChecks;
   private final Map<Integer, Replica> replicas = new LinkedHashMap<>();
   private final Set<Integer> deletedGroupIds = new HashSet<>();
+  private Consumer<Runnable> bootstrapScheduler = Runnable::run;
   private long uncommittedBytes;
 
   private MultiRaft(int nodeId, RaftSettings settings, EventLoop loop, Network network, Disk disk) {
+    this.nodeId = nodeId;
+    this.loop = loop;
+    this.network = network;
     this.settings = settings;
     fileTransfer = new WindowedFileTransfer(loop, network);
     node = new NodeContext(nodeId, settings, loop, network, disk, fileTransfer);
@@ -58,6 +65,24 @@ public final class MultiRaft implements RaftHost {
     return host;
   }
 
+  /**
+   * Delays the bootstrap of the groups opened afterwards until all of {@code founderIds} have shown
+   * that the cluster is new. Every founder calls it at every start.
+   *
+   * @param onHistory runs once this node knows of an election, after which it never needs to
+   *     bootstrap
+   */
+  public void guardBootstrap(List<Integer> founderIds, Runnable onHistory) {
+    BootstrapGuard guard =
+        new BootstrapGuard(nodeId, founderIds, loop, network, this::hasHistory, onHistory);
+    bootstrapScheduler = guard::runWhenPermitted;
+  }
+
+  private boolean hasHistory() {
+    return getStoredGroupIds().stream()
+        .anyMatch(groupId -> node.getLog().getGroupLog(groupId).getHardState().getTerm() > 0);
+  }
+
   @Override
   public List<Integer> getStoredGroupIds() {
     return node.getLog().getStoredGroupIds();
@@ -70,8 +95,11 @@ public final class MultiRaft implements RaftHost {
       throw new IllegalStateException("group " + groupId + " is already open");
     }
     boolean trustDisk = settings.trustDisk() && !deletedGroupIds.contains(groupId);
-    Replica replica = new Replica(groupId, node, stateMachine, bootstrap, trustDisk);
+    Replica replica = new Replica(groupId, node, stateMachine, trustDisk);
     replicas.put(groupId, replica);
+    if (bootstrap != null) {
+      bootstrapScheduler.accept(() -> replica.bootstrap(0, bootstrap));
+    }
     return replica;
   }
 

@@ -52,5 +52,32 @@ public interface RaftGroup {
    */
   void requestCheckpoint();
 
+  /**
+   * Returns whether a majority of the voters has an empty log, so that this replica cannot recover.
+   */
+  boolean isGroupLost();
+
+  /**
+   * Makes this replica obsolete if it belongs to an earlier incarnation. See {@link Incarnations}.
+   */
+  void observeIncarnation(long incarnation);
+
+  /**
+   * Returns whether a later incarnation exists. The replica then does nothing, and its owner must
+   * delete it and open it again.
+   */
+  boolean isObsolete();
+
+  /**
+   * Stores the first entry of {@code incarnation}, if the replica is empty and belongs to it.
+   * Returns whether it did. The caller must know that the incarnation began after this process
+   * started.
+   */
+  boolean bootstrap(long incarnation, Membership members);
+
+  default long getIncarnation() {
+    return Incarnations.computeIncarnation(getTerm());
+  }
+
   GroupStatus getStatus();
 }

@@ -94,12 +94,13 @@ public final class Simulation {
             cluster,
             load.getClients().stream().map(AppClient::getProcess).toList(),
             harness.raft,
+            harness.epochs,
             harness.coverage);
     MigrationOperator operator =
         new MigrationOperator(
             cluster, harness.epochs, harness.coverage, harness.plans.subList(0, planCount));
     NodeReplacer replacer = new NodeReplacer(cluster, harness.coverage);
-    faults.start(harness.epochs);
+    faults.start();
     operator.start();
     replacer.start(Draws.pickOne(random, List.of(0, 0, 1, 2)));
     harness.world.tryRunUntil(

@@ -57,6 +57,11 @@ class GuardRemovalTest {
         "writes.answerDuplicate(call, write)",
         "false",
         "APPLIED_ONCE.*"),
+    BOOTSTRAP_PERMIT(
+        "raft.MultiRaft",
+        "guard::runWhenPermitted",
+        "Runnable::run",
+        "(IDENTICAL_LOGS|SINGLE_LEADER).*"),
     READ_INDEX(
         "raft.consensus.Replica",
         "leader.confirmRead(onConfirmed);",

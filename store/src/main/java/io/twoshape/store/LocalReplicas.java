@@ -6,10 +6,12 @@ import io.twoshape.raft.Membership;
 import io.twoshape.store.maintenance.MaintenanceMessage;
 import io.twoshape.store.pacing.LatencyGovernor;
 import io.twoshape.store.replication.CopyHeader;
+import io.twoshape.store.replication.LostGroupReporter;
 import io.twoshape.store.replication.ReplicationServices;
 import io.twoshape.store.replication.StreamMessage;
 import io.twoshape.store.serving.HeldRequests;
 import io.twoshape.store.shard.NodeContext;
+import io.twoshape.store.shard.ShardContext;
 import io.twoshape.store.storage.ShardStorage;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -36,6 +38,7 @@ final class LocalReplicas {
   private final NodeContext node;
   private final Disk disk;
   private final ReplicationServices replication;
+  private final LostGroupReporter lostGroups;
   private final HeldRequests heldRequests;
   private final Map<Integer, ShardReplica> replicas = new TreeMap<>();
   private final Set<Integer> shardsBeingDestroyed = new HashSet<>();
@@ -45,6 +48,8 @@ final class LocalReplicas {
     this.disk = disk;
     this.heldRequests = new HeldRequests(node.loop());
     this.replication = new ReplicationServices(node, governor, this::onStreamMessage);
+    this.lostGroups = new LostGroupReporter(replication.channel());
+    node.loop().scheduleRepeating(LostGroupReporter.CHECK_INTERVAL, this::replaceLostReplicas);
     node.network()
         .register(
             MaintenanceMessage.PROTOCOL,
@@ -75,8 +80,8 @@ final class LocalReplicas {
     return leaders;
   }
 
-  void openStored() {
-    node.raft().getStoredGroupIds().forEach(shard -> open(shard, null));
+  void openStored(boolean bootstrap) {
+    node.raft().getStoredGroupIds().forEach(shard -> open(shard, bootstrap));
   }
 
   /**
@@ -89,7 +94,7 @@ final class LocalReplicas {
       if (placement.contains(node.self().id())
           && !replicas.containsKey(shard)
           && !shardsBeingDestroyed.contains(shard)) {
-        open(shard, bootstrap ? new Membership(placement, List.of()) : null);
+        open(shard, bootstrap);
       }
       ShardReplica replica = find(shard);
       if (replica != null) {
@@ -118,6 +123,19 @@ final class LocalReplicas {
     }
   }
 
+  private void replaceLostReplicas() {
+    for (ShardReplica replica : List.copyOf(replicas.values())) {
+      ShardContext shard = replica.getContext();
+      if (shard.group().isObsolete()) {
+        LOG.info("deleting the replica of shard {}, whose group has been recreated", shard.index());
+        replicas.remove(shard.index());
+        destroyShard(shard.index(), replica::destroy);
+      } else {
+        lostGroups.checkReplica(shard, replica.getLeader() != null);
+      }
+    }
+  }
+
   /** Deletes the rows that a crash during a removal has left without a replica. */
   void deleteOrphans() {
     List<String> storeNames = node.stores().listNames();
@@ -137,8 +155,9 @@ final class LocalReplicas {
         });
   }
 
-  private void open(int shard, @Nullable Membership bootstrap) {
-    replicas.put(shard, new ShardReplica(shard, node, disk, replication, heldRequests, bootstrap));
+  private void open(int shard, boolean bootstrap) {
+    Membership founders = bootstrap ? new Membership(getPlacement(shard), List.of()) : null;
+    replicas.put(shard, new ShardReplica(shard, node, disk, replication, heldRequests, founders));
   }
 
   private List<Integer> getPlacement(int shard) {
@@ -146,6 +165,12 @@ final class LocalReplicas {
   }
 
   private void onStreamMessage(int senderId, StreamMessage message) {
+    ShardReplica replica = find(message.shard());
+    if (replica != null && message instanceof StreamMessage.Batch batch) {
+      replica.getContext().group().observeIncarnation(batch.incarnation());
+    } else if (replica != null && message instanceof StreamMessage.BootstrapPermit permit) {
+      lostGroups.onPermit(replica.getContext(), permit);
+    }
     ShardLeader leader = findLeader(message.shard());
     if (leader != null) {
       leader.onStreamMessage(senderId, message);

@@ -10,6 +10,7 @@ import io.twoshape.store.replication.CopyStart;
 import io.twoshape.store.replication.ReceivedCopy;
 import io.twoshape.store.replication.ReplicationServices;
 import io.twoshape.store.replication.RetainedChanges;
+import io.twoshape.store.replication.StandbyRecreator;
 import io.twoshape.store.replication.StreamEnd;
 import io.twoshape.store.replication.StreamMessage;
 import io.twoshape.store.replication.StreamReceiver;
@@ -36,6 +37,7 @@ final class ShardLeader {
   private final LeaderLog log;
   private final RequestGate requests;
   private final WorkCoordinator work;
+  private final StandbyRecreator recreator;
   private StreamEnd stream;
 
   /** A copy of the stream's, so that a new stream class does not deoptimize the reply path. */
@@ -57,6 +59,7 @@ final class ShardLeader {
     this.log = new LeaderLog(shard);
     this.requests = new RequestGate(shard, log, heldRequests);
     this.work = new WorkCoordinator(shard, log, worker);
+    this.recreator = new StandbyRecreator(shard, log, replication.channel());
     this.stream = createStreamEnd();
     this.requestRate = new RequestRateMeter(shard.node().loop().nanoTime());
     LOG.info("leading shard {} in term {}", shard.index(), shard.group().getTerm());
@@ -69,6 +72,10 @@ final class ShardLeader {
   void handleCall(Call call) {
     requestRate.countRequest();
     requests.handle(call);
+  }
+
+  void releaseHeldCalls() {
+    requests.releaseHeld();
   }
 
   long sampleRequestsPerSecond() {
@@ -132,6 +139,9 @@ final class ShardLeader {
     if (stream instanceof StreamSender && message instanceof StreamMessage.Batch batch) {
       log.handOverIfDecided(batch.primarySince());
     }
+    if (message instanceof StreamMessage.GroupLost report) {
+      recreator.onGroupLost(senderId, report);
+    }
     stream.onMessage(senderId, message);
     peerId = stream.getPeerId();
   }
@@ -173,7 +183,7 @@ final class ShardLeader {
   }
 
   private boolean isCommittedPrimary() {
-    return shard.state().getEpoch().primarySite() == shard.node().getSite();
+    return shard.isPrimaryIn(shard.state().getEpoch());
   }
 
   private StreamEnd createStreamEnd() {

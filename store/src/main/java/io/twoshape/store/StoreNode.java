@@ -26,6 +26,7 @@ import io.twoshape.store.storage.SortedStores;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -39,7 +40,7 @@ public final class StoreNode implements ControlLink.Node, NodeContext.Control {
    * How a node starts.
    *
    * @param initialMap used until a newer map is stored; one with version 0 places no replica
-   * @param bootstrap true on the first start of a new cluster only
+   * @param bootstrap whether the disk is one that was prepared for a new cluster
    */
   public record Config(
       NodeInfo self, ClusterMap initialMap, boolean bootstrap, StoreSettings settings) {}
@@ -120,8 +121,21 @@ public final class StoreNode implements ControlLink.Node, NodeContext.Control {
       // Earlier log entries hold the purged columns, even if their replicas have moved away.
       raft.eraseLogHistory();
     }
+    boolean firstEpoch = epoch.number() == 0;
     epoch = committed;
     replicas.listLeaders().forEach(ShardLeader::followControlEpoch);
+    if (firstEpoch) {
+      replicas.listLeaders().forEach(ShardLeader::releaseHeldCalls);
+    }
+  }
+
+  @Override
+  public Epoch findNewestLeaderEpoch() {
+    return replicas.getAll().stream()
+        .filter(replica -> replica.getLeader() != null)
+        .map(replica -> replica.getContext().state().getEpoch())
+        .max(Comparator.comparingLong(Epoch::number))
+        .orElse(Epoch.INITIAL);
   }
 
   @Override
@@ -142,7 +156,7 @@ public final class StoreNode implements ControlLink.Node, NodeContext.Control {
 
   /** Needs a placement, which a node that was added later lacks if its map file is lost. */
   private void openReplicas(boolean bootstrap) {
-    replicas.openStored();
+    replicas.openStored(bootstrap);
     replicas.followClusterMap(bootstrap);
     replicas.deleteOrphans();
   }
@@ -204,6 +218,9 @@ public final class StoreNode implements ControlLink.Node, NodeContext.Control {
     for (ShardReplica replica : replicas.getAll()) {
       ShardContext shard = replica.getContext();
       GroupStatus group = shard.group().getStatus();
+      if (group.lost()) {
+        return Optional.of("shard " + shard.index() + " has empty disks on most of its nodes");
+      }
       if (group.recovering() || group.leaderId() == NodeInfo.NO_NODE) {
         return Optional.of(
             "shard " + shard.index() + (group.recovering() ? " is recovering" : " has no leader"));
@@ -211,9 +228,15 @@ public final class StoreNode implements ControlLink.Node, NodeContext.Control {
       if (group.appliedIndex() < group.commitIndex()) {
         return Optional.of("shard " + shard.index() + " is applying its log");
       }
-      if (epoch.number() == 0 && shard.state().getEpoch().number() == 0) {
-        return Optional.of("no epoch has arrived from the control log");
+      if (shard.hasMissedCutover()) {
+        return Optional.of("shard " + shard.index() + " is older than the last cutover");
       }
+    }
+    if (epoch.number() == 0) {
+      return Optional.of("no epoch has arrived from the control leader or the other site");
+    }
+    if (epoch.sealed() && !controlLink.hasControlLeader()) {
+      return Optional.of("a cutover is undecided, and no control leader has answered");
     }
     return Optional.empty();
   }

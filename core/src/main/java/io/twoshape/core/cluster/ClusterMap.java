@@ -3,6 +3,8 @@ package io.twoshape.core.cluster;
 import io.twoshape.core.codec.Checksums;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * The nodes and the intended placement of every shard. Raft groups converge on it.
@@ -48,6 +50,23 @@ public record ClusterMap(
 
   public List<Integer> getNodeIds(NodeInfo.Role role, Site site) {
     return selectNodes(nodes, role, site).stream().map(NodeInfo::id).toList();
+  }
+
+  /**
+   * Returns the other nodes of both sites that share a shard with {@code node}, or the replicas of
+   * shard 0 if it has none.
+   */
+  public List<Integer> listShardPeers(NodeInfo node) {
+    Set<Integer> peerIds = new TreeSet<>();
+    for (int shard = getShardCount() - 1; shard >= 0; shard--) {
+      if (getReplicas(node.site(), shard).contains(node.id())
+          || (shard == 0 && peerIds.isEmpty())) {
+        peerIds.addAll(replicasA.get(shard));
+        peerIds.addAll(replicasB.get(shard));
+      }
+    }
+    peerIds.remove(node.id());
+    return List.copyOf(peerIds);
   }
 
   private static List<NodeInfo> selectNodes(List<NodeInfo> nodes, NodeInfo.Role role, Site site) {

@@ -27,8 +27,11 @@ public interface NodeDriver {
     }
   }
 
-  /** A restarted replica that cannot vote until {@code awaitedNodeIds} answer. */
-  record Recovery(int shard, List<Integer> awaitedNodeIds) {}
+  /**
+   * A restarted replica that cannot vote until {@code awaitedNodeIds} answer. With {@code
+   * groupLost}, most of its voters have empty disks.
+   */
+  record Recovery(int shard, List<Integer> awaitedNodeIds, boolean groupLost) {}
 
   /** Publishes a committed map, on which the replicas converge. Every control node calls this. */
   void publishClusterMap(ClusterMap map);

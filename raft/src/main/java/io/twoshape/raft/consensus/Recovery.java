@@ -71,6 +71,19 @@ final class Recovery {
     return listRequiredPeers(findBestLog()).stream().filter(peerId -> !hasEntries(peerId)).toList();
   }
 
+  boolean isGroupLost() {
+    if (isCaughtUp()) {
+      return false;
+    }
+    List<Integer> voters = findBestLog().configuration().getVoters();
+    return Quorum.hasMajority(
+        voters.isEmpty()
+            ? replica.getGoal().map(goal -> goal.target().voters()).orElse(voters)
+            : voters,
+        voterId ->
+            (voterId == node.nodeId || replies.containsKey(voterId)) && !hasEntries(voterId));
+  }
+
   /** Polls also after admission: the floor may be an unsynced entry that no log holds any more. */
   void pollPeers() {
     if (!isCaughtUp()) {
@@ -98,7 +111,10 @@ final class Recovery {
 
   void onReply(int senderId, RecoveryReply reply) {
     if (!caughtUp && reply.pollId() == pollId) {
-      replies.put(senderId, reply);
+      replies.put(
+          senderId,
+          new RecoveryReply(
+              reply.groupId(), pollId, reply.nonce(), reply.term(), clearIfObsolete(reply.log())));
       evaluatePoll();
     }
   }
@@ -186,7 +202,12 @@ final class Recovery {
   }
 
   private LogSummary summarizeOwnLog() {
-    return log.getSummary(log.getLastIndex()).selectLater(replica.hardState.getRemoval());
+    return log.getSummary(log.getLastIndex())
+        .selectLater(clearIfObsolete(replica.hardState.getRemoval()));
+  }
+
+  private LogSummary clearIfObsolete(LogSummary summary) {
+    return replica.isOfEarlierIncarnation(summary.position()) ? LogSummary.EMPTY : summary;
   }
 
   private LogSummary findBestLog() {

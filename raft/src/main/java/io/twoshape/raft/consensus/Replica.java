@@ -2,6 +2,7 @@ package io.twoshape.raft.consensus;
 
 import io.twoshape.core.runtime.ChunkSink;
 import io.twoshape.raft.GroupStatus;
+import io.twoshape.raft.Incarnations;
 import io.twoshape.raft.Membership;
 import io.twoshape.raft.RaftGroup;
 import io.twoshape.raft.StateMachine;
@@ -9,6 +10,7 @@ import io.twoshape.raft.log.Configuration;
 import io.twoshape.raft.log.Entry;
 import io.twoshape.raft.log.GroupLog;
 import io.twoshape.raft.log.HardStateStore;
+import io.twoshape.raft.log.LogPosition;
 import io.twoshape.raft.log.LogSummary;
 import io.twoshape.raft.log.NodeLog;
 import java.util.List;
@@ -45,20 +47,17 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
   private final MessageDispatcher dispatcher = new MessageDispatcher(this);
   private final CheckpointTimer checkpointTimer;
   private Role role;
+  private boolean obsolete;
+  private boolean closed;
   private @Nullable MembershipGoal goal;
 
-  public Replica(
-      int groupId,
-      NodeContext node,
-      StateMachine stateMachine,
-      @Nullable Membership bootstrap,
-      boolean trustDisk) {
+  public Replica(int groupId, NodeContext node, StateMachine stateMachine, boolean trustDisk) {
     this.groupId = groupId;
     this.node = node;
     this.stateMachine = stateMachine;
     log = node.getLog().getGroupLog(groupId);
     hardState = log.getHardState();
-    openLog(bootstrap);
+    openLog();
     applier = new Applier(log, stateMachine, this::onApplied);
     recovery = new Recovery(this, node, log, trustDisk);
     elections = new Elections(this, node, log);
@@ -67,16 +66,45 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
     role = new Follower(this, 0);
   }
 
-  private void openLog(@Nullable Membership bootstrap) {
+  private void openLog() {
     log.open(this::onDurable);
     byte[] metadata = stateMachine.loadRaftMetadata();
     log.setCheckpoint(metadata == null ? LogSummary.EMPTY : LogSummary.decodeMetadata(metadata));
     if (hardState.getTerm() < log.getLastPosition().term()) {
       hardState.storeVote(log.getLastPosition().term(), node.nodeId);
     }
-    if (bootstrap != null && log.getLastIndex() == 0) {
-      log.storeEntry(1, Entry.createChange(0, new Configuration(bootstrap, 0, 0, List.of())));
+    obsolete = log.getLastIndex() > 0 && isOfEarlierIncarnation(log.getLastPosition());
+  }
+
+  @Override
+  public boolean bootstrap(long incarnation, Membership members) {
+    if (closed || obsolete || incarnation != getIncarnation() || log.getLastIndex() > 0) {
+      return false;
     }
+    log.storeEntry(
+        1,
+        Entry.createChange(
+            Incarnations.computeFirstTerm(incarnation),
+            new Configuration(members, 0, 0, List.of())));
+    return true;
+  }
+
+  @Override
+  public boolean isGroupLost() {
+    return recovery.isGroupLost();
+  }
+
+  @Override
+  public void observeIncarnation(long incarnation) {
+    if (incarnation > getIncarnation()) {
+      obsolete = true;
+      transitionToFollower(Incarnations.computeFirstTerm(incarnation), 0);
+    }
+  }
+
+  @Override
+  public boolean isObsolete() {
+    return obsolete;
   }
 
   @Override
@@ -143,8 +171,9 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
         committed.getRequiredMembers(),
         changing,
         role instanceof Leader leader ? leader.listHealthyMembers() : List.of(),
-        !recovery.isCaughtUp(),
-        recovery.getAwaitedMembers());
+        obsolete || !recovery.isCaughtUp(),
+        recovery.getAwaitedMembers(),
+        isGroupLost());
   }
 
   @Override
@@ -170,6 +199,9 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
   }
 
   public void onTick(boolean heartbeatDue) {
+    if (obsolete) {
+      return;
+    }
     role.onTick(heartbeatDue);
     recovery.pollPeers();
     applier.startRequestedCheckpoint();
@@ -183,11 +215,24 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
   }
 
   public void onMessage(int senderId, RaftMessage message) {
-    dispatcher.dispatchMessage(senderId, message);
+    long senderTerm =
+        switch (message) {
+          case RaftMessage.TermMessage termMessage -> termMessage.term();
+          case RaftMessage.RecoveryReply reply -> reply.term();
+          default -> 0;
+        };
+    observeIncarnation(Incarnations.computeIncarnation(senderTerm));
+    if (!obsolete) {
+      dispatcher.dispatchMessage(senderId, message);
+    }
   }
 
   /** Returns the sink for an offered snapshot, or null to refuse it. */
   public @Nullable ChunkSink acceptSnapshot(int senderId, SnapshotHeader header) {
+    observeIncarnation(Incarnations.computeIncarnation(header.term()));
+    if (obsolete) {
+      return null;
+    }
     if (header.term() > getTerm()) {
       transitionToFollower(header.term(), senderId);
     }
@@ -196,10 +241,15 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
 
   /** Stops the replica, and calls back once the state machine has no running checkpoint. */
   public void close(Runnable onClosed) {
+    closed = true;
     applier.close();
     transitionToFollower(getTerm(), 0);
     snapshots.discardSnapshot();
     applier.runAfterCheckpoint(onClosed);
+  }
+
+  boolean isOfEarlierIncarnation(LogPosition position) {
+    return Incarnations.computeIncarnation(position.term()) < getIncarnation();
   }
 
   Role getRole() {

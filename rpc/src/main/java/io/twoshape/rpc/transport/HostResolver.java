@@ -36,9 +36,9 @@ final class HostResolver {
       onResolved.accept(lookUpAddress(host));
       return;
     }
-    var callbacks = callbacksByHost.computeIfAbsent(host, unused -> new ArrayList<>());
+    var callbacks = callbacksByHost.getOrDefault(host, new ArrayList<>());
     callbacks.add(onResolved);
-    if (callbacks.size() == 1) {
+    if (callbacksByHost.putIfAbsent(host, callbacks) == null) {
       LOOKUP_THREADS.execute(
           () -> {
             Optional<InetAddress> address = lookUpAddress(host);

@@ -19,9 +19,9 @@ public final class DataDirectory implements AutoCloseable {
     }
   }
 
-  /** An instruction to the node's next start only. */
+  /** An instruction that the node deletes once it has used it. */
   public enum Marker {
-    /** The node founds its Raft groups. */
+    /** The node bootstraps its Raft groups if the whole cluster is new. */
     BOOTSTRAP("bootstrap"),
     /** The operator asserts that the disk is neither an old copy nor damaged. */
     TRUST_DISK("trust-disk");
@@ -75,6 +75,10 @@ public final class DataDirectory implements AutoCloseable {
   /** Returns whether a node has ever run in {@code path}. */
   public static boolean hasIdentity(Path path) {
     return Files.exists(path.resolve(IDENTITY_FILE));
+  }
+
+  public boolean hasMarker(Marker marker) {
+    return disk.exists(marker.fileName);
   }
 
   /** Returns whether {@code marker} was set, after removing it durably. */

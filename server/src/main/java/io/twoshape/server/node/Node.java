@@ -5,9 +5,9 @@ import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.row.ErrorCode;
+import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.raft.MultiRaft;
-import io.twoshape.raft.RaftHost;
 import io.twoshape.raft.RaftSettings;
 import io.twoshape.rpc.loop.NettyEventLoop;
 import io.twoshape.rpc.security.NodeCredentials;
@@ -95,8 +95,8 @@ public final class Node {
     LinkEmulation links = new LinkEmulation(directory);
     links.addNetwork(loop, network);
 
-    // Markers go before the node sends anything, so no later copy of its disk has one.
-    boolean founding = data.consumeMarker(DataDirectory.Marker.BOOTSTRAP);
+    boolean founding = data.hasMarker(DataDirectory.Marker.BOOTSTRAP);
+    // This marker goes before the node sends anything, so no later copy of its disk has it.
     boolean trustDisk = data.consumeMarker(DataDirectory.Marker.TRUST_DISK);
     LOG.info(
         "starting node {} of cluster {}: founding={}, trustDisk={}",
@@ -105,7 +105,7 @@ public final class Node {
         founding,
         trustDisk);
     RaftSettings raftSettings = config.settings().toRaftSettings(trustDisk);
-    RaftHost raft =
+    MultiRaft raft =
         loop.call(
             () -> {
               network.updateNodes(config.getNodeInfos());
@@ -116,6 +116,15 @@ public final class Node {
                   network,
                   new FileDisk(data.createSubdirectory("log")));
             });
+    loop.execute(
+        () ->
+            raft.guardBootstrap(
+                IntStream.rangeClosed(1, config.foundingNodeCount()).boxed().toList(),
+                () ->
+                    loop.offload(
+                        EventLoop.Pool.STORAGE,
+                        () -> data.consumeMarker(DataDirectory.Marker.BOOTSTRAP),
+                        _ -> {})));
     return new NodeRuntime(
         directory, config, self, credentials, data, founding, loop, network, raft, links);
   }

@@ -5,11 +5,14 @@ import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.schema.Table;
 import io.twoshape.raft.GroupStatus;
+import io.twoshape.simruntime.SimDisk;
 import io.twoshape.simruntime.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +58,18 @@ public final class SimCluster {
     if (!node.getProcess().isAlive() && nodes.contains(node)) {
       node.restart();
     }
+  }
+
+  public Map<SimNode, SimDisk> copyDisks(List<SimNode> nodes) {
+    Map<SimNode, SimDisk> disks = new LinkedHashMap<>();
+    nodes.forEach(node -> disks.put(node, node.getDisk().copy()));
+    return disks;
+  }
+
+  /** Restarts each node on its disk. */
+  public void restoreDisks(Map<SimNode, SimDisk> disks) {
+    disks.forEach(SimNode::replaceDisk);
+    disks.keySet().forEach(this::restartNode);
   }
 
   /** Switches a machine off permanently. */

@@ -26,6 +26,7 @@ public final class SimNode {
   private SimDisk disk;
   private SimProcess process;
   private SimStores stores;
+  private boolean bootstrapMarker;
   private boolean refusingDrops;
   private @Nullable StoreNode store;
   private @Nullable ControlNode control;
@@ -37,14 +38,15 @@ public final class SimNode {
     disk = cluster.getWorld().createDisk();
     // The replicas of a shard then purge in different ways, and must still have identical rows.
     refusingDrops = info.id() % 3 == 0;
-    startProcess(initialMap.version() > 0);
+    bootstrapMarker = isFounder();
+    startProcess();
   }
 
   void restart() {
-    startProcess(false);
+    startProcess();
   }
 
-  private void startProcess(boolean founding) {
+  private void startProcess() {
     trace(() -> "starts: " + info.role() + " at site " + info.site());
     process = cluster.getWorld().startNode(info.id(), info.site());
     process.setOnDiskFailure(() -> cluster.onDiskFailure(this));
@@ -55,18 +57,20 @@ public final class SimNode {
     for (EventLoop.Pool pool : EventLoop.Pool.values()) {
       process.getLoop().setOffloadLatency(pool, cluster.getSettings().offloadLatencyMax());
     }
-    process.getLoop().execute(() -> openNode(founding));
+    process.getLoop().execute(() -> openNode(bootstrapMarker));
   }
 
   private void openNode(boolean founding) {
     ClusterSettings settings = cluster.getSettings();
     EventLoop loop = process.getLoop();
     Network network = process.getNetwork();
-    RaftHost raft =
-        new ObservedRaftHost(
-            MultiRaft.open(info.id(), settings.raft(), loop, network, disk.getDirectory("log")),
-            this,
-            cluster.getObservers());
+    MultiRaft host =
+        MultiRaft.open(info.id(), settings.raft(), loop, network, disk.getDirectory("log"));
+    if (isFounder()) {
+      host.guardBootstrap(
+          initialMap.nodes().stream().map(NodeInfo::id).toList(), () -> bootstrapMarker = false);
+    }
+    RaftHost raft = new ObservedRaftHost(host, this, cluster.getObservers());
     if (info.role() == NodeInfo.Role.STORE) {
       store =
           new StoreNode(
@@ -108,6 +112,16 @@ public final class SimNode {
     disk = replacement;
   }
 
+  /** Kills the process. The next one starts on the directory that the cluster was created with. */
+  public void reprovision() {
+    replaceDisk(cluster.getWorld().createDisk());
+    bootstrapMarker = isFounder();
+  }
+
+  public boolean isFounder() {
+    return initialMap.version() > 0;
+  }
+
   public void trace(Supplier<String> action) {
     cluster.getWorld().trace(() -> this + " " + action.get());
   }
@@ -130,6 +144,10 @@ public final class SimNode {
 
   public SimStores getStores() {
     return stores;
+  }
+
+  public @Nullable StoreNode findStore() {
+    return process.isAlive() ? store : null;
   }
 
   public @Nullable ControlNode findControl() {

@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 public final class FaultInjector {
   private final SimCluster cluster;
   private final SimWorld world;
+  private final EpochInvariants epochs;
   private final Coverage coverage;
   private final RandomGenerator random;
   private final LinkFaults links;
@@ -35,8 +36,13 @@ public final class FaultInjector {
   private boolean running;
 
   public FaultInjector(
-      SimCluster cluster, List<SimProcess> clients, RaftInvariants raft, Coverage coverage) {
+      SimCluster cluster,
+      List<SimProcess> clients,
+      RaftInvariants raft,
+      EpochInvariants epochs,
+      Coverage coverage) {
     this.cluster = cluster;
+    this.epochs = epochs;
     this.coverage = coverage;
     world = cluster.getWorld();
     random = world.getRandom().split();
@@ -44,8 +50,13 @@ public final class FaultInjector {
     dataLoss = new DataLossFaults(cluster, raft, random);
     dataLossFaults = dataLoss.listFaults();
     MachineFaults machines = new MachineFaults(cluster, clients, random);
+    // Together, the two kinds could damage a majority of a primary.
+    List<Fault> diskFaults =
+        random.nextInt(5) == 0
+            ? new SiteLossFaults(cluster, raft, epochs, random).listFaults()
+            : dataLossFaults;
     List<Fault> faults =
-        Stream.of(links.listFaults(), machines.listFaults(), dataLossFaults)
+        Stream.of(links.listFaults(), machines.listFaults(), diskFaults)
             .flatMap(List::stream)
             .toList();
     for (int remaining = random.nextInt(2, faults.size()); remaining > 0; remaining--) {
@@ -58,7 +69,7 @@ public final class FaultInjector {
         });
   }
 
-  public void start(EpochInvariants epochs) {
+  public void start() {
     running = true;
     world.getNetwork().setFaults(links.drawMessageFaults());
     cluster.getNodes().forEach(dataLoss::backUpDisk);

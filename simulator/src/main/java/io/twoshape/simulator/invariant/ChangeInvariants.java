@@ -118,6 +118,7 @@ public final class ChangeInvariants implements ReplicaObserver {
           Invariant.CLEAN_VERIFICATION.require(
               mismatchesAllowed || finish.result().mismatch().isEmpty(),
               () -> group + ": " + finish.result().mismatch());
+      case Change.RecreateStandby _ -> coverage.count("store: standby recreated");
       case Change.ExpireSessions _ -> coverage.count("store: sessions evicted");
       default -> {}
     }

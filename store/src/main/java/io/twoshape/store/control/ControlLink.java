@@ -43,6 +43,9 @@ public final class ControlLink {
     /** Delivers a newer map, whose addresses the network already has. */
     void onClusterMap(ClusterMap map);
 
+    /** Returns the newest epoch that a shard led by this node has committed. */
+    Epoch findNewestLeaderEpoch();
+
     /** Returns the status of each shard that this node leads. */
     List<ShardStatus> getLeaderStatuses();
 
@@ -87,14 +90,20 @@ public final class ControlLink {
     network.register(ControlMessage.PROTOCOL, this::onMessage);
     loop.execute(this::sendHeartbeat);
     loop.scheduleRepeating(HEARTBEAT_INTERVAL, this::sendHeartbeat);
+    loop.scheduleRepeating(HEARTBEAT_INTERVAL, this::fetchEpochWithoutControl);
   }
 
   /** Reports the shards that reached a milestone. Calls within one loop turn share a message. */
   public void reportNow() {
-    if (!reportQueued && controlLeaderId != NodeInfo.NO_NODE) {
+    if (!reportQueued && hasControlLeader()) {
       reportQueued = true;
       loop.execute(this::sendReport);
     }
+  }
+
+  /** Returns whether a control leader has sent an order since this node started. */
+  public boolean hasControlLeader() {
+    return controlLeaderId != NodeInfo.NO_NODE;
   }
 
   /** Asks every control node for a newer epoch. It is rate-limited, so call it freely. */
@@ -119,12 +128,53 @@ public final class ControlLink {
       acceptOrder(sender.id(), received);
     } else if (message instanceof Committed committed) {
       acceptMap(committed.map());
-      acceptEpoch(committed.epoch());
+      onCommittedEpoch(sender.id(), committed.epoch());
+    } else if (message instanceof Fetch fetch) {
+      answerFetch(sender.id(), fetch);
     } else if (message instanceof ControlMessage.MapChange(MapDelta delta)) {
       acceptDelta(sender.id(), delta);
     } else if (message instanceof ControlMessage.Prepare request) {
       planPreloader.onRequest(sender.id(), request);
     }
+  }
+
+  /**
+   * Lets a site that restarts without a control quorum serve. Its shards' epoch suffices only if
+   * there is no standby.
+   */
+  private void fetchEpochWithoutControl() {
+    if (hasControlLeader()) {
+      return;
+    }
+    Epoch stored = node.findNewestLeaderEpoch();
+    if (epoch.number() > 0 || !stored.replicating()) {
+      acceptEpoch(stored);
+    }
+    Fetch fetch = new Fetch(epoch.number(), map.version(), order.term());
+    map.listShardPeers(self)
+        .forEach(peerId -> network.send(peerId, ControlMessage.PROTOCOL, fetch));
+  }
+
+  private void answerFetch(int senderId, Fetch fetch) {
+    Epoch known =
+        epoch.number() > 0 || isAtOwnSite(senderId, NodeInfo.Role.STORE)
+            ? epoch
+            : node.findNewestLeaderEpoch();
+    if (known.number() > fetch.epoch()) {
+      network.send(senderId, ControlMessage.PROTOCOL, new Committed(known, null));
+    }
+  }
+
+  private void onCommittedEpoch(int senderId, @Nullable Epoch committed) {
+    // The first epoch lets the node serve. A control node of its own site may have restarted too,
+    // and know no more than its checkpoint.
+    if (epoch.number() > 0 || !isAtOwnSite(senderId, NodeInfo.Role.CONTROL)) {
+      acceptEpoch(committed);
+    }
+  }
+
+  private boolean isAtOwnSite(int nodeId, NodeInfo.Role role) {
+    return map.getNodeIds(role, self.site()).contains(nodeId);
   }
 
   private void acceptOrder(int senderId, Order received) {
@@ -222,7 +272,7 @@ public final class ControlLink {
 
   private void sendHeartbeat() {
     heartbeatDue = true;
-    if (controlLeaderId == NodeInfo.NO_NODE) {
+    if (!hasControlLeader()) {
       fetchEpoch();
     }
     reportNow();

@@ -39,7 +39,7 @@ public sealed interface ControlMessage {
 
   /**
    * Asks any control node for what it has committed beyond these versions, and the leader for its
-   * order.
+   * order. A store node answers with its epoch.
    */
   @Tag(2)
   record Fetch(long epoch, long mapVersion, long orderTerm) implements ControlMessage {}

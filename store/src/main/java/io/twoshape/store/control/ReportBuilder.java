@@ -86,8 +86,11 @@ final class ReportBuilder {
   Heartbeat createHeartbeat(List<GroupStatus> groups, ClusterMap map) {
     List<NodeDriver.Recovery> recoveries =
         groups.stream()
-            .filter(group -> group.recovering() && !group.awaitedMembers().isEmpty())
-            .map(group -> new NodeDriver.Recovery(group.groupId(), group.awaitedMembers()))
+            .filter(
+                group -> group.lost() || (group.recovering() && !group.awaitedMembers().isEmpty()))
+            .map(
+                group ->
+                    new NodeDriver.Recovery(group.groupId(), group.awaitedMembers(), group.lost()))
             .toList();
     int siteNodeCount = Math.max(1, map.getNodeIds(NodeInfo.Role.STORE, site).size());
     TrafficTotals traffic = node.getTraffic();

@@ -64,7 +64,7 @@ final class ReportTable {
 
   Optional<ShardReport> findRecentReport(Site site, int shard) {
     return Optional.ofNullable(shards.get(computeIndex(site, shard)))
-        .filter(entry -> loop.nanoTime() - entry.arrivalNanos() < REPORT_AGE_MAX.toNanos())
+        .filter(this::isRecent)
         .map(ShardEntry::report);
   }
 
@@ -91,10 +91,12 @@ final class ReportTable {
     int index = computeIndex(status.site(), status.shard());
     ShardEntry previous = shards.get(index);
     // One term has one leader process, so its report sequence orders the statuses within the term.
+    // An expired report orders nothing, since the terms of a standby on old disks go backward.
     if (previous == null || status.term() > previous.report().status().term()) {
       leaderChangeNanos.put(status.site(), loop.nanoTime());
-    } else if (status.term() < previous.report().status().term()
-        || report.sequence() <= previous.sequence()) {
+    } else if (isRecent(previous)
+        && (status.term() < previous.report().status().term()
+            || report.sequence() <= previous.sequence())) {
       return;
     }
     shards.put(index, new ShardEntry(shard, report.sequence(), loop.nanoTime()));
@@ -102,6 +104,10 @@ final class ReportTable {
       refresh.missingShards().clear(index);
     }
     onStatus.accept(status);
+  }
+
+  private boolean isRecent(ShardEntry entry) {
+    return loop.nanoTime() - entry.arrivalNanos() < REPORT_AGE_MAX.toNanos();
   }
 
   private static int computeIndex(Site site, int shard) {

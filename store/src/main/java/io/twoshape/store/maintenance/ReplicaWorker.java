@@ -82,6 +82,7 @@ public final class ReplicaWorker {
       case Change.FinishVerification _, Change.InstallEpoch _ -> dropDigest();
       case Change.Write _,
           Change.ExpireSessions _,
+          Change.RecreateStandby _,
           Change.BeginRewrite _,
           Change.FinishRewrite _,
           Change.SetLossFence _ -> {}

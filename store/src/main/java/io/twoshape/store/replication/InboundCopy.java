@@ -88,6 +88,7 @@ final class InboundCopy {
     return log.isOpen()
         && !log.isPrimary()
         && image.position() > log.getPosition()
+        && image.incarnations().get(shard.node().getSite()) <= shard.group().getIncarnation()
         && image.epoch().primarySite() != shard.node().getSite();
   }
 

@@ -3,7 +3,10 @@ package io.twoshape.store.replication;
 import io.twoshape.core.codec.Tag;
 import java.util.List;
 
-/** A message between the leaders of one shard at the two sites. */
+/**
+ * A message between the two sites of one shard. Unless stated otherwise, leaders send and receive
+ * it.
+ */
 public sealed interface StreamMessage {
   int shard();
 
@@ -11,6 +14,7 @@ public sealed interface StreamMessage {
    * Committed changes; with none, a heartbeat that also reveals a lost batch.
    *
    * @param primarySince the fence: the epoch that made the sender's site primary
+   * @param incarnation the earliest incarnation of the standby's group that may accept the batch
    * @param round changes whenever the sender rewinds or finishes a copy, so that it can ignore
    *     answers to earlier batches
    * @param ackToken the token of the newest acknowledgement received, which proves the reverse path
@@ -19,6 +23,7 @@ public sealed interface StreamMessage {
   record Batch(
       int shard,
       long primarySince,
+      long incarnation,
       long round,
       long ackToken,
       long firstPosition,
@@ -40,5 +45,25 @@ public sealed interface StreamMessage {
       long committedPosition,
       long resendFrom,
       CopyStatus copy)
+      implements StreamMessage {}
+
+  /** Asks for the standby's position, after an {@link Ack} that seemed to go backward. */
+  @Tag(3)
+  record Probe(int shard, long probeId) implements StreamMessage {}
+
+  /** The answer of a leader whose quorum has confirmed it since the probe arrived. */
+  @Tag(4)
+  record ProbeReply(int shard, long probeId, long term, long committedPosition)
+      implements StreamMessage {}
+
+  /** Any standby replica asks for a new incarnation of its group. */
+  @Tag(5)
+  record GroupLost(int shard, long requestId) implements StreamMessage {}
+
+  /**
+   * Lets the sender of {@code requestId} bootstrap an incarnation that began after that request.
+   */
+  @Tag(6)
+  record BootstrapPermit(int shard, long requestId, long incarnation, List<Integer> voterIds)
       implements StreamMessage {}
 }

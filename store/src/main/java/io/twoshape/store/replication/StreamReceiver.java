@@ -35,6 +35,9 @@ public final class StreamReceiver implements StreamEnd {
 
   @Override
   public void onMessage(int senderId, StreamMessage message) {
+    if (message instanceof StreamMessage.Probe probe) {
+      answerProbe(senderId, probe);
+    }
     // The writes inside a batch passed the epoch check on the primary, and are not checked again.
     if (!(message instanceof StreamMessage.Batch batch)
         || log.isPrimary()
@@ -91,6 +94,23 @@ public final class StreamReceiver implements StreamEnd {
   @Override
   public void close() {
     copy.cancelRelays();
+  }
+
+  private void answerProbe(int senderId, StreamMessage.Probe probe) {
+    shard
+        .group()
+        .confirmRead(
+            confirmed -> {
+              if (confirmed) {
+                channel.send(
+                    senderId,
+                    new StreamMessage.ProbeReply(
+                        shard.index(),
+                        probe.probeId(),
+                        shard.group().getTerm(),
+                        shard.state().getPosition()));
+              }
+            });
   }
 
   // A token is the time at which this leader sent an acknowledgement. One from another leader is

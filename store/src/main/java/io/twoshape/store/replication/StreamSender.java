@@ -11,12 +11,16 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Streams a primary shard's committed changes to its standby, and copies the shard when they do not
  * reach back far enough.
  */
 public final class StreamSender implements StreamEnd {
+  private static final Logger LOG = LoggerFactory.getLogger(StreamSender.class);
   private static final long UNKNOWN = -1;
   private static final long WINDOW_BYTES = 4 << 20;
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(100);
@@ -26,12 +30,16 @@ public final class StreamSender implements StreamEnd {
 
   private static final Duration DISCOVERY_TIMEOUT = Duration.ofMillis(200);
 
+  /** What the standby had acknowledged before probe {@code id} was first sent. */
+  private record PendingProbe(long id, long term, long position) {}
+
   private final ShardContext shard;
   private final NodeContext node;
   private final LeaderLog log;
   private final RetainedChanges retained;
   private final StreamChannel channel;
   private final OutboundCopy copy;
+  private @Nullable PendingProbe probe;
   private int peerId;
   private long peerTerm;
   private long round;
@@ -56,7 +64,7 @@ public final class StreamSender implements StreamEnd {
     this.copy = new OutboundCopy(shard, retained, services, () -> round++);
     this.nextPosition = shard.state().getPosition() + 1;
     this.nextHeartbeatNanos = node.loop().nanoTime();
-    this.round = shard.group().getTerm() << 32;
+    this.round = node.loop().getRandom().nextLong();
   }
 
   /** Sends what is due. It runs on every tick, and at once when an epoch commits. */
@@ -79,7 +87,43 @@ public final class StreamSender implements StreamEnd {
 
   @Override
   public void onMessage(int senderId, StreamMessage message) {
-    if (!(message instanceof StreamMessage.Ack ack) || ack.term() < peerTerm) {
+    if (message instanceof StreamMessage.Ack ack) {
+      onAck(senderId, ack);
+    } else if (message instanceof StreamMessage.ProbeReply reply) {
+      onProbeReply(reply);
+    }
+  }
+
+  /**
+   * A delayed acknowledgement or a deposed leader also seems to go backward, but answers no probe.
+   */
+  private void sendProbe(int nodeId) {
+    if (probe == null) {
+      probe = new PendingProbe(node.loop().getRandom().nextLong(), peerTerm, acknowledgedPosition);
+    }
+    channel.send(nodeId, new StreamMessage.Probe(shard.index(), probe.id));
+  }
+
+  private void onProbeReply(StreamMessage.ProbeReply reply) {
+    if (probe == null || reply.probeId() != probe.id) {
+      return;
+    }
+    if (reply.term() < probe.term || reply.committedPosition() < probe.position) {
+      LOG.warn(
+          "the standby of shard {} runs on old or empty disks: it is at position {} after acknowledging {}",
+          shard.index(),
+          reply.committedPosition(),
+          probe.position);
+      peerTerm = reply.term();
+      acknowledgedPosition = UNKNOWN;
+      copy.cancel();
+    }
+    probe = null;
+  }
+
+  private void onAck(int senderId, StreamMessage.Ack ack) {
+    if (ack.term() < peerTerm || ack.committedPosition() < acknowledgedPosition) {
+      sendProbe(senderId);
       return;
     }
     boolean wasHealthy = isStreaming() && isPeerReachable();
@@ -90,7 +134,7 @@ public final class StreamSender implements StreamEnd {
     peerTerm = ack.term();
     ackToken = ack.token();
     lastAckNanos = node.loop().nanoTime();
-    acknowledgedPosition = Math.max(acknowledgedPosition, committed);
+    acknowledgedPosition = committed;
     if (!isStreaming()) {
       if (ack.round() == round) {
         copy.onStandbyStatus(senderId, ack.copy());
@@ -204,6 +248,7 @@ public final class StreamSender implements StreamEnd {
         new StreamMessage.Batch(
             shard.index(),
             shard.state().getEpoch().primarySince(),
+            shard.getRemoteIncarnation(),
             round,
             ackToken,
             nextPosition,

@@ -177,7 +177,13 @@ public final class RequestGate {
     if (call.isWrite() && call.request().epoch() < epoch.number()) {
       return ErrorCode.STALE_EPOCH;
     }
-    return epoch.primarySite() == shard.node().getSite() ? null : ErrorCode.NOT_PRIMARY;
+    if (epoch.primarySite() != shard.node().getSite()) {
+      return ErrorCode.NOT_PRIMARY;
+    }
+    // A restarted site's own disks do not prove that it is still the primary.
+    return shard.node().control().getEpoch().number() == 0 || shard.hasMissedCutover()
+        ? ErrorCode.EPOCH_AHEAD
+        : null;
   }
 
   private void hold(Call call) {

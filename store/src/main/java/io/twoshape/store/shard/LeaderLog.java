@@ -67,7 +67,7 @@ public final class LeaderLog {
   }
 
   public boolean isPrimary() {
-    return getEpoch().primarySite() == shard.node().getSite();
+    return shard.isPrimaryIn(getEpoch());
   }
 
   /** Returns whether this leader may assign positions to changes of its own. */

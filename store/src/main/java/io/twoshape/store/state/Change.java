@@ -68,4 +68,10 @@ public sealed interface Change {
   /** Sets {@link ShardStatus.Loss#fenceId}. */
   @Tag(8)
   record SetLossFence(long fenceId) implements Change {}
+
+  /**
+   * Starts the next incarnation of the standby's Raft group. No earlier one accepts later changes.
+   */
+  @Tag(10)
+  record RecreateStandby() implements Change {}
 }

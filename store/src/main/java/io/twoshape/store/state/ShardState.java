@@ -19,6 +19,7 @@ public final class ShardState {
   private long position;
   private Map<Integer, Long> rowCountsByTable;
   private Catalog catalog;
+  private GroupIncarnations incarnations;
   private SessionTable sessions;
   private ShardStatus.Rewrite rewrite;
   private long rewritePosition;
@@ -37,6 +38,7 @@ public final class ShardState {
     position = image.position();
     rowCountsByTable = new TreeMap<>(image.rowCountsByTable());
     catalog = catalogs.getCatalog(image.epoch());
+    incarnations = image.incarnations();
     sessions = new SessionTable(image.sessions());
     rewrite = image.rewrite();
     rewritePosition = image.rewritePosition();
@@ -50,6 +52,7 @@ public final class ShardState {
         position,
         new TreeMap<>(rowCountsByTable),
         getEpoch(),
+        incarnations,
         sessions.createImage(),
         rewrite,
         rewritePosition,
@@ -65,6 +68,8 @@ public final class ShardState {
     switch (change) {
       case Change.Write write -> applyWrite(write);
       case Change.ExpireSessions expiry -> sessions.expireSessions(expiry.sessions());
+      case Change.RecreateStandby _ ->
+          incarnations = incarnations.increment(getEpoch().primarySite().getOther());
       case Change.InstallEpoch install -> installEpoch(install.epoch());
       case Change.BeginRewrite begin -> beginRewrite(begin);
       case Change.FinishRewrite finish -> rewrite = finish.result();
@@ -101,6 +106,10 @@ public final class ShardState {
 
   public VersionFloors getVersionFloors() {
     return versionFloors;
+  }
+
+  public GroupIncarnations getIncarnations() {
+    return incarnations;
   }
 
   public SessionTable getSessions() {

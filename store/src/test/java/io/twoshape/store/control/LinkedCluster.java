@@ -108,6 +108,11 @@ final class LinkedCluster {
     }
 
     @Override
+    public Epoch findNewestLeaderEpoch() {
+      return Epoch.INITIAL;
+    }
+
+    @Override
     public List<GroupStatus> getGroupStatuses() {
       return termsByShard.keySet().stream()
           .map(
@@ -123,7 +128,8 @@ final class LinkedCluster {
                     false,
                     replicas,
                     false,
-                    List.of());
+                    List.of(),
+                    false);
               })
           .toList();
     }

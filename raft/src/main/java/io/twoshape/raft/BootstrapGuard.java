@@ -1,0 +1,146 @@
+package io.twoshape.raft;
+
+import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.core.runtime.Network;
+import io.twoshape.raft.BootstrapMessage.NoHistory;
+import io.twoshape.raft.BootstrapMessage.Permit;
+import io.twoshape.raft.BootstrapMessage.Poll;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Permits a node to bootstrap its groups only in a new cluster. Its own disk cannot tell, because a
+ * reprovisioned host looks like a new one.
+ *
+ * <p>The first founder collects the nonce of every founder's process, and then polls them again.
+ * Equal nonces prove an instant at which no founder had any history, and only the processes that
+ * ran at that instant get a permit (journal/bootstrap-guard.md).
+ */
+final class BootstrapGuard {
+  private static final Logger LOG = LoggerFactory.getLogger(BootstrapGuard.class);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
+  private static final int RETRIES_PER_WARNING = 120;
+
+  private final int nodeId;
+  private final List<Integer> founderIds;
+  private final EventLoop loop;
+  private final Network network;
+  private final BooleanSupplier hasHistory;
+  private final Runnable onHistory;
+  private final long nonce;
+  private final List<Runnable> waitingActions = new ArrayList<>();
+  private boolean permitted;
+  private int retryCount;
+
+  // The state of the first founder.
+  private final Map<Integer, Long> noncesByNodeId = new TreeMap<>();
+  private final Set<Integer> confirmedIds = new HashSet<>();
+  private final Set<Long> permittedNonces = new HashSet<>();
+  private long pollId;
+
+  BootstrapGuard(
+      int nodeId,
+      List<Integer> founderIds,
+      EventLoop loop,
+      Network network,
+      BooleanSupplier hasHistory,
+      Runnable onHistory) {
+    this.nodeId = nodeId;
+    this.founderIds = founderIds;
+    this.loop = loop;
+    this.network = network;
+    this.hasHistory = hasHistory;
+    this.onHistory = onHistory;
+    nonce = loop.getRandom().nextLong();
+    network.register(
+        BootstrapMessage.PROTOCOL, (sender, message) -> onMessage(sender.id(), message));
+    loop.schedule(RETRY_INTERVAL, this::retryUntilHistory);
+  }
+
+  void runWhenPermitted(Runnable action) {
+    if (permitted) {
+      action.run();
+    } else {
+      waitingActions.add(action);
+    }
+  }
+
+  private void retryUntilHistory() {
+    if (hasHistory.getAsBoolean()) {
+      onHistory.run();
+    } else if (founderIds.contains(nodeId)) {
+      reportNoHistory(0);
+      if (++retryCount % RETRIES_PER_WARNING == 0) {
+        logMissingFounders();
+      }
+      loop.schedule(RETRY_INTERVAL, this::retryUntilHistory);
+    }
+  }
+
+  private void logMissingFounders() {
+    LOG.warn(
+        "this node has no data, and a new cluster starts only once all its nodes run and none has data; {}",
+        nodeId == founderIds.getFirst()
+            ? "these are unreachable or have data: "
+                + founderIds.stream().filter(id -> !noncesByNodeId.containsKey(id)).toList()
+            : "node " + founderIds.getFirst() + " checks that");
+  }
+
+  private void onMessage(int senderId, BootstrapMessage message) {
+    switch (message) {
+      case Poll poll -> reportNoHistory(poll.pollId());
+      case NoHistory report -> onReport(senderId, report);
+      case Permit permit -> {
+        if (permit.nonce() == nonce && !permitted) {
+          permitted = true;
+          waitingActions.forEach(Runnable::run);
+          waitingActions.clear();
+        }
+      }
+    }
+  }
+
+  private void reportNoHistory(long answeredPollId) {
+    if (!hasHistory.getAsBoolean()) {
+      sendMessage(founderIds.getFirst(), new NoHistory(nonce, answeredPollId));
+    }
+  }
+
+  private void onReport(int senderId, NoHistory report) {
+    if (permittedNonces.contains(report.nonce())) {
+      sendMessage(senderId, new Permit(report.nonce()));
+    }
+    if (hasHistory.getAsBoolean()) {
+      return;
+    }
+    if (!Objects.equals(noncesByNodeId.put(senderId, report.nonce()), report.nonce())) {
+      pollId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
+      confirmedIds.clear();
+      sendPolls(founderIds);
+    } else if (report.pollId() != pollId) {
+      sendPolls(List.of(senderId));
+    } else if (confirmedIds.add(senderId) && confirmedIds.containsAll(founderIds)) {
+      permittedNonces.addAll(noncesByNodeId.values());
+      noncesByNodeId.forEach((id, founderNonce) -> sendMessage(id, new Permit(founderNonce)));
+    }
+  }
+
+  private void sendPolls(List<Integer> nodeIds) {
+    if (noncesByNodeId.size() >= founderIds.size()) {
+      nodeIds.forEach(id -> sendMessage(id, new Poll(pollId)));
+    }
+  }
+
+  private void sendMessage(int peerId, BootstrapMessage message) {
+    network.send(peerId, BootstrapMessage.PROTOCOL, message);
+  }
+}

@@ -1,0 +1,63 @@
+package io.twoshape.store.replication;
+
+import io.twoshape.raft.Membership;
+import io.twoshape.store.shard.ShardContext;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Asks the other site's {@link StandbyRecreator} to replace each local group that cannot recover by
+ * itself. Only a primary answers, so a lost primary stays stopped.
+ */
+public final class LostGroupReporter {
+  public static final Duration CHECK_INTERVAL = Duration.ofMillis(200);
+
+  /** Gives a surviving leader time to refill its group, and a deposed one time to step down. */
+  private static final int FAILED_CHECK_COUNT_MIN = 5;
+
+  /** It outlives a replica that is deleted as obsolete, so that the next one can use its permit. */
+  private static final class Request {
+    final long id;
+    int failedCheckCount;
+
+    Request(long id) {
+      this.id = id;
+    }
+  }
+
+  private final StreamChannel channel;
+  private final Map<Integer, Request> requestsByShard = new HashMap<>();
+
+  public LostGroupReporter(StreamChannel channel) {
+    this.channel = channel;
+  }
+
+  public void checkReplica(ShardContext shard, boolean leading) {
+    if (shard.group().isGroupLost() || (leading && shard.hasMissedCutover())) {
+      Request request =
+          requestsByShard.computeIfAbsent(
+              shard.index(), _ -> new Request(shard.node().loop().getRandom().nextLong()));
+      if (++request.failedCheckCount >= FAILED_CHECK_COUNT_MIN) {
+        var report = new StreamMessage.GroupLost(shard.index(), request.id);
+        shard.getRemoteReplicas().forEach(nodeId -> channel.send(nodeId, report));
+      }
+    } else if (requestsByShard.containsKey(shard.index())
+        && !shard.group().getStatus().recovering()) {
+      requestsByShard.remove(shard.index());
+    }
+  }
+
+  public void onPermit(ShardContext shard, StreamMessage.BootstrapPermit permit) {
+    Request request = requestsByShard.get(shard.index());
+    if (request != null && request.id == permit.requestId()) {
+      shard.group().observeIncarnation(permit.incarnation());
+      if (shard
+          .group()
+          .bootstrap(permit.incarnation(), new Membership(permit.voterIds(), List.of()))) {
+        requestsByShard.remove(shard.index());
+      }
+    }
+  }
+}
