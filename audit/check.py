@@ -47,9 +47,10 @@ class Checker:
         # An epoch can have several entries, and the first has the time of its creation.
         self.epochs = {epoch["number"]: epoch for epoch in reversed(by_type["epochs"][0]["epochs"])}
         self.seals = sorted(number for number, epoch in self.epochs.items() if epoch["sealed"])
-        self.discard_epoch = next(previous["epoch"] + 1 for previous, command
-                                  in zip(self.commands, self.commands[1:])
-                                  if command["name"] == "discard")
+        self.floor_steps = [
+            {**command, "epoch": previous["epoch"] + 1}
+            for previous, command in zip(self.commands, self.commands[1:])
+            if previous["name"] == "rollback" and command["name"] in ("discard", "start")]
         self.attempts_by_write = group_by(
             (attempt for attempt in self.attempts if "write_id" in attempt), "write_id")
         self.observations = list(self.find_observations())
@@ -79,17 +80,24 @@ class Checker:
 
     def find_applied_writes(self):
         yield from self.find_answers((200,))
-        versions = {read["reply"]["row"].get("notes"): read["reply"]["version"]
-                    for read in self.observations if "row" in read["reply"]}
+        first_reads = {}
+        for reply in sorted((read["reply"] for read in self.observations if "row" in read["reply"]),
+                            key=lambda reply: reply["version"]):
+            first_reads.setdefault(reply["row"].get("notes"), reply)
         for write_id, (first, *retries) in self.attempts_by_write.items():
-            if not retries and first["status"] in UNKNOWN_STATUSES and write_id in versions:
-                reply = {"version": versions[write_id], "epoch": first["epoch"]}
+            if not retries and first["status"] in UNKNOWN_STATUSES and write_id in first_reads:
+                read = first_reads[write_id]
+                # Once the floor has risen, the write's own version is below the one that is read.
+                is_raised = any(first["epoch"] < step["epoch"] <= read["epoch"]
+                                for step in self.floor_steps)
+                version = read["version"] - 0.5 if is_raised else read["version"]
+                reply = {"version": version, "epoch": first["epoch"]}
                 yield {**first, "end": math.inf, "reply": reply}
 
     def check_rows(self):
         writes, observations = group_by(self.writes, "key"), group_by(self.observations, "key")
         for key in {*writes, *observations}:
-            yield from check_row(writes[key], observations[key], self.discard_epoch)
+            yield from check_row(writes[key], observations[key], self.floor_steps)
 
     def check_retries(self):
         for answer in self.find_answers(FINAL_STATUSES):

@@ -27,6 +27,8 @@ def apply_write(row, write):
     """Returns the columns of both shapes after the write. None is an absent row."""
     if write["method"] == "DELETE":
         return None
+    if write["method"] == "DERIVE":  # The second attempt has the same plan, so it changes no value.
+        return derive_v2(row) if row and write["name"] == "discard" else row
     row, shape = row or {}, write["shape"]
     kept = {name: value for name, value in row.items()
             if write["method"] == "PATCH" or name in HIDDEN_COLUMNS[shape]}
@@ -46,26 +48,46 @@ def get_expected_status(write, version):
     return 200 if version or write["method"] == "PUT" else 404
 
 
-def check_row(writes, observations, discard_epoch):
+def get_observed_version(observation):
+    return observation["reply"].get("version") or int((observation["etag"] or "0").strip('"'))
+
+
+def list_version_rises(writes, observations, floor_steps):
+    """Yields each step that raises the version floor as a write with the method DERIVE."""
+    written = {write["reply"]["version"] for write in writes}
+    seen = {(get_observed_version(observation), observation["reply"].get("epoch", 0))
+            for observation in observations}
+    seen |= {(int(write["headers"].get("If-Match", "0").strip('"')), write["reply"]["epoch"])
+             for write in writes}
+    end_epochs = [*(step["epoch"] for step in floor_steps[1:]), math.inf]
+    previous = 0
+    for step, end_epoch in zip(floor_steps, end_epochs):
+        previous = max([previous, *(write["reply"]["version"] for write in writes
+                                    if write["reply"]["epoch"] < step["epoch"])])
+        following = min((version for version in written if version > previous), default=math.inf)
+        # A fractional version stands for one that no client saw.
+        previous = min((version for version, epoch in seen
+                        if previous < version < following and step["epoch"] <= epoch < end_epoch),
+                       default=previous + 0.125)
+        yield {**step, "method": "DERIVE", "reply": {"version": previous, "epoch": step["epoch"]}}
+
+
+def check_row(writes, observations, floor_steps):
     """Yields (check name, evidence). Observations are reads and failed conditional writes.
 
     Versions fix the order of writes, so no search is needed: state i follows write i, and each
     write needs a time between its lower and upper bound.
     """
-    def apply_discard(index, epoch):
-        row = states[index]
-        is_discarded = row and writes[index - 1]["reply"]["epoch"] < discard_epoch <= epoch
-        return derive_v2(row) if is_discarded else row
-
-    writes = sorted(writes, key=lambda write: write["reply"]["version"])
+    writes = sorted([*writes, *list_version_rises(writes, observations, floor_steps)],
+                    key=lambda write: write["reply"]["version"])
     states, index_by_version, version = [None], {}, 0
     for index, write in enumerate(writes, 1):
         if write["reply"]["version"] in index_by_version:
             yield "repeated_version", write
-        if get_expected_status(write, version) != 200:
+        if write["method"] != "DERIVE" and get_expected_status(write, version) != 200:
             yield "wrong_condition", write
             return
-        states.append(apply_write(apply_discard(index - 1, write["reply"]["epoch"]), write))
+        states.append(apply_write(states[-1], write))
         index_by_version[write["reply"]["version"]] = index
         version = write["reply"]["version"] if states[-1] else 0
     for previous, write in itertools.pairwise(writes):
@@ -89,7 +111,7 @@ def check_row(writes, observations, discard_epoch):
             upper[index] = min(upper[index], observation["end"])
             lower[index + 1] = max(lower[index + 1], observation["start"])
             if "row" in reply:
-                expected = project_row(apply_discard(index, reply["epoch"]), reply["shape"])
+                expected = project_row(states[index], reply["shape"])
                 if reply["row"] != expected:
                     yield "wrong_value", {**observation, "expected": expected}
 

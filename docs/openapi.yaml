@@ -189,7 +189,7 @@ paths:
     post:
       operationId: previewCommand
       tags: [operator]
-      summary: List the gates of start, advance, rollback, detach or discard
+      summary: List the gates of start, amend, advance, rollback, detach or discard
       requestBody:
         required: true
         content:
@@ -318,10 +318,10 @@ components:
       required: [type]
       properties:
         type:
-          enum: [start, advance, rollback, verify, detach, discard, cancel, pause, resume, throttle,
+          enum: [start, amend, advance, rollback, verify, detach, discard, cancel, pause, resume, throttle,
             create_tables, add_node, drain_node, undo_drain, remove_node]
-        file_name: {type: string, description: "start, create_tables"}
-        plan_text: {type: string, description: start}
+        file_name: {type: string, description: "start, amend, create_tables"}
+        plan_text: {type: string, description: "start, amend"}
         to: {$ref: "#/components/schemas/Phase", description: "advance, rollback"}
         force: {type: boolean, description: "advance, rollback, discard"}
         allow_saturated: {type: boolean, description: "advance, rollback"}

@@ -84,7 +84,7 @@ public final class HistoryChecker {
 
   private static CheckReport checkHistory(History history, CheckOptions options, Executor executor)
       throws IOException {
-    Timeline timeline = new Timeline(history.getSteps());
+    Timeline timeline = new Timeline(history.getModel(), history.getSteps());
     Findings findings = new Findings();
     // Every slice holds the epochs' writes over all keys, so only the first compares the sites.
     if (history.getPartitions().first() == 0) {

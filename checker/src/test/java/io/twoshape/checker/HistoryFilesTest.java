@@ -104,9 +104,9 @@ class HistoryFilesTest {
     assertThatThrownBy(() -> checkFiles(file))
         .isInstanceOf(InvalidInputException.class)
         .hasMessageContaining("checksum mismatch");
-    bytes[7] = 2;
+    bytes[7] = 3;
     Files.write(file, bytes);
-    assertThatThrownBy(() -> checkFiles(file)).hasMessageContaining("format version is 2");
+    assertThatThrownBy(() -> checkFiles(file)).hasMessageContaining("format version is 3");
   }
 
   private static List<Event> generateEvents(int keyCount, int eventCountPerKey) {

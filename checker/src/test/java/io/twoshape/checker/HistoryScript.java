@@ -82,6 +82,13 @@ final class HistoryScript {
   }
 
   void addStep(Event.Step.Kind kind, Phase phase) {
+    addStep(kind, phase, 0, () -> {});
+  }
+
+  /** Adds a step that overlaps the calls of {@code concurrentCalls}. */
+  void addStep(Event.Step.Kind kind, Phase phase, int planNumber, Runnable concurrentCalls) {
+    long sentMicros = advanceClock();
+    concurrentCalls.run();
     EpochSummary before = epoch;
     epoch =
         new EpochSummary(
@@ -89,7 +96,7 @@ final class HistoryScript {
             phase,
             phase.compareTo(Phase.SITE_CUTOVER) >= 0 ? Site.B : Site.A,
             false);
-    events.add(new Event.Step(kind, advanceClock(), advanceClock(), false, before, epoch));
+    events.add(new Event.Step(kind, sentMicros, advanceClock(), false, before, epoch, planNumber));
   }
 
   CheckReport checkHistory() {

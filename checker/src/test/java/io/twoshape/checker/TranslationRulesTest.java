@@ -91,11 +91,11 @@ class TranslationRulesTest {
     script.addRead("v2", 5, createRow("first", null, "tier", 2));
     script.addStep(Event.Step.Kind.DISCARD, Phase.BASELINE);
     script.advanceTo(Phase.EXPAND);
-    script.addRead("v2", 5, createRow("first", null, "tier", 1));
-    script.addWrite("v1", createPatch("first", "Ada"), 6);
-    script.addRead("v2", 6, createRow("first", "Ada", "tier", 1));
+    script.addRead("v2", 6, createRow("first", null, "tier", 1));
+    script.addWrite("v1", createPatch("first", "Ada"), 7);
+    script.addRead("v2", 7, createRow("first", "Ada", "tier", 1));
     script.assertPassed();
-    script.addRead("v2", 6, createRow("first", "Ada", "tier", 2));
+    script.addRead("v2", 7, createRow("first", "Ada", "tier", 2));
     script.assertViolation(Promise.P2, Violation.Kind.WRONG_VALUE);
   }
 

@@ -124,6 +124,7 @@ final class StatusBuilder {
         migration.target().name(),
         scope.targetSite(),
         deletedColumns,
+        migration.translatorVersions(),
         finished);
   }
 

@@ -39,7 +39,10 @@ public final class RecordMappers {
 
   private static List<PlanOperation> parseOperations(Table table) {
     Migration migration = table.migration();
-    if (migration == null || migration.stage() == Migration.Stage.DISCARDED) {
+    // A discard that release 0.1.0 began derives nothing, and its replicas must end with equal
+    // rows.
+    if (migration == null
+        || (migration.stage() == Migration.Stage.DISCARDED && migration.floorEpoch() == 0)) {
       return List.of();
     }
     Table key = table.withStage(Migration.Stage.EXPANDED);

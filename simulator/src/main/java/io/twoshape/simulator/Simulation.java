@@ -3,6 +3,7 @@ package io.twoshape.simulator;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.schema.Table;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.simruntime.SimWorld;
 import io.twoshape.simulator.cluster.ClusterSettings;
@@ -14,11 +15,13 @@ import io.twoshape.simulator.invariant.Invariant;
 import io.twoshape.simulator.workload.AppClient;
 import io.twoshape.simulator.workload.MigrationOperator;
 import io.twoshape.simulator.workload.NodeReplacer;
+import io.twoshape.simulator.workload.PlanVariants;
 import io.twoshape.simulator.workload.RandomLoad;
 import io.twoshape.simulator.workload.Shipments;
 import io.twoshape.simulator.workload.Submission;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -78,10 +81,17 @@ public final class Simulation {
         .forEach(site -> load.addClient(harness.startClient(site), meanInterval));
     if (random.nextInt(3) == 0) {
       // Under frequent faults, few seeds would otherwise reach the later phases.
-      harness.runCommand(Shipments.createStart(0));
+      harness.runCommand(
+          new Command.Start("plan", PlanVariants.drawAttempt(random, harness.plans, 0)));
       harness.runCommand(new Command.Advance(Phase.READ_FLIP, true));
     }
     runWithFaults();
+    Table table = harness.epochs.getLatest().tables().getFirst();
+    if (table.isRolledBack()) {
+      // Another plan could lack the retained columns.
+      harness.runCommand(
+          new Command.Start("plan", Objects.requireNonNull(table.migration()).planText()));
+    }
     harness.finishMigrations(planCount);
     load.stop();
     harness.checkFinalState();

@@ -62,6 +62,15 @@ class GuardRemovalTest {
         "guard::runWhenPermitted",
         "Runnable::run",
         "(IDENTICAL_LOGS|SINGLE_LEADER).*"),
+    VERSION_FLOOR(
+        "store.state.VersionFloors", "raised.put(table.id(), position);", "", "VALID_HISTORY.*"),
+    REMOVED_COLUMN_TOMBSTONE(
+        "plan.record.CellGroup", "cells.addTombstone(targetSlots[0]);", "", "VALID_HISTORY.*"),
+    DISCARD_STORES_SOURCE(
+        "plan.record.TableMapper",
+        "discarded && !operations.isEmpty()",
+        "false",
+        "VALID_HISTORY.*"),
     READ_INDEX(
         "raft.consensus.Replica",
         "leader.confirmRead(onConfirmed);",

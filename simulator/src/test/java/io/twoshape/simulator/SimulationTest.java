@@ -19,6 +19,7 @@ class SimulationTest {
     assertThat(batch.getFailures()).isEmpty();
     assertThat(batch.getCoverage().getCounts())
         .containsKeys(
+            "command: Amend",
             "command: Detach",
             "command: Discard",
             "command: RemoveNode",

@@ -2,6 +2,7 @@ package io.twoshape.checker.format;
 
 import io.twoshape.checker.history.Event;
 import io.twoshape.checker.history.Outcome;
+import io.twoshape.checker.model.PlanChain;
 import io.twoshape.checker.model.RowState;
 import io.twoshape.checker.model.ShapeModel;
 import io.twoshape.core.row.Mutation;
@@ -98,10 +99,8 @@ public sealed interface Entry {
     public static final long FROZEN = -1;
 
     /** Returns the row after this write, whether or not its precondition holds. */
-    public @Nullable RowState applyTo(@Nullable RowState row) {
-      return kind == Mutation.Kind.DELETE
-          ? null
-          : shape.getTable().applyWrite(row, shape, kind, columns);
+    public @Nullable RowState applyTo(@Nullable RowState row, PlanChain chain) {
+      return kind == Mutation.Kind.DELETE ? null : chain.applyWrite(row, shape, kind, columns);
     }
 
     @Override

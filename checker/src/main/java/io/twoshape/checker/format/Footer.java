@@ -20,7 +20,7 @@ public record Footer(
     List<EpochWrites> epochWrites,
     List<Block> blocks) {
   static final byte[] MAGIC = "\0TSHIST".getBytes(StandardCharsets.US_ASCII);
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
   static final int PREAMBLE_BYTES = MAGIC.length + 1;
   static final int TRAILER_BYTES = 2 * Integer.BYTES;
   static final Codec<Footer> CODEC = Codecs.derive(Footer.class);

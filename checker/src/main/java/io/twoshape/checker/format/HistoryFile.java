@@ -1,5 +1,6 @@
 package io.twoshape.checker.format;
 
+import io.twoshape.core.codec.ByteReader;
 import io.twoshape.core.codec.Checksums;
 import io.twoshape.plan.input.InvalidInputException;
 import java.io.Closeable;
@@ -83,16 +84,16 @@ final class HistoryFile implements Closeable {
     long trailerOffset = size - Footer.TRAILER_BYTES;
     if (trailerOffset > Footer.PREAMBLE_BYTES) {
       int version = reader.readRange(Footer.MAGIC.length, 1)[0];
-      if (version != Footer.FORMAT_VERSION) {
+      if (version < 1 || version > Footer.FORMAT_VERSION) {
         throw new InvalidInputException(
-            name, 0, "format version is " + version + ", expected " + Footer.FORMAT_VERSION);
+            name, 0, "format version is " + version + ", expected 1 to " + Footer.FORMAT_VERSION);
       }
       ByteBuffer trailer = ByteBuffer.wrap(reader.readRange(trailerOffset, Footer.TRAILER_BYTES));
       int length = trailer.getInt();
       if (length > 0 && length <= trailerOffset - Footer.PREAMBLE_BYTES) {
         byte[] bytes = reader.readRange(trailerOffset - length, length);
         if (Checksums.computeCrc32c(bytes) == trailer.getInt()) {
-          return Footer.CODEC.decode(bytes);
+          return Footer.CODEC.read(new ByteReader(bytes).setFormatVersion(version));
         }
       }
     }

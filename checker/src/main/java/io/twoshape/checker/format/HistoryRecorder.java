@@ -169,6 +169,9 @@ public final class HistoryRecorder implements Closeable {
 
   private void addStep(Event.Step step) {
     EntryEncoder.validateInterval(step.sentMicros(), step.completedMicros());
+    if (step.planNumber() != 0 && model.findPlan(step.planNumber()) == null) {
+      throw new IllegalArgumentException("the header has no plan " + step.planNumber());
+    }
     steps.add(step);
   }
 

@@ -76,7 +76,8 @@ final class JsonEventParser {
         getCompleted(),
         fields.getFlag("switch_attempted"),
         fields.parseObject("before", JsonEventParser::parseEpoch),
-        fields.parseObject("after", JsonEventParser::parseEpoch));
+        fields.parseObject("after", JsonEventParser::parseEpoch),
+        fields.hasField("plan") ? fields.getInt("plan") : 0);
   }
 
   private Event parseAuditRow() throws IOException {

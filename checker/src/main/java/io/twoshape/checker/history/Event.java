@@ -1,6 +1,7 @@
 package io.twoshape.checker.history;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.codec.Since;
 import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.Row;
@@ -91,6 +92,8 @@ public sealed interface Event {
    * @param switchAttempted whether it tried to change the primary site, even if it was aborted
    * @param before an epoch that was active when the command was sent
    * @param after the newest epoch known to be active, not just pending, when it returned
+   * @param planNumber the header's plan, counted from 1, that it starts, amends to or discards. 0
+   *     means the last one used, or for an amendment and after contract the next
    */
   record Step(
       Kind kind,
@@ -98,19 +101,40 @@ public sealed interface Event {
       long completedMicros,
       boolean switchAttempted,
       EpochSummary before,
-      EpochSummary after)
+      EpochSummary after,
+      @Since(2) int planNumber)
       implements Event {
-    /** ADVANCE includes the start of a migration. */
+    /**
+     * ADVANCE includes the start of a migration. AMEND includes a start whose earlier attempt
+     * precedes the history.
+     */
     public enum Kind {
       ADVANCE,
       ROLLBACK,
       DISCARD,
-      OTHER
+      OTHER,
+      AMEND
+    }
+
+    public Step(
+        Kind kind,
+        long sentMicros,
+        long completedMicros,
+        boolean switchAttempted,
+        EpochSummary before,
+        EpochSummary after) {
+      this(kind, sentMicros, completedMicros, switchAttempted, before, after, 0);
     }
 
     public Step widenInterval(long micros) {
       return new Step(
-          kind, sentMicros - micros, completedMicros + micros, switchAttempted, before, after);
+          kind,
+          sentMicros - micros,
+          completedMicros + micros,
+          switchAttempted,
+          before,
+          after,
+          planNumber);
     }
   }
 

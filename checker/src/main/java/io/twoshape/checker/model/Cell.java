@@ -54,9 +54,9 @@ record Cell(int hash, @Nullable Object value, boolean written) {
     return false;
   }
 
-  /** Returns this cell with the flag set to {@code isWritten}. An absent cell has no flag. */
+  /** Returns this cell with the flag set to {@code isWritten}. */
   Cell withWritten(boolean isWritten) {
-    return isPresent() && written != isWritten ? new Cell(hash, value, isWritten) : this;
+    return written != isWritten ? new Cell(hash, value, isWritten) : this;
   }
 
   boolean isPresent() {

@@ -21,10 +21,15 @@ final class Derivation {
 
   // For each output column, the input column that it copies, or -1 if an operation produces it.
   private final int[] copiedIndexes;
+  private final int[] undefinedIndexes;
 
   Derivation(Plan plan, Direction direction, Shape input, Shape output) {
     this.direction = direction;
     copiedIndexes = findIndexes(input, output.getColumnNames());
+    undefinedIndexes =
+        IntStream.range(0, copiedIndexes.length)
+            .filter(index -> output.columns().get(index).equals(ShapeModel.UNDEFINED_COLUMN))
+            .toArray();
     for (PlanOperation operation : plan.operations()) {
       int[] outputIndexes = findIndexes(output, operation.getOutputNames(direction));
       int[] inputIndexes = findIndexes(input, operation.getInputNames(direction));
@@ -89,7 +94,21 @@ final class Derivation {
             bound -> bound.inputIndexes().length == 0 && bound.outputIndexes()[0] == outputIndex);
   }
 
+  /** Returns the output columns that an operation produces. */
+  IntStream streamTranslatedIndexes() {
+    return operations.stream().flatMapToInt(bound -> Arrays.stream(bound.outputIndexes()));
+  }
+
+  /** Returns whether {@code output} has a column of another attempt's definition only. */
+  boolean hasUndefinedOutput(Cell[] output) {
+    return undefinedIndexes.length > 0
+        && Arrays.stream(undefinedIndexes).anyMatch(index -> output[index].isPresent());
+  }
+
   private void copyUntouchedCells(Cell[] input, Cell[] output) {
+    for (int index : undefinedIndexes) {
+      output[index] = Cell.ABSENT;
+    }
     for (int i = 0; i < output.length; i++) {
       if (copiedIndexes[i] >= 0) {
         output[i] = input[copiedIndexes[i]];

@@ -5,37 +5,46 @@ import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.row.Values;
 import io.twoshape.core.schema.Column;
+import io.twoshape.core.schema.ColumnType;
 import io.twoshape.core.schema.Shape;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** One shape of one table, and the compact form of its rows in a history. */
+/**
+ * One shape name of one table, and the compact form of its rows in a history. Attempts may define a
+ * name differently, so it has the columns of all its definitions.
+ */
 public final class ShapeModel {
+  /** Stands for a column that only another definition has. */
+  static final Column UNDEFINED_COLUMN = new Column(-1, "", ColumnType.TEXT, true);
+
   private final int id;
   private final TableModel table;
   private final int index;
   private final Shape shape;
-  private final List<UnparsedRule> rules;
   private final String[] names;
   private final int[] nameHashes;
   private final boolean[] translated;
   private final Map<String, Integer> columnIndexes = new HashMap<>();
 
-  ShapeModel(int id, TableModel table, int index, Shape shape, Set<String> translatedColumns) {
+  ShapeModel(
+      int id, TableModel table, int index, List<Shape> definitions, Set<String> translatedColumns) {
     this.id = id;
     this.table = table;
     this.index = index;
-    this.shape = shape;
-    rules =
-        shape.constraints().stream()
-            .map(constraint -> new UnparsedRule(shape, constraint))
-            .toList();
+    Map<String, Column> columns = new LinkedHashMap<>();
+    definitions.forEach(
+        definition ->
+            definition.columns().forEach(column -> columns.putIfAbsent(column.name(), column)));
+    shape = new Shape(definitions.getFirst().name(), List.copyOf(columns.values()));
     names = shape.columns().stream().map(Column::name).toArray(String[]::new);
     nameHashes = new int[names.length];
     translated = new boolean[names.length];
@@ -83,7 +92,7 @@ public final class ShapeModel {
    * Returns the digest terms of either the translated columns of {@code row} or its other columns.
    */
   public long computePartialDigest(@Nullable RowState row, boolean translatedColumns) {
-    Cell[] cells = overlayColumns(row == null ? null : row.getCells(index), new byte[0]);
+    Cell[] cells = overlayColumns(row == null ? null : row.findCells(this), new byte[0]);
     Arrays.setAll(cells, i -> translated[i] == translatedColumns ? cells[i] : Cell.ABSENT);
     return computeDigest(cells);
   }
@@ -102,8 +111,18 @@ public final class ShapeModel {
     return index;
   }
 
-  List<UnparsedRule> getRules() {
-    return rules;
+  /** Returns whether the schema file defines this shape. */
+  public boolean isInitial() {
+    return index == 0;
+  }
+
+  /** Returns {@code definition} with each column at its index in this model. */
+  Shape alignDefinition(Shape definition) {
+    List<Column> columns =
+        Arrays.stream(names)
+            .map(name -> Objects.requireNonNullElse(definition.findColumn(name), UNDEFINED_COLUMN))
+            .toList();
+    return new Shape(definition.name(), columns, definition.constraints());
   }
 
   public Shape getShape() {
@@ -144,7 +163,7 @@ public final class ShapeModel {
     return cells;
   }
 
-  private Cell[] createEmptyCells() {
+  Cell[] createEmptyCells() {
     Cell[] cells = new Cell[names.length];
     Arrays.fill(cells, Cell.ABSENT);
     return cells;

@@ -56,7 +56,7 @@ final class Diagnosis {
         Promise.P2,
         write,
         group.describeAnswer(write)
-            + ", which mixes unparsed text with structured fields or replaces it with incomplete ones");
+            + ", which has a column outside its shape, or mixes unparsed text with structured fields or replaces it with incomplete ones");
   }
 
   private Anomaly explainPrecondition(VersionGroup group) {
@@ -176,7 +176,7 @@ final class Diagnosis {
         .filter(write -> write.sentMicros() <= witness.completedMicros())
         .filter(
             write -> {
-              RowState row = write.applyTo(prefix.row());
+              RowState row = write.applyTo(prefix.row(), replay.getChain(prefix));
               return row != null && row.matchesDigest(witness.shape(), witness.digest());
             })
         .max(Comparator.comparingLong(Entry.Write::sentMicros))

@@ -1,6 +1,7 @@
 package io.twoshape.checker.row;
 
 import io.twoshape.checker.format.Entry;
+import io.twoshape.checker.model.PlanChain;
 import io.twoshape.checker.model.RowState;
 import io.twoshape.core.row.Mutation;
 import java.util.Comparator;
@@ -27,11 +28,13 @@ final class DigestSolver {
 
   private final Entry.Observation read;
   private final @Nullable RowState start;
+  private final PlanChain chain;
 
   /** Creates a solver for the row that was {@code start} before the writes. */
-  DigestSolver(Entry.Observation read, @Nullable RowState start) {
+  DigestSolver(Entry.Observation read, @Nullable RowState start, PlanChain chain) {
     this.read = read;
     this.start = start;
+    this.chain = chain;
   }
 
   /** Returns those of {@code writes} whose values the read found, or null if none fit. */
@@ -49,9 +52,9 @@ final class DigestSolver {
 
   /** Returns whether {@code first} and then {@code visibleWrites} produce what the read found. */
   boolean canPrecede(Entry.Write first, List<Entry.Write> visibleWrites) {
-    RowState row = first.applyTo(start);
+    RowState row = first.applyTo(start, chain);
     for (Entry.Write write : visibleWrites) {
-      row = write.applyTo(row);
+      row = write.applyTo(row, chain);
     }
     return row != null && row.matchesDigest(read.shape(), read.digest());
   }
@@ -93,7 +96,7 @@ final class DigestSolver {
               .filter(
                   write ->
                       write.kind() == Mutation.Kind.PATCH
-                          && effects.add(computeSum(write.applyTo(null)))
+                          && effects.add(computeSum(write.applyTo(null, chain)))
                           && keepsSomeColumn(write, bases))
               .limit(PAIR_COUNT_MAX / bases.size())
               .toList();
@@ -103,14 +106,14 @@ final class DigestSolver {
     private boolean keepsSomeColumn(Entry.Write patch, List<Derived> bases) {
       return bases.stream()
               .limit(SAMPLE_ROW_COUNT)
-              .mapToLong(base -> computeSum(patch.applyTo(base.row())))
+              .mapToLong(base -> computeSum(patch.applyTo(base.row(), chain)))
               .distinct()
               .count()
           > 1;
     }
 
     private void addRow(Derived base, Entry.Write write) {
-      RowState row = write.applyTo(base.row());
+      RowState row = write.applyTo(base.row(), chain);
       // No third write follows a pair, so its row is not kept.
       rowsBySum.computeIfAbsent(
           computeSum(row),

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param absenceCount the absences in the prefix, which are the ones sent first
  * @param row null if the row does not exist
  * @param version the version of the last write if {@code versionKnown}, otherwise a lower bound
- * @param discardCount the discards that {@code row} reflects
+ * @param revisionCount the revisions that {@code row} reflects
+ * @param explainedRevisionCount the most revisions that may have preceded {@code version}
  */
 record Prefix(
     int groupCount,
@@ -18,9 +19,25 @@ record Prefix(
     @Nullable RowState row,
     long version,
     boolean versionKnown,
-    int discardCount) {
+    int revisionCount,
+    int explainedRevisionCount) {
   Prefix withoutVersionBound() {
-    return versionKnown ? this : new Prefix(groupCount, absenceCount, row, 0, false, discardCount);
+    return versionKnown
+        ? this
+        : new Prefix(
+            groupCount, absenceCount, row, 0, false, revisionCount, explainedRevisionCount);
+  }
+
+  /** Returns this prefix after one more revision. */
+  Prefix withRevision(@Nullable RowState revised, long newVersion, boolean newVersionKnown) {
+    return new Prefix(
+        groupCount,
+        absenceCount,
+        revised,
+        newVersion,
+        newVersionKnown,
+        revisionCount + 1,
+        Math.max(revisionCount + 1, explainedRevisionCount));
   }
 
   boolean canHaveVersion(long candidate) {

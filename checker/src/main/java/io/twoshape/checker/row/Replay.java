@@ -2,16 +2,15 @@ package io.twoshape.checker.row;
 
 import io.twoshape.checker.format.Entry;
 import io.twoshape.checker.history.Event;
+import io.twoshape.checker.model.PlanChain;
 import io.twoshape.checker.model.RowState;
-import io.twoshape.checker.model.TableModel;
-import io.twoshape.checker.timeline.Timeline;
 import io.twoshape.core.row.Mutation;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +21,7 @@ import org.jspecify.annotations.Nullable;
  * only removes a constraint. The only choice left is where to put unanswered writes.
  */
 final class Replay {
-  private final TableModel table;
-  private final List<Timeline.Discard> discards;
+  private final RowRevisions revisions;
   private final List<VersionGroup> groups;
   private final List<Entry.Observation> absences;
   private final List<Entry.Write> unansweredWrites;
@@ -31,13 +29,8 @@ final class Replay {
   private final long[] absenceDeadlines;
 
   /** Requires that the order of {@code groups} agrees with real time. */
-  Replay(
-      TableModel table,
-      List<Timeline.Discard> discards,
-      List<VersionGroup> groups,
-      RowHistory history) {
-    this.table = table;
-    this.discards = discards;
+  Replay(RowRevisions revisions, List<VersionGroup> groups, RowHistory history) {
+    this.revisions = revisions;
     this.groups = groups;
     unansweredWrites = history.getUnansweredWrites();
     unansweredWrites.sort(Comparator.comparingLong(Entry.Write::sentMicros));
@@ -49,6 +42,10 @@ final class Replay {
 
   List<VersionGroup> getGroups() {
     return groups;
+  }
+
+  PlanChain getChain(Prefix prefix) {
+    return revisions.getChain(prefix.revisionCount());
   }
 
   /** Returns the unanswered writes in the order of their send times. */
@@ -85,11 +82,12 @@ final class Replay {
 
   Prefix createInitialPrefix(Entry.@Nullable Load load) {
     if (load == null) {
-      return createPrefix(0, 0, null, Mutation.ABSENT, true, 0);
+      return createPrefix(0, 0, null, Mutation.ABSENT, true, 0, 0);
     }
-    RowState row = table.applyWrite(null, load.shape(), Mutation.Kind.PUT, load.columns());
+    RowState row =
+        revisions.getChain(0).applyWrite(null, load.shape(), Mutation.Kind.PUT, load.columns());
     return createPrefix(
-        0, 0, row, Math.max(load.version(), 1), load.version() != Event.UNKNOWN_VERSION, 0);
+        0, 0, row, Math.max(load.version(), 1), load.version() != Event.UNKNOWN_VERSION, 0, 0);
   }
 
   boolean isComplete(Prefix prefix) {
@@ -116,33 +114,61 @@ final class Replay {
       return null;
     }
     VersionGroup group = groups.get(prefix.groupCount());
-    boolean valid =
-        group.writes().isEmpty()
-            || isValidChange(
-                applyDiscards(prefix, next.discardCount()), next.row(), group.writes().getFirst());
-    return valid && findMismatch(next, group) == null ? next : null;
+    if (!group.writes().isEmpty()) {
+      Prefix before = revisions.applyRevisions(prefix, next.revisionCount());
+      if (!isValidChange(before, next.row(), group.writes().getFirst())) {
+        return null;
+      }
+    }
+    // A revision that ended while the row had this version cannot explain a later one.
+    return findMismatch(next, group) != null
+        ? null
+        : Objects.requireNonNullElse(
+            revisions.applyAtSameVersion(
+                next, revisions.countCompletedBefore(next, group.lastSent().sentMicros())),
+            next);
   }
 
   /** Returns the state at the next group's version, or null if its precondition fails. */
   @Nullable Prefix enterGroup(Prefix prefix) {
     VersionGroup group = groups.get(prefix.groupCount());
-    RowState row = prefix.row();
-    int discardCount = prefix.discardCount();
     if (group.writes().isEmpty()) {
-      if (!prefix.canHaveVersion(group.version())) {
-        return null;
-      }
-    } else {
-      Entry.Write write = group.writes().getFirst();
-      if (!isPreconditionMet(prefix, write) || group.version() < computeVersionMin(prefix, write)) {
-        return null;
-      }
-      long epoch = VersionGroup.getReply(write).epoch();
-      discardCount = countDiscards(prefix, step -> step.after().number() <= epoch);
-      row = write.applyTo(applyDiscards(prefix, discardCount));
+      return enterObservedVersion(prefix, group);
     }
-    return createPrefix(
-        prefix.groupCount() + 1, prefix.absenceCount(), row, group.version(), true, discardCount);
+    Entry.Write write = group.writes().getFirst();
+    int count = revisions.countThroughEpoch(VersionGroup.getReply(write).epoch());
+    Prefix before = revisions.applyRevisions(prefix, count);
+    if (count < prefix.revisionCount()
+        || !isPreconditionMet(before, write)
+        || group.version() < computeVersionMin(before, write)) {
+      return null;
+    }
+    return createGroupPrefix(before, write.applyTo(before.row(), getChain(before)), count);
+  }
+
+  /**
+   * Applies the fewest revisions that explain the group's version and values, which leaves the
+   * others to explain later versions. If none explain the values, the result is the last state
+   * tried.
+   */
+  private @Nullable Prefix enterObservedVersion(Prefix prefix, VersionGroup group) {
+    Prefix entered = null;
+    Prefix firstMatch = null;
+    int countMax = revisions.countSentBy(prefix, getDeadline(prefix));
+    for (int count = prefix.revisionCount(); count <= countMax; count++) {
+      Prefix before = revisions.applyRevisions(prefix, count);
+      if (!before.canHaveVersion(group.version())) {
+        continue;
+      }
+      Prefix candidate = createGroupPrefix(before, before.row(), count);
+      if (findMismatch(candidate, group) == null) {
+        firstMatch = Objects.requireNonNullElse(firstMatch, before);
+        entered = createGroupPrefix(firstMatch, firstMatch.row(), count);
+      } else if (firstMatch == null) {
+        entered = candidate;
+      }
+    }
+    return entered;
   }
 
   /** Returns an observation of {@code group} that contradicts {@code state}, or null. */
@@ -172,31 +198,40 @@ final class Replay {
   void appendUnanswered(Prefix prefix, int writeIndex, Consumer<Prefix> consumer) {
     Entry.Write write = unansweredWrites.get(writeIndex);
     long deadline = getDeadline(prefix);
-    if (write.sentMicros() > deadline || !isPreconditionMet(prefix, write)) {
+    if (write.sentMicros() > deadline) {
       return;
     }
-    int countMax = countDiscards(prefix, step -> step.sentMicros() <= deadline);
-    for (int count = countDiscardsBefore(prefix, write); count <= countMax; count++) {
-      RowState previous = applyDiscards(prefix, count);
-      RowState row = write.applyTo(previous);
-      if (isValidChange(previous, row, write)) {
+    int countMax = revisions.countSentBy(prefix, deadline);
+    for (int count = revisions.countCompletedBefore(prefix, write.sentMicros());
+        count <= countMax;
+        count++) {
+      Prefix before = revisions.applyRevisions(prefix, count);
+      if (!isPreconditionMet(before, write)) {
+        continue;
+      }
+      RowState row = write.applyTo(before.row(), getChain(before));
+      if (isValidChange(before, row, write)) {
         consumer.accept(
             createPrefix(
                 prefix.groupCount(),
                 prefix.absenceCount(),
                 row,
-                computeVersionMin(prefix, write),
+                computeVersionMin(before, write),
                 false,
+                count,
                 count));
       }
     }
   }
 
-  // A discard changes the target shape without a new version, so a read may see either side of it.
+  /** Returns whether {@code observation} fits {@code state}, with no new version between them. */
   boolean matchesObservation(Prefix state, Entry.Observation observation) {
-    int countMax = countDiscards(state, step -> step.sentMicros() <= observation.completedMicros());
-    for (int count = countDiscardsBefore(state, observation); count <= countMax; count++) {
-      RowState row = applyDiscards(state, count);
+    int countMax = revisions.countSentBy(state, observation.completedMicros());
+    for (int count = revisions.countCompletedBefore(state, observation.sentMicros());
+        count <= countMax;
+        count++) {
+      Prefix revised = revisions.applyAtSameVersion(state, count);
+      RowState row = revised == null ? null : revised.row();
       if (row != null
           && (observation.source() == Entry.Observation.Source.FAILED_WRITE
               || row.matchesDigest(observation.shape(), observation.digest()))) {
@@ -206,25 +241,39 @@ final class Replay {
     return false;
   }
 
+  private Prefix createGroupPrefix(
+      Prefix before, @Nullable RowState row, int explainedRevisionCount) {
+    return createPrefix(
+        before.groupCount() + 1,
+        before.absenceCount(),
+        row,
+        groups.get(before.groupCount()).version(),
+        true,
+        before.revisionCount(),
+        explainedRevisionCount);
+  }
+
   private Prefix createPrefix(
       int groupCount,
       int absenceCount,
       @Nullable RowState row,
       long version,
       boolean versionKnown,
-      int discardCount) {
+      int revisionCount,
+      int explainedRevisionCount) {
     int count = absenceCount;
     while (row == null
         && count < absences.size()
         && absences.get(count).sentMicros() <= groupDeadlines[groupCount]) {
       count++;
     }
-    return new Prefix(groupCount, count, row, version, versionKnown, discardCount);
+    return new Prefix(
+        groupCount, count, row, version, versionKnown, revisionCount, explainedRevisionCount);
   }
 
-  private boolean isValidChange(
-      @Nullable RowState before, @Nullable RowState after, Entry.Write write) {
-    return table.isValidChange(before, after, write.shape(), write.kind(), write.columns());
+  private boolean isValidChange(Prefix before, @Nullable RowState after, Entry.Write write) {
+    return getChain(before)
+        .isValidChange(before.row(), after, write.shape(), write.kind(), write.columns());
   }
 
   private static boolean isPreconditionMet(Prefix prefix, Entry.Write write) {
@@ -237,30 +286,6 @@ final class Replay {
 
   private static long computeVersionMin(Prefix prefix, Entry.Write write) {
     return Math.max(prefix.version(), write.expectedVersion()) + 1;
-  }
-
-  private int countDiscardsBefore(Prefix prefix, Entry.Timed operation) {
-    return countDiscards(prefix, step -> step.completedMicros() < operation.sentMicros());
-  }
-
-  private int countDiscards(Prefix prefix, Predicate<Event.Step> condition) {
-    int count = prefix.discardCount();
-    while (count < discards.size() && condition.test(discards.get(count).step())) {
-      count++;
-    }
-    return count;
-  }
-
-  private @Nullable RowState applyDiscards(Prefix prefix, int discardCount) {
-    RowState row = prefix.row();
-    for (int i = prefix.discardCount(); row != null && i < discardCount; i++) {
-      Timeline.Discard discard = discards.get(i);
-      row =
-          discard.step().kind() == Event.Step.Kind.DISCARD
-              ? table.discardTarget(row, discard.planIndex())
-              : table.deriveAgain(row, discard.planIndex());
-    }
-    return row;
   }
 
   /** Returns, for each index, the earliest completion at that index or later. */

@@ -36,7 +36,11 @@ public final class RowChecker {
       reportAnomaly(table.describeRow(key), anomaly);
       return;
     }
-    Replay replay = new Replay(table, timeline.getDiscards(), groups, history);
+    Replay replay =
+        new Replay(
+            new RowRevisions(table.getInitialChain(), timeline.getRevisions(table)),
+            groups,
+            history);
     SearchResult.Failure failure =
         findFailure(replay, replay.createInitialPrefix(history.getLoad()));
     if (failure == null) {

@@ -79,7 +79,7 @@ final class WriteSelector {
 
   /** Returns the writes that {@code read} saw, and one of each kind that they can overwrite. */
   private IntStream explainRead(Entry.Observation read) {
-    DigestSolver solver = new DigestSolver(read, prefix.row());
+    DigestSolver solver = new DigestSolver(read, prefix.row(), replay.getChain(prefix));
     int previousCount = 0;
     for (int radius = RADIUS_MIN; ; radius *= RADIUS_GROWTH_FACTOR) {
       int[] indexes = selectNearestWrites(radius).toArray();

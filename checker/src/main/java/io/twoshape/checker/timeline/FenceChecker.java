@@ -89,8 +89,7 @@ public final class FenceChecker {
           write,
           reply,
           "it was sent only to site " + probe.site());
-    } else if (known != null
-        && write.shape().getTable().isRetired(write.shape(), known.contractedPlanCount())) {
+    } else if (known != null && known.retiredShapes().contains(write.shape())) {
       reportWrite(
           Violation.Kind.RETIRED_SHAPE_ACCEPTED,
           key,
@@ -106,8 +105,7 @@ public final class FenceChecker {
     TableModel table = read.shape().getTable();
     if (known != null
         && known.summary().number() == read.epoch()
-        && table.isExpanded(read.shape(), known.expandedPlanCount())
-        && !table.isRetired(read.shape(), known.contractedPlanCount())) {
+        && known.isReadable(read.shape())) {
       findings.addViolation(
           Violation.Kind.SHAPE_UNREADABLE,
           List.of(Promise.P1),

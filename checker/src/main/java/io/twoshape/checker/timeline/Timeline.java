@@ -1,6 +1,9 @@
 package io.twoshape.checker.timeline;
 
 import io.twoshape.checker.history.Event;
+import io.twoshape.checker.model.HistoryModel;
+import io.twoshape.checker.model.ShapeModel;
+import io.twoshape.checker.model.TableModel;
 import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.epoch.Phase;
 import java.util.ArrayList;
@@ -8,6 +11,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -16,25 +21,26 @@ public final class Timeline {
   /**
    * An epoch that a step reported.
    *
-   * @param expandedPlanCount the plans whose target shape had been made readable
-   * @param contractedPlanCount the plans whose source shape had been retired
+   * @param expandedShapes the target shapes that had been made readable, and not discarded
+   * @param retiredShapes the source shapes of the contracted plans
    */
-  record KnownEpoch(EpochSummary summary, int expandedPlanCount, int contractedPlanCount) {}
-
-  /**
-   * A step that dropped the target shape of plan {@code planIndex}, or an expand, which drops only
-   * derived values.
-   */
-  public record Discard(int planIndex, Event.Step step) {}
+  record KnownEpoch(
+      EpochSummary summary, Set<ShapeModel> expandedShapes, Set<ShapeModel> retiredShapes) {
+    boolean isReadable(ShapeModel shape) {
+      return (shape.isInitial() || expandedShapes.contains(shape))
+          && !retiredShapes.contains(shape);
+    }
+  }
 
   private final TreeMap<Long, KnownEpoch> knownEpochs = new TreeMap<>();
   private final TreeMap<Long, Long> activeEpochsByTime = new TreeMap<>();
-  private final List<Discard> discards = new ArrayList<>();
+  private final AttemptTracker attempts;
   private final Intervals switches = new Intervals();
   private final Intervals backfills = new Intervals();
   private final Intervals rollbacks = new Intervals();
 
-  public Timeline(List<Event.Step> unorderedSteps) {
+  public Timeline(HistoryModel model, List<Event.Step> unorderedSteps) {
+    attempts = new AttemptTracker(model);
     List<Event.Step> steps =
         unorderedSteps.stream().sorted(Comparator.comparingLong(Event.Step::sentMicros)).toList();
     indexIntervals(steps);
@@ -59,9 +65,9 @@ public final class Timeline {
     return rollbacks;
   }
 
-  /** Returns the discards in epoch order. */
-  public List<Discard> getDiscards() {
-    return discards;
+  /** Returns the revisions of {@code table} in epoch order. */
+  public List<Revision> getRevisions(TableModel table) {
+    return attempts.getRevisions(table);
   }
 
   /** Returns the newest epoch that every primary shard provably had before {@code timeMicros}. */
@@ -85,7 +91,8 @@ public final class Timeline {
       if (isEffective(step, Event.Step.Kind.ROLLBACK)) {
         rollbacks.addInterval(step.sentMicros(), step.completedMicros());
       }
-      if (step.before().phase().compareTo(Phase.BACKFILL) < 0
+      if ((step.before().phase().compareTo(Phase.BACKFILL) < 0
+              || isEffective(step, Event.Step.Kind.AMEND))
           && step.after().phase().compareTo(Phase.BACKFILL) >= 0) {
         long endMicros =
             steps.subList(i, steps.size()).stream()
@@ -99,41 +106,32 @@ public final class Timeline {
   }
 
   private void indexEpochs(List<Event.Step> steps) {
-    Map<Long, EpochSummary> summaries = new TreeMap<>();
-    Map<Long, Event.Step> discardSteps = new HashMap<>();
-    Map<Long, Event.Step> expandSteps = new HashMap<>();
+    TreeMap<Long, EpochSummary> summaries = new TreeMap<>();
+    Map<Long, Long> activeMicrosByEpoch = new HashMap<>();
     for (Event.Step step : steps) {
       summaries.put(step.before().number(), step.before());
       summaries.put(step.after().number(), step.after());
-      if (isEffective(step, Event.Step.Kind.DISCARD)) {
-        discardSteps.put(step.after().number(), step);
-      } else if (isEffective(step, Event.Step.Kind.ADVANCE)
-          && step.after().phase() == Phase.EXPAND
-          && step.before().phase() != Phase.EXPAND) {
-        expandSteps.put(step.after().number(), step);
+      activeMicrosByEpoch.merge(step.after().number(), step.completedMicros(), Math::min);
+      activeMicrosByEpoch.merge(step.before().number(), step.completedMicros(), Math::min);
+    }
+
+    Map<Long, List<Event.Step>> causesByEpoch = new HashMap<>();
+    for (Event.Step step : steps) {
+      // A command that returned without a new epoch may still have caused the next one.
+      Long caused =
+          summaries.ceilingKey(Math.max(step.after().number(), step.before().number() + 1));
+      if (caused != null) {
+        causesByEpoch.computeIfAbsent(caused, _ -> new ArrayList<>()).add(step);
       }
     }
-    int expandedCount = 0;
-    int contractedCount = 0;
-    for (EpochSummary summary : summaries.values()) {
-      Event.Step discardStep = discardSteps.get(summary.number());
-      if (discardStep != null) {
-        discards.add(new Discard(contractedCount, discardStep));
-        expandedCount = contractedCount;
-      } else if (summary.phase() == Phase.CONTRACT) {
-        Map.Entry<Long, KnownEpoch> previous = knownEpochs.lastEntry();
-        if (previous != null && previous.getValue().summary().phase() != Phase.CONTRACT) {
-          expandedCount = ++contractedCount;
-        }
-      } else if (summary.phase() != Phase.BASELINE) {
-        expandedCount = contractedCount + 1;
-        Event.Step expandStep = expandSteps.get(summary.number());
-        if (expandStep != null) {
-          discards.add(new Discard(contractedCount, expandStep));
-        }
-      }
-      knownEpochs.put(summary.number(), new KnownEpoch(summary, expandedCount, contractedCount));
-    }
+    summaries.forEach(
+        (number, summary) ->
+            knownEpochs.put(
+                number,
+                attempts.enterEpoch(
+                    summary,
+                    causesByEpoch.getOrDefault(number, List.of()),
+                    Objects.requireNonNull(activeMicrosByEpoch.get(number)))));
   }
 
   private static boolean isEffective(Event.Step step, Event.Step.Kind kind) {

@@ -6,6 +6,7 @@ import io.twoshape.cli.Terminal;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.Command.Advance;
+import io.twoshape.orchestrator.api.Command.Amend;
 import io.twoshape.orchestrator.api.Command.Cancel;
 import io.twoshape.orchestrator.api.Command.Detach;
 import io.twoshape.orchestrator.api.Command.Discard;
@@ -51,6 +52,16 @@ public final class MigrateCommand {
       @Parameters(paramLabel = "PLAN", description = "The plan file.") Path planFile,
       @Mixin StepOptions step) {
     runGoal(new Start(planFile.toString(), Plan.load(planFile).text()), step, false);
+  }
+
+  @Command(
+      name = "amend",
+      description =
+          "Replace the running plan's expressions or translator versions by those of PLAN, and derive the values again.")
+  void amendPlan(
+      @Parameters(paramLabel = "PLAN", description = "The plan file.") Path planFile,
+      @Mixin StepOptions step) {
+    runGoal(new Amend(planFile.toString(), Plan.load(planFile).text()), step, false);
   }
 
   @Command(name = "advance", description = "Move forward, waiting for each gate.")
@@ -228,7 +239,7 @@ public final class MigrateCommand {
       Confirmation.confirmDiscard(session.planSteps(goal).getFirst(), confirmed);
     }
     // The epoch pins these commands to the state that the operator confirmed, or did not have to.
-    boolean pinned = goal instanceof Advance || goal instanceof Discard;
+    boolean pinned = goal instanceof Advance || goal instanceof Discard || goal instanceof Amend;
     session.runCommand(goal, pinned ? status.epoch() : CommandRequest.ANY_EPOCH, step.timeout);
   }
 

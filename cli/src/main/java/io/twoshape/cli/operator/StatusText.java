@@ -29,6 +29,12 @@ final class StatusText {
   static String formatStatus(Status status) {
     TextTable summary = new TextTable();
     summary.addRow("Migration", describeMigration(status.migration()));
+    if (status.migration() != null) {
+      status
+          .migration()
+          .translatorVersions()
+          .forEach((name, version) -> summary.addRow("Translator", name + ", version " + version));
+    }
     summary.addRow("Phase", status.phase() + (status.sealed() ? ", switching sites" : ""));
     if (status.phase() == Phase.BASELINE && status.migration() != null) {
       summary.addRow(

@@ -141,6 +141,29 @@ class MigrationIT {
   }
 
   @Test
+  void keyedRetryGetsItsAnswerAfterItsShapeNameIsReused() throws Exception {
+    HttpCaller app = cluster.createAppCaller(Site.A);
+    String plan =
+        "{name: rename, table: shipments, from: v1, to: v2, operations: [rename_column: {from: notes, to: %s}]}";
+    Path planFile = directory.resolve("rename.yaml");
+    String[] keyHeader = {"Idempotency-Key", app.generateIdempotencyKey()};
+    cluster.runCommand(0, "migrate start " + Files.writeString(planFile, plan.formatted("remrak")));
+    cluster.runCommand(0, "migrate advance");
+    JsonNode firstAnswer = app.writeRow("PUT", "k", "v2", "{'remrak':'x'}", keyHeader).assertOk();
+
+    cluster.runCommand(0, "migrate rollback --to baseline --force");
+    cluster.runCommand(0, "migrate start " + Files.writeString(planFile, plan.formatted("remark")));
+    cluster.runCommand(0, "migrate advance");
+    assertThat(app.writeRow("PUT", "k", "v2", "{'remrak':'x'}", keyHeader).assertOk())
+        .isEqualTo(firstAnswer);
+    assertThat(
+            app.writeRow("PUT", "k", "v2", "{'remrak':'y'}", keyHeader)
+                .assertError(400, "BAD_REQUEST"))
+        .contains("remrak");
+    assertThat(app.readRow("k", "v2").get("remark").asText()).isEqualTo("x");
+  }
+
+  @Test
   void dryRunTimeoutAndIllegalCommandsChangeNoEpoch() {
     HttpCaller app = cluster.createAppCaller(Site.A);
     cluster.runCommand(1, "migrate advance");

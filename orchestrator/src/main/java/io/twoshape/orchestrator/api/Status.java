@@ -7,6 +7,7 @@ import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.driver.TrafficTotals;
 import io.twoshape.core.epoch.Phase;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +60,7 @@ public record Status(
       String targetShape,
       @Nullable Site targetSite,
       List<String> contractDeletes,
+      Map<String, Integer> translatorVersions,
       boolean finished) {
     public boolean coversUsage(ShapeUsage usage) {
       return usage.table().equals(table)

@@ -43,7 +43,7 @@ final class CellGroup {
   /** Returns whether the last change to this group was written in the target shape. */
   boolean isTargetWritten(Cells cells) {
     for (int slot : targetSlots) {
-      if (cells.isPresent(slot) && !cells.isDerived(slot)) {
+      if (cells.isWritten(slot)) {
         return true;
       }
     }
@@ -87,6 +87,9 @@ final class CellGroup {
       if (cells.isPresent(slot)) {
         cells.clearDerived(slot);
       }
+    }
+    if (targetSlots.length > 0 && !isTargetWritten(cells)) {
+      cells.addTombstone(targetSlots[0]);
     }
   }
 

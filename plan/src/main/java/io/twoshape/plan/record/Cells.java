@@ -7,6 +7,7 @@ import io.twoshape.core.codec.MalformedDataException;
 import io.twoshape.core.row.RowEncoder;
 import io.twoshape.core.schema.ColumnType;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +21,13 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * An absent column has no cell. {@code attempt} names the migration attempt that converted the
- * record, or is 0. {@code derived} marks a value that a translation produced.
+ * record, or is 0. {@code derived} marks a value that a translation produced. The cell with id 0,
+ * if any, holds the varint ids of absent columns that count as written by a client.
  */
 final class Cells {
+  /** The id of the key column, which has no cell of its own. */
+  static final int TOMBSTONES_ID = 0;
+
   private static final ThreadLocal<Cells> INSTANCE = ThreadLocal.withInitial(Cells::new);
   private static final int FORMAT_VERSION = 1;
   private static final byte[] EMPTY_RECORD = {0, FORMAT_VERSION, 0};
@@ -38,6 +43,7 @@ final class Cells {
 
   private final ByteWriter output = new ByteWriter();
   private final ByteSlice contentSlice = new ByteSlice();
+  private final BitSet tombstoneSlots = new BitSet();
   private SlotIndex index = new SlotIndex(List.of());
   private int[] offsets = new int[0];
   private long version;
@@ -69,6 +75,7 @@ final class Cells {
     }
     Arrays.fill(offsets, 0, offsetCount, 0);
     hasRetiredCells = false;
+    tombstoneSlots.clear();
     buffer.clear();
     buffer.writeRaw(array, offset, length);
 
@@ -92,13 +99,27 @@ final class Cells {
 
   private void indexCell(ByteReader input) {
     int start = input.getOffset();
-    int slot = index.findSlot(input.readVarInt() >>> 1);
+    int columnId = input.readVarInt() >>> 1;
+    int slot = index.findSlot(columnId);
     int length = input.readVarInt() - 1;
     int content = length < 0 ? 0 : input.skip(length);
-    if (slot < 0) {
-      hasRetiredCells = true;
-    } else {
+    if (slot >= 0) {
       setOffsets(slot, start, content, input.getOffset());
+    } else if (columnId == TOMBSTONES_ID) {
+      indexTombstones(new ByteReader(buffer.getBuffer(), content, length));
+    } else {
+      hasRetiredCells = true;
+    }
+  }
+
+  private void indexTombstones(ByteReader columnIds) {
+    while (columnIds.hasRemaining()) {
+      int slot = index.findSlot(columnIds.readVarInt());
+      if (slot < 0) {
+        hasRetiredCells = true;
+      } else {
+        tombstoneSlots.set(slot);
+      }
     }
   }
 
@@ -119,9 +140,24 @@ final class Cells {
     return getOffset(slot, START) != 0;
   }
 
-  /** Returns whether a present cell was produced by a translation. */
-  boolean isDerived(int slot) {
-    return (buffer.getBuffer()[getOffset(slot, START)] & 1) != 0;
+  /** Returns whether a client, and not a translation, gave the cell its value or removed it. */
+  boolean isWritten(int slot) {
+    return isPresent(slot)
+        ? (buffer.getBuffer()[getOffset(slot, START)] & 1) == 0
+        : tombstoneSlots.get(slot);
+  }
+
+  /** Marks an absent cell as removed by a client. */
+  void addTombstone(int slot) {
+    tombstoneSlots.set(slot);
+  }
+
+  boolean hasTombstone() {
+    return !tombstoneSlots.isEmpty();
+  }
+
+  void clearTombstones() {
+    tombstoneSlots.clear();
   }
 
   /** Marks a present cell as written by a client. */
@@ -190,6 +226,7 @@ final class Cells {
   }
 
   void remove(int slot) {
+    tombstoneSlots.clear(slot);
     setOffsets(slot, 0, 0, 0);
   }
 
@@ -199,6 +236,9 @@ final class Cells {
     output.writeVarLong(newVersion);
     output.writeByte(FORMAT_VERSION);
     output.writeVarLong(newAttempt);
+    if (hasTombstone()) {
+      encodeTombstones();
+    }
     // Cells that are adjacent in the buffer are copied as one run.
     int runStart = 0;
     int runEnd = 0;
@@ -213,8 +253,16 @@ final class Cells {
     return output;
   }
 
+  private void encodeTombstones() {
+    ByteWriter columnIds = new ByteWriter(8);
+    tombstoneSlots.stream().forEach(slot -> columnIds.writeVarLong(index.getColumn(slot).id()));
+    output.writeVarLong(TOMBSTONES_ID);
+    CellCodec.writeContent(output, ByteSlice.of(columnIds.toByteArray()));
+  }
+
   /** Appends a cell's header, and returns its offset. */
   private int beginCell(int slot, boolean derived) {
+    tombstoneSlots.clear(slot);
     int start = buffer.size();
     buffer.writeVarLong(((long) index.getColumn(slot).id() << 1) | (derived ? 1 : 0));
     return start;

@@ -71,6 +71,13 @@ public record RecordSplitter(long attempt, List<Role> roles) {
         main.getArray(), main.getOffset() + copiedBytes, main.getLength() - copiedBytes);
   }
 
+  private Role getRole(int columnId) {
+    if (columnId == Cells.TOMBSTONES_ID) {
+      return Role.REMOVED;
+    }
+    return columnId < roles.size() ? roles.get(columnId) : Role.UNKNOWN;
+  }
+
   private boolean trySplitCells(ByteSlice record, ByteWriter main, ByteWriter companion) {
     ByteReader input = record.createReader();
     input.readVarLong(); // The version.
@@ -78,13 +85,13 @@ public record RecordSplitter(long attempt, List<Role> roles) {
     if (attempt != 0 && recordAttempt != attempt) {
       return false;
     }
-    int lastRemovedId = roles.lastIndexOf(Role.REMOVED);
+    int lastRemovedId = Math.max(Cells.TOMBSTONES_ID, roles.lastIndexOf(Role.REMOVED));
     int keptStart = record.getOffset();
     while (input.hasRemaining()) {
       int start = input.getOffset();
       int columnId = input.readVarInt() >>> 1;
       input.skip(Math.max(0, input.readVarInt() - 1));
-      Role role = columnId < roles.size() ? roles.get(columnId) : Role.UNKNOWN;
+      Role role = getRole(columnId);
       if (role == Role.UNKNOWN) {
         return false;
       }

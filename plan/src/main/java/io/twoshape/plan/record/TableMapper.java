@@ -41,6 +41,9 @@ public final class TableMapper implements RecordMapper {
   private final boolean targetWritable;
   private final boolean ignoresReplacedRecord;
 
+  /** During a discard, the mapper of the stage before it. */
+  private final @Nullable TableMapper retainedMapper;
+
   /** Creates the mapper of {@code table}, whose plan has the bound {@code operations}. */
   public TableMapper(Table table, List<PlanOperation> operations) {
     Migration migration = table.migration();
@@ -49,9 +52,14 @@ public final class TableMapper implements RecordMapper {
     index = new SlotIndex(List.of(table.shape(), targetShape));
     source = new ShapeView(table.shape(), index, false);
     target = new ShapeView(targetShape, index, true);
+    boolean discarded = migration != null && migration.stage() == Migration.Stage.DISCARDED;
+    retainedMapper =
+        discarded && !operations.isEmpty()
+            ? new TableMapper(table.withStage(Migration.Stage.RETAINED), operations)
+            : null;
     groups =
         operations.stream()
-            .filter(operation -> !operation.sharesCell())
+            .filter(operation -> !discarded && !operation.sharesCell())
             .map(operation -> new CellGroup(operation, index, source, target))
             .toArray(CellGroup[]::new);
     Arrays.stream(groups).flatMapToInt(CellGroup::streamDroppedSlots).forEach(droppedSlots::set);
@@ -85,12 +93,18 @@ public final class TableMapper implements RecordMapper {
 
   @Override
   public Row read(byte[] record, String shape) {
-    Cells cells = Cells.load(index, record);
+    Cells cells = loadCells(record);
     if (isSource(shape)) {
-      refreshSource(cells);
+      for (CellGroup group : groups) {
+        refreshSource(cells, group);
+      }
       return source.readRow(cells);
     }
-    convertCells(cells);
+    for (CellGroup group : groups) {
+      if (!isConverted(cells) && !group.isTargetWritten(cells)) {
+        group.deriveOutputs(cells, Direction.UP);
+      }
+    }
     return target.readRow(cells);
   }
 
@@ -116,7 +130,8 @@ public final class TableMapper implements RecordMapper {
 
   @Override
   public boolean rewrite(ByteSlice record, ByteSlice result) {
-    Cells cells = Cells.load(index, record);
+    Cells cells =
+        retainedMapper == null ? Cells.load(index, record) : loadCells(record.toByteArray());
     if (!needsRewrite(cells)) {
       return false;
     }
@@ -160,7 +175,7 @@ public final class TableMapper implements RecordMapper {
 
   private byte[] write(
       byte @Nullable [] previous, String shape, Row row, boolean replace, long version) {
-    Cells cells = Cells.load(index, previous);
+    Cells cells = loadCells(previous);
     boolean inSource = isSource(shape);
     // Converting first makes the result independent of whether backfill has reached the row.
     Map<CellGroup, RefusalException> failures =
@@ -234,15 +249,22 @@ public final class TableMapper implements RecordMapper {
         });
     // Release 0.1.0 accepted such rows, and they must stay writable.
     boolean wasInvalid = !contracted && source.violatesConstraint(cells);
+    boolean[] wasWritten = new boolean[groups.length];
+    for (int i = 0; i < groups.length; i++) {
+      wasWritten[i] = groups[i].isTargetWritten(cells);
+    }
     BitSet changed = target.writeCheckedRow(cells, row, replace);
     if (contracted) {
       removeSource(cells);
       return;
     }
-    for (CellGroup group : groups) {
+    for (int i = 0; i < groups.length; i++) {
+      CellGroup group = groups[i];
       if (insert || group.containsAny(changed) || failures.containsKey(group)) {
         group.markTargetWritten(cells);
         group.deriveOutputs(cells, Direction.DOWN);
+      } else if (wasWritten[i]) {
+        group.markTargetWritten(cells); // The write may have omitted the null that had the mark.
       }
     }
     if (!wasInvalid) {
@@ -273,25 +295,34 @@ public final class TableMapper implements RecordMapper {
     return failures;
   }
 
-  /**
-   * Derives again the source cells that an earlier attempt derived. Returns false if a translation
-   * failed; the earlier value then stays, so that the source shape is always readable.
-   */
-  private boolean refreshSource(Cells cells) {
-    boolean refreshed = true;
+  private Cells loadCells(byte @Nullable [] record) {
+    return Cells.load(
+        index,
+        retainedMapper == null || record == null ? record : retainedMapper.storeSource(record));
+  }
+
+  /** Returns {@code record} with the source values that reads get, which outlive a discard. */
+  private byte[] storeSource(byte[] record) {
+    Cells cells = Cells.load(index, record);
     for (CellGroup group : groups) {
-      if (!isConverted(cells) && group.isTargetWritten(cells)) {
-        try {
-          group.deriveOutputs(cells, Direction.DOWN);
-        } catch (RefusalException e) {
-          refreshed = false;
-        }
+      try {
+        refreshSource(cells, group);
+      } catch (RefusalException _) {
+        // The earlier attempt's value is the only one that the source shape ever had.
       }
     }
-    return refreshed;
+    return cells.encode(cells.getVersion(), cells.getAttempt()).toByteArray();
+  }
+
+  /** Derives the group's source cells again if an earlier attempt derived them. */
+  private void refreshSource(Cells cells, CellGroup group) {
+    if (!isConverted(cells) && group.isTargetWritten(cells)) {
+      group.deriveOutputs(cells, Direction.DOWN);
+    }
   }
 
   private void removeSource(Cells cells) {
+    cells.clearTombstones();
     for (CellGroup group : groups) {
       group.removeOutputs(cells, Direction.DOWN);
     }
@@ -303,7 +334,7 @@ public final class TableMapper implements RecordMapper {
         return true;
       }
     }
-    return cells.hasRetiredCells() || !isConverted(cells);
+    return cells.hasRetiredCells() || !isConverted(cells) || (contracted && cells.hasTombstone());
   }
 
   private boolean isConverted(Cells cells) {

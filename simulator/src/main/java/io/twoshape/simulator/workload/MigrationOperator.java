@@ -3,6 +3,8 @@ package io.twoshape.simulator.workload;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transitions;
+import io.twoshape.core.schema.Migration;
+import io.twoshape.core.schema.Table;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandResult;
 import io.twoshape.simulator.cluster.Coverage;
@@ -11,6 +13,7 @@ import io.twoshape.simulator.cluster.SimCluster;
 import io.twoshape.simulator.invariant.EpochInvariants;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,7 @@ public final class MigrationOperator {
   private final List<String> plans;
   private final int planCount;
   private final double rollbackRate;
+  private final double correctionRate;
   private @Nullable Submission current;
   private int commandCount;
   private boolean paused;
@@ -41,6 +45,7 @@ public final class MigrationOperator {
     planCount = plans.size();
     random = cluster.getWorld().getRandom().split();
     rollbackRate = Draws.pickOne(random, List.of(0.03, 0.1, 0.3));
+    correctionRate = Draws.pickOne(random, List.of(0.0, 0.05, 0.5));
   }
 
   public void start() {
@@ -105,10 +110,33 @@ public final class MigrationOperator {
             new Command.Throttle(random.nextBoolean() ? 0 : 20),
             new Command.Advance(Draws.pickOne(random, PHASES), random.nextBoolean()),
             new Command.Rollback(null, false),
-            Shipments.createStart(plans, random.nextInt(planCount))));
+            new Command.Amend(
+                "plan", PlanVariants.drawAttempt(random, plans, random.nextInt(planCount))),
+            drawStart(random.nextInt(planCount))));
+  }
+
+  private Command drawStart(int planIndex) {
+    return new Command.Start("plan", PlanVariants.drawAttempt(random, plans, planIndex));
+  }
+
+  /** Returns what an operator does who has found the plan of {@code migration} defective. */
+  private Command drawCorrection(Migration migration) {
+    String planText = PlanVariants.drawCorrection(random, migration.planText());
+    if (migration.stage() == Migration.Stage.RETAINED) {
+      return random.nextBoolean() ? new Command.Start("plan", planText) : new Command.Discard(true);
+    }
+    return random.nextInt(3) > 0
+        ? new Command.Amend("plan", planText)
+        : new Command.Rollback(Phase.BASELINE, true);
   }
 
   private Command drawStep(Epoch epoch) {
+    Table table = epoch.tables().getFirst();
+    // In expand, no client has written the new shape yet.
+    double rate = epoch.phase() == Phase.EXPAND ? correctionRate / 4 : correctionRate;
+    if (table.hasTwoReadableShapes() && random.nextDouble() < rate) {
+      return drawCorrection(Objects.requireNonNull(table.migration()));
+    }
     if (!Transitions.isMigrating(epoch)) {
       int planIndex = Shipments.countContractedPlans(epoch);
       if (planIndex < planCount && random.nextInt(3) > 0) {

@@ -52,7 +52,7 @@ public final class RandomLoad {
     this.epochs = epochs;
     this.coverage = coverage;
     random = cluster.getWorld().getRandom().split();
-    rows = new RowGenerator(random, Plan.parse("plan", secondPlan));
+    rows = new RowGenerator(random, Plan.parse("plan", secondPlan), epochs::getLatest);
     keys =
         IntStream.range(0, keyCount)
             .mapToObj(

@@ -9,6 +9,7 @@ import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transitions;
 import io.twoshape.core.row.VersionedRow;
+import io.twoshape.core.schema.Migration;
 import io.twoshape.simruntime.SimWorld;
 import io.twoshape.simulator.invariant.EpochInvariants;
 import io.twoshape.simulator.invariant.Invariant;
@@ -18,18 +19,21 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
+import java.util.stream.Stream;
 
 /** The events of one simulation, for the history checker. */
 public final class RecordedHistory {
-  private final HistoryHeader header;
+  private final List<String> plans;
+  private final List<String> attemptedPlans = new ArrayList<>();
   private final SimWorld world;
   private final List<Event> events = new ArrayList<>();
   private final Queue<Long> commitTimesMicros = new ArrayDeque<>();
+  private int startedPlanCount;
   private int auditCount;
 
   /** Records each epoch as one step, from its commit to its activation. */
   public RecordedHistory(SimWorld world, EpochInvariants epochs, List<String> plans) {
-    header = new HistoryHeader(Shipments.SCHEMA, plans, 0);
+    this.plans = plans;
     this.world = world;
     epochs.addCommitListener(_ -> commitTimesMicros.add(getTimeMicros()));
     epochs.addActivationListener(epoch -> recordStep(epochs.getEpoch(epoch.number() - 1), epoch));
@@ -43,6 +47,11 @@ public final class RecordedHistory {
    * Checks every promise except the bound on the write pause, which arbitrary faults can exceed.
    */
   public void requireValid() {
+    // Clients also name the shapes of plans that never started.
+    Stream<String> unstartedPlans = plans.stream().skip(startedPlanCount);
+    HistoryHeader header =
+        new HistoryHeader(
+            Shipments.SCHEMA, Stream.concat(attemptedPlans.stream(), unstartedPlans).toList(), 0);
     CheckReport report =
         HistoryChecker.checkEvents(
             header, events, CheckOptions.DEFAULT.withPauseLimit(Duration.ofDays(1)));
@@ -83,6 +92,12 @@ public final class RecordedHistory {
     } else if (Transitions.isPurging(after) && !Transitions.isPurging(before)) {
       kind = Event.Step.Kind.DISCARD;
     }
+    Migration migration = after.tables().getFirst().migration();
+    if (migration != null && migration.attempt() == after.number()) {
+      attemptedPlans.add(migration.planText());
+      startedPlanCount = Shipments.countContractedPlans(after) + 1;
+      kind = Transitions.isMigrating(before) ? Event.Step.Kind.AMEND : kind;
+    }
     events.add(
         new Event.Step(
             kind,
@@ -90,6 +105,7 @@ public final class RecordedHistory {
             getTimeMicros(),
             before.sealed() || after.sealed(),
             before.summarize(),
-            after.summarize()));
+            after.summarize(),
+            attemptedPlans.size()));
   }
 }

@@ -1,13 +1,19 @@
 package io.twoshape.simulator.workload;
 
+import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.row.Bytes;
 import io.twoshape.core.row.Row;
+import io.twoshape.core.schema.Column;
+import io.twoshape.core.schema.ColumnType;
+import io.twoshape.core.schema.Shape;
+import io.twoshape.core.schema.Table;
 import io.twoshape.plan.Plan;
 import io.twoshape.simulator.cluster.Draws;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -20,10 +26,12 @@ final class RowGenerator {
 
   private final RandomGenerator random;
   private final Plan secondPlan;
+  private final Supplier<Epoch> epochSupplier;
   private int serial;
 
   /** Creates a generator whose v3 rows are v2 rows that {@code secondPlan} translated. */
-  RowGenerator(RandomGenerator random, Plan secondPlan) {
+  RowGenerator(RandomGenerator random, Plan secondPlan, Supplier<Epoch> epochSupplier) {
+    this.epochSupplier = epochSupplier;
     this.secondPlan = secondPlan;
     this.random = random;
   }
@@ -40,17 +48,15 @@ final class RowGenerator {
     if (!shape.equals("v3")) {
       row.set("notes", Draws.pickOne(random, Arrays.asList("note-" + serial, "", "null", null)));
     }
-    if (random.nextBoolean()) {
-      row.set("label", Bytes.copyOf(new byte[] {(byte) serial, 0, 0}));
-    }
-    return row.build();
+    return row.setAll(drawOptionalColumns(shape)).build();
   }
 
   Row drawPatch(String shape) {
-    return switch (random.nextInt(4)) {
+    return switch (random.nextInt(5)) {
       case 0 -> drawAddress(shape);
       // The store must refuse a city on a row whose address is unparsed.
       case 1 -> shape.equals("v1") ? drawAddress(shape) : Row.of("city", "Town " + ++serial);
+      case 2 -> drawStatus().toBuilder().setAll(drawOptionalColumns(shape)).build();
       default -> drawStatus();
     };
   }
@@ -85,6 +91,22 @@ final class RowGenerator {
 
   private Row translateFromV2(String shape, Row row) {
     return shape.equals("v2") ? row : secondPlan.translateUp(row);
+  }
+
+  /** Draws the columns that are not text, which differ between {@link PlanVariants}. */
+  private Row drawOptionalColumns(String shape) {
+    Table table = epochSupplier.get().findTable(Shipments.TABLE);
+    Shape definition =
+        Objects.requireNonNullElse(table, Shipments.TABLES.getFirst()).findReadableShape(shape);
+    Row.Builder row = Row.builder();
+    for (Column column : definition == null ? List.<Column>of() : definition.columns()) {
+      if (column.type() == ColumnType.BYTES && random.nextBoolean()) {
+        row.set(column.name(), Bytes.copyOf(new byte[] {(byte) serial, 0, 0}));
+      } else if (column.type() == ColumnType.INTEGER && random.nextInt(3) > 0) {
+        row.set(column.name(), random.nextInt(5) == 0 ? null : 1000L * serial);
+      }
+    }
+    return row.build();
   }
 
   private Row drawStatus() {

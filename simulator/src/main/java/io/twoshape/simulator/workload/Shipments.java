@@ -25,6 +25,7 @@ public final class Shipments {
         - {name: status, type: text}
         - {name: notes, type: text}
         - {name: label, type: bytes}
+        - {name: kilos, type: integer}
       """;
 
   public static final List<String> PLANS =

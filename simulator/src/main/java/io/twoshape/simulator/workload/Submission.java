@@ -108,7 +108,9 @@ public final class Submission {
   @Override
   public String toString() {
     String command =
-        request.command() instanceof Command.Start ? "Start" : request.command().toString();
+        request.command() instanceof Command.PlanChange change
+            ? change.getClass().getSimpleName()
+            : request.command().toString();
     return lastResult == null ? command : command + ": " + lastResult;
   }
 }

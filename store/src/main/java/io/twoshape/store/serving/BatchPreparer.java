@@ -28,7 +28,7 @@ public final class BatchPreparer {
     }
     Target target;
     try {
-      target = Target.resolve(call, shard.state().getCatalog());
+      target = Target.resolve(call, shard.state().getCatalog(), shard.state().getVersionFloors());
     } catch (RefusalException _) {
       return false;
     }

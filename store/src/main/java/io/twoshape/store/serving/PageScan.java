@@ -60,7 +60,7 @@ final class PageScan {
     byte[] record = value.toByteArray();
     Row columns = selectColumns(record);
     if (columns != null) {
-      rows.add(new VersionedRow(lastKey, RecordMapper.readVersion(record), columns));
+      rows.add(new VersionedRow(lastKey, target.readVisibleVersion(record), columns));
       pageBytes += key.getLength() + record.length;
     }
     return true;

@@ -3,7 +3,6 @@ package io.twoshape.store.serving;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.runtime.EventLoop;
-import io.twoshape.core.schema.RecordMapper;
 import io.twoshape.rpc.message.Operation;
 import io.twoshape.rpc.message.Result;
 import io.twoshape.store.shard.ShardContext;
@@ -29,7 +28,8 @@ final class ReadHandler {
       return;
     }
     try {
-      Target target = Target.resolve(call, shard.state().getCatalog());
+      Target target =
+          Target.resolve(call, shard.state().getCatalog(), shard.state().getVersionFloors());
       TableStorage table = shard.state().getStorage().getTable(target.tableId());
       switch (call.request().operation()) {
         case Operation.Get get -> call.reply(readRow(target, table, get.key()));
@@ -47,7 +47,7 @@ final class ReadHandler {
     return record == null
         ? NOT_FOUND
         : new Result.Found(
-            RecordMapper.readVersion(record),
+            target.readVisibleVersion(record),
             target.shape(),
             target.shapeDefinitionId(),
             target.mapper().read(record, target.shape()));

@@ -10,15 +10,17 @@ import io.twoshape.core.schema.Table;
 import io.twoshape.rpc.message.ClientMessage;
 import io.twoshape.rpc.message.Result;
 import io.twoshape.store.state.Catalog;
+import io.twoshape.store.state.VersionFloors;
 import java.util.List;
 import java.util.stream.Collectors;
 
 /** The table and shape that a request names, resolved at one epoch. */
-record Target(int tableId, String shape, long shapeDefinitionId, RecordMapper mapper) {
+record Target(
+    int tableId, String shape, long shapeDefinitionId, RecordMapper mapper, long versionFloor) {
   private static final int MESSAGE_LENGTH_MAX = 300;
 
   /** Throws {@link RefusalException} if the epoch does not allow the request's table and shape. */
-  static Target resolve(Call call, Catalog catalog) {
+  static Target resolve(Call call, Catalog catalog, VersionFloors floors) {
     ClientMessage.Request request = call.request();
     Table table = catalog.getEpoch().findTable(request.table());
     if (table == null) {
@@ -41,7 +43,8 @@ record Target(int tableId, String shape, long shapeDefinitionId, RecordMapper ma
           throw new RefusalException(
               ErrorCode.SHAPE_RETIRED, ShapeDefinitions.describeMismatch(table.name(), shape));
         }
-        return new Target(table.id(), shape, definitionId, catalog.getMapper(table));
+        return new Target(
+            table.id(), shape, definitionId, catalog.getMapper(table), floors.getFloor(table.id()));
       }
     }
     String alternatives =
@@ -60,6 +63,11 @@ record Target(int tableId, String shape, long shapeDefinitionId, RecordMapper ma
     throw new RefusalException(
         ErrorCode.BAD_REQUEST,
         "table '%s' has no shape '%s'; use %s".formatted(table.name(), shape, alternatives));
+  }
+
+  /** Returns the version of {@code record} that clients see, and that compare-and-set expects. */
+  long readVisibleVersion(byte[] record) {
+    return Math.max(RecordMapper.readVersion(record), versionFloor);
   }
 
   /**

@@ -6,7 +6,6 @@ import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Limits;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.RefusalException;
-import io.twoshape.core.schema.RecordMapper;
 import io.twoshape.rpc.message.Result;
 import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.state.Change;
@@ -51,7 +50,7 @@ final class WriteEvaluator {
 
   Evaluation evaluate(Call call, List<Mutation> mutations) {
     try {
-      Target target = Target.resolve(call, log.getCatalog());
+      Target target = Target.resolve(call, log.getCatalog(), log.getVersionFloors());
       if (mutations.isEmpty() || mutations.size() > Limits.BATCH_ROW_COUNT_MAX) {
         throw new RefusalException(
             ErrorCode.BAD_REQUEST,
@@ -84,7 +83,7 @@ final class WriteEvaluator {
     target.mapper().validateKey(key);
     Change.RowChange earlier = rows.get(key);
     byte[] previous = earlier != null ? earlier.record() : log.getRecord(target.tableId(), key);
-    long previousVersion = previous == null ? Mutation.ABSENT : RecordMapper.readVersion(previous);
+    long previousVersion = previous == null ? Mutation.ABSENT : target.readVisibleVersion(previous);
     if (mutation.expectedVersion() != Mutation.ANY_VERSION
         && mutation.expectedVersion() != previousVersion) {
       return new Result.Refused(

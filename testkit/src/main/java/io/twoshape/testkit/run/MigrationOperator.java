@@ -31,6 +31,12 @@ final class MigrationOperator {
   private final RunListener listener;
   private EpochSummary epoch;
 
+  /**
+   * Whether an attempt from before this run is retained, so that even the first start raises
+   * versions.
+   */
+  private final boolean hasEarlierAttempt;
+
   MigrationOperator(
       OperatorClient operator,
       Command.Start startCommand,
@@ -47,13 +53,16 @@ final class MigrationOperator {
     prober = new FenceProber(probeClient, workload);
     Status status = operator.getStatus();
     epoch = new EpochSummary(status.epoch(), status.phase(), status.primarySite(), status.sealed());
+    hasEarlierAttempt = status.phase() == Phase.BASELINE && status.migration() != null;
   }
 
   void advanceTo(Phase target, boolean force, boolean acceptLoss) {
     for (Phase next : EnumSet.range(epoch.phase(), target).stream().skip(1).toList()) {
       runCommand(
           next == Phase.EXPAND ? startCommand : new Command.Advance(next, force, false, acceptLoss),
-          Event.Step.Kind.ADVANCE,
+          next == Phase.EXPAND && hasEarlierAttempt
+              ? Event.Step.Kind.AMEND
+              : Event.Step.Kind.ADVANCE,
           next == Phase.SITE_CUTOVER);
     }
   }
@@ -92,7 +101,14 @@ final class MigrationOperator {
       workload
           .history()
           .record(
-              new Event.Step(kind, sentMicros, RunClock.readMicros(), switchesSite, before, epoch));
+              new Event.Step(
+                  kind,
+                  sentMicros,
+                  RunClock.readMicros(),
+                  switchesSite,
+                  before,
+                  epoch,
+                  kind == Event.Step.Kind.AMEND ? 1 : 0));
     }
     listener.onMessage(
         "epoch %d: %s, primary site %s (%,.0f ms)"
