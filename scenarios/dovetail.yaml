@@ -36,6 +36,10 @@ steps:
   - {switch: 19, interval: 2500ms}
   - lagged_switch: 20s
 
+  # The same measurement without a cutover, once the control voters have followed the primary.
+  - wait: 5s
+  - control_windows: 21
+
   # Contract, with 5% of the app servers frozen on an old-shape write.
   - freeze_stragglers: 0.05
   - {roll_out: 1, over: 5s}

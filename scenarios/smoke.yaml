@@ -20,6 +20,7 @@ steps:
   - wait: 500ms
   - {switch: 1, interval: 500ms}
   - {lagged_switch: 1s, hold: 500ms}
+  - {control_windows: 3, interval: 0}
   - freeze_stragglers: 0.05
   - roll_out: 1
   - wait: 1500ms

@@ -1,5 +1,7 @@
 package io.twoshape.server;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -7,6 +9,8 @@ import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
@@ -19,6 +23,9 @@ public final class Posix {
 
   public static final int CURRENT_THREAD = 0;
   private static final int CORE_COUNT_MAX = 8192;
+  private static final int O_RDONLY = 0;
+  private static final int POSIX_FADV_DONTNEED = 4;
+  private static final int PAGE_BYTES_MIN = 4096;
 
   private static final MethodHandle KILL =
       linkFunction("kill", ValueLayout.JAVA_INT, ValueLayout.JAVA_INT);
@@ -54,6 +61,53 @@ public final class Posix {
         "sched_setaffinity",
         threadId,
         Arena.ofAuto().allocateFrom(ValueLayout.JAVA_LONG, mask.toLongArray()));
+  }
+
+  /**
+   * Flushes {@code file} and evicts it from the page cache, on Linux. Returns false if a page
+   * stays, because it is mapped or the file system is in memory.
+   */
+  public static boolean evictFromPageCache(Path file) {
+    if (!LINUX) {
+      return false;
+    }
+    try (Arena arena = Arena.ofConfined();
+        FileChannel channel = FileChannel.open(file)) {
+      channel.force(false);
+      int descriptor =
+          invokeFunction(
+              linkFunction("open", ValueLayout.ADDRESS, ValueLayout.JAVA_INT),
+              arena.allocateFrom(file.toString()),
+              O_RDONLY);
+      if (descriptor < 0) {
+        throw new ClusterException("cannot open " + file);
+      }
+      invokeFunction(
+          linkFunction(
+              "posix_fadvise",
+              ValueLayout.JAVA_INT,
+              ValueLayout.JAVA_LONG,
+              ValueLayout.JAVA_LONG,
+              ValueLayout.JAVA_INT),
+          descriptor,
+          0L,
+          0L,
+          POSIX_FADV_DONTNEED);
+      invokeFunction(linkFunction("close", ValueLayout.JAVA_INT), descriptor);
+      return channel.size() == 0
+          || hasNoResidentPage(
+              channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena), arena);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static boolean hasNoResidentPage(MemorySegment mapping, Arena arena) {
+    MemorySegment residency = arena.allocate(Math.ceilDiv(mapping.byteSize(), PAGE_BYTES_MIN));
+    MethodHandle mincore =
+        linkFunction("mincore", ValueLayout.ADDRESS, ValueLayout.JAVA_LONG, ValueLayout.ADDRESS);
+    return invokeFunction(mincore, mapping, mapping.byteSize(), residency) == 0
+        && BitSet.valueOf(residency.asByteBuffer()).isEmpty();
   }
 
   /** Replaces this process with {@code command}, keeping its pid and standard streams. */

@@ -17,7 +17,7 @@ import picocli.CommandLine.Parameters;
 /** {@code twoshape bench}. */
 @Command(
     name = "bench",
-    subcommands = BenchMergeCommand.class,
+    subcommands = {BenchMergeCommand.class, ColdRestartCommand.class},
     description = {
       "Run a scenario under load, check every answer, and report.",
       "It starts a new local cluster. With --dir it uses, and migrates, the running cluster there."

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twoshape.cli.support.CommandRun;
 import io.twoshape.cli.support.TestCluster;
+import io.twoshape.core.cluster.Site;
 import io.twoshape.server.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +18,7 @@ import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class BenchIT {
@@ -44,6 +46,7 @@ class BenchIT {
         - roll_out: 0.5
         - {advance: backfill, faults: [{kind: restart, target: source-leader}]}
         - advance: site-cutover
+        - control_windows: 1
         - freeze_stragglers: 0.1
         - roll_out: 1
         - advance: contract
@@ -72,11 +75,24 @@ class BenchIT {
 
       assertThat(cluster.runCommand(1, "bench " + scenario).errors())
           .contains("a scenario needs table shipments in shape v1");
+
+      int nodeId = cluster.getStoreIds(Site.A).getFirst();
+      long previousPid = cluster.nodes().findProcess(nodeId).orElseThrow().pid();
+      boolean evictable =
+          OS.LINUX.isCurrentOs() && !Files.getFileStore(directory).type().equals("tmpfs");
+      cluster.runCommand(evictable ? 0 : 1, "bench cold-restart --id " + nodeId);
+      assertThat(cluster.nodes().findProcess(nodeId).orElseThrow().pid()).isNotEqualTo(previousPid);
     }
 
     JsonNode report = Json.MAPPER.readTree(directory.resolve("merged.json").toFile());
     assertThat(report.required("violation_count").asLong()).isZero();
     assertThat(report.required("switch_count").asLong()).isEqualTo(1);
+    JsonNode cutover = report.at("/switches/0");
+    assertThat(cutover.required("end_seconds").asDouble())
+        .isGreaterThan(cutover.required("start_seconds").asDouble() + 0.5);
+    assertThat(cutover.required("history")).isNotEmpty();
+    assertThat(report.required("worst_read_pause_ms").asDouble()).isPositive();
+    assertThat(report.required("control_worst_ms").asDouble()).isPositive();
     assertThat(report.required("faults")).hasSize(1);
     assertThat(report.at("/scale_failures/refused_straggler_count").asLong()).isEqualTo(1);
     assertThat(report.at("/check/counts/audited_rows").asLong()).isGreaterThan(2000);

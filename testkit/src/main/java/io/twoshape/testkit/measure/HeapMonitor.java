@@ -3,14 +3,13 @@ package io.twoshape.testkit.measure;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.NodeEntry;
 import io.twoshape.server.operator.NodeHttpClient;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Reads each node's live heap from its metrics. One thread samples, and any thread may read. */
 public final class HeapMonitor {
-  private static final String METRIC_PREFIX = "twoshape_live_heap_bytes ";
+  private static final String METRIC_NAME = "twoshape_live_heap_bytes";
 
   private final ClusterDirectory directory;
   private final Duration interval;
@@ -26,8 +25,8 @@ public final class HeapMonitor {
   public void sampleIfDue(double elapsedSeconds) {
     if (interval.isPositive() && elapsedSeconds >= nextSampleSeconds) {
       nextSampleSeconds = elapsedSeconds + interval.toMillis() / 1e3;
-      NodeHttpClient http = new NodeHttpClient(directory);
-      directory.getConfig().nodes().forEach(node -> sampleNode(http, node));
+      NodeMetrics metrics = new NodeMetrics(new NodeHttpClient(directory));
+      directory.getConfig().nodes().forEach(node -> sampleNode(metrics, node));
     }
   }
 
@@ -36,20 +35,8 @@ public final class HeapMonitor {
     return liveMibByNodeId.getOrDefault(nodeId, 0L);
   }
 
-  private static long parseLiveMib(String metrics) {
-    return metrics
-        .lines()
-        .filter(line -> line.startsWith(METRIC_PREFIX))
-        .mapToLong(line -> (long) Double.parseDouble(line.substring(METRIC_PREFIX.length())) >> 20)
-        .sum();
-  }
-
-  private void sampleNode(NodeHttpClient http, NodeEntry node) {
-    try {
-      liveMibByNodeId.put(node.id(), parseLiveMib(http.fetchText(node, "/metrics")));
-    } catch (IOException _) {
-      // The node has an injected fault.
-      liveMibByNodeId.remove(node.id());
-    }
+  // A node with an injected fault does not answer.
+  private void sampleNode(NodeMetrics metrics, NodeEntry node) {
+    liveMibByNodeId.put(node.id(), (long) metrics.readValue(node, METRIC_NAME).orElse(0) >> 20);
   }
 }

@@ -1,5 +1,7 @@
 package io.twoshape.testkit.measure;
 
+import java.time.Duration;
+
 /** A span of time, in seconds from the start of the load. */
 public record Interval(double startSeconds, double endSeconds) {
   public double computeSeconds() {
@@ -14,7 +16,7 @@ public record Interval(double startSeconds, double endSeconds) {
     return startSeconds <= seconds && seconds <= endSeconds;
   }
 
-  public Interval widen(double marginSeconds) {
-    return new Interval(startSeconds - marginSeconds, endSeconds + marginSeconds);
+  public Interval extendBy(Duration duration) {
+    return new Interval(startSeconds, endSeconds + duration.toNanos() / 1e9);
   }
 }

@@ -3,7 +3,6 @@ package io.twoshape.testkit.measure;
 import io.twoshape.core.row.ErrorCode;
 import java.util.EnumMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -11,6 +10,7 @@ import java.util.TreeMap;
  * end.
  *
  * @param readRefusals the reads that returned no row, by error code; likewise {@code writeRefusals}
+ * @param failures the refusals that the workload does not cause by itself
  * @param stragglerOutcomes how the writes of frozen clients ended: an error code or {@link
  *     #APPLIED}
  */
@@ -18,22 +18,22 @@ public record LoadMeasurements(
     LatencySeries reads,
     LatencySeries writes,
     LatencySeries sendDelays,
-    WritePauses pauses,
+    SlowestRequests slowestReads,
+    SlowestRequests slowestWrites,
     Map<ErrorCode, Long> readRefusals,
     Map<ErrorCode, Long> writeRefusals,
+    Map<ErrorCode, RequestFailures> failures,
     Map<String, Long> stragglerOutcomes) {
   public static final String APPLIED = "APPLIED";
-
-  // The store evaluated these requests against the row, so they are answers and not failures.
-  private static final Set<ErrorCode> ANSWERS =
-      Set.of(ErrorCode.NOT_FOUND, ErrorCode.VERSION_MISMATCH, ErrorCode.BAD_REQUEST);
 
   public static LoadMeasurements createEmpty() {
     return new LoadMeasurements(
         new LatencySeries(),
         new LatencySeries(),
         new LatencySeries(),
-        new WritePauses(),
+        new SlowestRequests(),
+        new SlowestRequests(),
+        new EnumMap<>(ErrorCode.class),
         new EnumMap<>(ErrorCode.class),
         new EnumMap<>(ErrorCode.class),
         new TreeMap<>());
@@ -43,18 +43,12 @@ public record LoadMeasurements(
     reads.addAll(other.reads);
     writes.addAll(other.writes);
     sendDelays.addAll(other.sendDelays);
-    pauses.addAll(other.pauses);
+    slowestReads.addAll(other.slowestReads);
+    slowestWrites.addAll(other.slowestWrites);
     other.readRefusals.forEach((code, count) -> readRefusals.merge(code, count, Long::sum));
     other.writeRefusals.forEach((code, count) -> writeRefusals.merge(code, count, Long::sum));
+    other.failures.forEach((code, counts) -> failures.merge(code, counts, RequestFailures::add));
     other.stragglerOutcomes.forEach(
         (outcome, count) -> stragglerOutcomes.merge(outcome, count, Long::sum));
-  }
-
-  /** Counts the requests among {@code refusals} that the store did not serve, such as timeouts. */
-  public static long countFailures(Map<ErrorCode, Long> refusals) {
-    return refusals.entrySet().stream()
-        .filter(entry -> !ANSWERS.contains(entry.getKey()))
-        .mapToLong(Map.Entry::getValue)
-        .sum();
   }
 }

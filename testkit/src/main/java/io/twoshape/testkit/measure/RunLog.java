@@ -3,6 +3,8 @@ package io.twoshape.testkit.measure;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.row.ErrorCode;
+import io.twoshape.orchestrator.api.HistoryEntry;
 import java.util.List;
 
 /**
@@ -17,6 +19,8 @@ public record RunLog(
     double auditSeconds,
     List<StepRecord> steps,
     List<SwitchRecord> switches,
+    List<Interval> controlWindows,
+    List<HistoryEntry> controlHistory,
     List<FaultRecord> faults,
     List<String> faultWarnings,
     List<StatusSample> statusSamples,
@@ -36,7 +40,8 @@ public record RunLog(
       double offeredWritesPerSecond,
       double offeredReadsPerSecond,
       double linkRoundTripMs,
-      long pauseLimitMs) {}
+      long pauseLimitMs,
+      List<ErrorCode> expectedFailures) {}
 
   /** How a step's time is used in the report. */
   public enum StepKind {
@@ -61,12 +66,20 @@ public record RunLog(
   }
 
   /**
-   * One command that sealed a site, from just before its first seal until it returned.
+   * One cutover command.
    *
-   * @param sealCount above 1 if the orchestrator aborted an attempt and tried again
+   * @param startEpoch the epoch before the command
+   * @param endEpoch the epoch after it
+   * @param gateWaitMs the time from the command until its gates opened
+   * @param interval the cutover's window, which covers all its attempts
    */
   public record SwitchRecord(
-      Site targetSite, boolean completed, long sealCount, Interval interval) {}
+      Site targetSite,
+      boolean completed,
+      long startEpoch,
+      long endEpoch,
+      double gateWaitMs,
+      Interval interval) {}
 
   /**
    * One injected fault.

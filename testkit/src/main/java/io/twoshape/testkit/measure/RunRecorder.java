@@ -1,6 +1,7 @@
 package io.twoshape.testkit.measure;
 
 import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.orchestrator.api.HistoryEntry;
 import io.twoshape.orchestrator.api.Status;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,11 +13,13 @@ public final class RunRecorder {
   private final long originMicros;
   private final List<RunLog.StepRecord> steps = new ArrayList<>();
   private final List<RunLog.SwitchRecord> switches = new ArrayList<>();
+  private final List<Interval> controlWindows = new ArrayList<>();
   private final List<RunLog.FaultRecord> faults = new ArrayList<>();
   private final List<String> faultWarnings = new ArrayList<>();
   private final List<RunLog.StatusSample> statusSamples = new ArrayList<>();
   private final LongSummaryStatistics heldByLagCounts = new LongSummaryStatistics();
   private List<RunLog.NodeResources> nodes = List.of();
+  private List<HistoryEntry> controlHistory = List.of();
   private long lostRaceCount;
   private String failure = "";
 
@@ -45,6 +48,18 @@ public final class RunRecorder {
 
   public synchronized void addSwitch(RunLog.SwitchRecord record) {
     switches.add(record);
+  }
+
+  public synchronized List<Interval> listCutoverWindows() {
+    return switches.stream().map(RunLog.SwitchRecord::interval).toList();
+  }
+
+  public synchronized void addControlWindow(Interval window) {
+    controlWindows.add(window);
+  }
+
+  public synchronized void setControlHistory(List<HistoryEntry> entries) {
+    controlHistory = entries;
   }
 
   public synchronized void addFault(RunLog.FaultRecord fault) {
@@ -105,6 +120,8 @@ public final class RunRecorder {
         auditSeconds,
         List.copyOf(steps),
         List.copyOf(switches),
+        List.copyOf(controlWindows),
+        controlHistory,
         List.copyOf(faults),
         List.copyOf(faultWarnings),
         List.copyOf(statusSamples),

@@ -119,7 +119,7 @@ public final class EpochWatch implements AutoCloseable {
     } else if (seal.isDone() || epoch.primarySite() != initial.primarySite()) {
       seal.complete(true);
       getEvent(Fault.Trigger.DECISION).complete(true);
-    } else {
+    } else if (epoch.number() == initial.epoch()) {
       lastOpenMicros = sentMicros;
     }
     if (newestEpoch > initial.epoch()) {

@@ -4,8 +4,10 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.twoshape.checker.report.CheckReport;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.row.ErrorCode;
+import io.twoshape.orchestrator.api.HistoryEntry;
 import io.twoshape.testkit.measure.Interval;
 import io.twoshape.testkit.measure.LatencySummary;
+import io.twoshape.testkit.measure.RequestFailures;
 import io.twoshape.testkit.measure.RunLog;
 import java.util.List;
 import java.util.Map;
@@ -21,10 +23,16 @@ public record BenchReport(
     long violationCount,
     long switchCount,
     double worstWritePauseMs,
+    double firstPauseMs,
+    double medianPauseMs,
+    double worstReadPauseMs,
+    @Nullable Double controlMedianMs,
+    @Nullable Double controlWorstMs,
     double migrationSeconds,
     double writesPerSecond,
     double readsPerSecond,
     long failedRequestCount,
+    long unexpectedFailureCount,
     double loadSeconds,
     double durationSeconds,
     double auditSeconds,
@@ -35,9 +43,11 @@ public record BenchReport(
     LagReport lag,
     Map<ErrorCode, Long> writeRefusals,
     Map<ErrorCode, Long> readRefusals,
+    Map<ErrorCode, RequestFailures> requestFailures,
     CheckReport check,
     List<StepReport> steps,
     List<SwitchReport> switches,
+    List<PauseWindow> controlWindows,
     List<RunLog.FaultRecord> faults,
     List<String> faultWarnings,
     List<RunLog.NodeResources> nodes) {
@@ -83,11 +93,21 @@ public record BenchReport(
       RunLog.CpuUsage cpuCores,
       @JsonUnwrapped Window window) {}
 
-  /** One switch and the slowest write that overlapped it. */
+  /** The slowest write and the slowest read that overlapped an interval. */
+  public record PauseWindow(
+      @JsonUnwrapped Interval interval, double writePauseMs, double readPauseMs) {}
+
+  /**
+   * One cutover command.
+   *
+   * @param sealCount above 1 if the orchestrator aborted an attempt and tried again
+   * @param history the control log's entries for the epochs that the command created
+   */
   public record SwitchReport(
       Site targetSite,
       boolean completed,
       long sealCount,
-      @JsonUnwrapped Interval interval,
-      double writePauseMs) {}
+      double gateWaitMs,
+      @JsonUnwrapped PauseWindow window,
+      List<HistoryEntry> history) {}
 }

@@ -77,15 +77,34 @@ public final class HtmlReport {
   private void addDetails() {
     addTable(
         "Switches",
-        List.of("At (s)", "To site", "Completed", "Seals", "Write pause (ms)"),
+        List.of(
+            "At (s)",
+            "To site",
+            "Completed",
+            "Seals",
+            "Gate wait (ms)",
+            "Write pause (ms)",
+            "Read pause (ms)"),
         report.switches(),
         entry ->
             List.of(
-                entry.interval().startSeconds(),
+                entry.window().interval().startSeconds(),
                 entry.targetSite(),
                 entry.completed(),
                 entry.sealCount(),
-                entry.writePauseMs()));
+                entry.gateWaitMs(),
+                entry.window().writePauseMs(),
+                entry.window().readPauseMs()));
+    addTable(
+        "Control windows",
+        List.of("At (s)", "Seconds", "Slowest write (ms)", "Slowest read (ms)"),
+        report.controlWindows(),
+        window ->
+            List.of(
+                window.interval().startSeconds(),
+                window.interval().computeSeconds(),
+                window.writePauseMs(),
+                window.readPauseMs()));
     addTable(
         "Faults",
         List.of("At (s)", "Step", "Kind", "Target", "Node", "Seconds", "Inside a switch"),

@@ -9,14 +9,17 @@ import io.twoshape.plan.input.InvalidInputException;
 import io.twoshape.testkit.measure.Interval;
 import io.twoshape.testkit.measure.LatencySummary;
 import io.twoshape.testkit.measure.LoadMeasurements;
+import io.twoshape.testkit.measure.RequestFailures;
 import io.twoshape.testkit.measure.RunClock;
 import io.twoshape.testkit.measure.RunLog;
 import io.twoshape.testkit.measure.RunLog.StepKind;
+import io.twoshape.testkit.report.BenchReport.PauseWindow;
 import io.twoshape.testkit.report.BenchReport.Window;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -29,8 +32,6 @@ import org.jspecify.annotations.Nullable;
 /** Derives a {@link BenchReport} from the measurements of every generator. */
 public final class ReportBuilder {
   private static final int WINDOW_SECONDS = 10;
-  // Each generator counts time from when it saw the start signal, which it polls for.
-  private static final double GENERATOR_SKEW_SECONDS = 0.25;
 
   private final RunLog run;
   private final int generatorCount;
@@ -61,25 +62,38 @@ public final class ReportBuilder {
   public BenchReport buildReport(CheckReport check, double checkSeconds) {
     List<BenchReport.SwitchReport> switches =
         run.switches().stream().map(this::describeSwitch).toList();
-    LatencySummary pauses =
-        LatencySummary.summarize(
-            switches.stream().map(BenchReport.SwitchReport::writePauseMs).toList());
+    List<PauseWindow> cutovers = switches.stream().map(BenchReport.SwitchReport::window).toList();
+    List<PauseWindow> controls = run.controlWindows().stream().map(this::measurePauses).toList();
+    LatencySummary pauses = summarizeWritePauses(cutovers);
+    LatencySummary controlPauses = summarizeWritePauses(controls);
     BenchReport.LatencyReport latency = describeLatency();
-    long failedWriteCount = LoadMeasurements.countFailures(measurements.writeRefusals());
-    long failedReadCount = LoadMeasurements.countFailures(measurements.readRefusals());
+    Collection<RequestFailures> failures = measurements.failures().values();
+    long failedWriteCount = failures.stream().mapToLong(RequestFailures::writeCount).sum();
+    long failedReadCount = failures.stream().mapToLong(RequestFailures::readCount).sum();
+    long unexpectedFailureCount =
+        measurements.failures().entrySet().stream()
+            .filter(entry -> !run.parameters().expectedFailures().contains(entry.getKey()))
+            .mapToLong(entry -> entry.getValue().countRequests())
+            .sum();
     return new BenchReport(
         BenchReport.FORMAT_VERSION,
         run.parameters(),
         generatorCount,
-        check.isPassed() && run.failure().isEmpty(),
+        check.isPassed() && run.failure().isEmpty() && unexpectedFailureCount == 0,
         run.failure(),
         check.violationCount(),
         switches.stream().filter(BenchReport.SwitchReport::completed).count(),
         pauses.maxMs(),
+        cutovers.isEmpty() ? 0 : cutovers.getFirst().writePauseMs(),
+        pauses.p50Ms(),
+        cutovers.stream().mapToDouble(PauseWindow::readPauseMs).max().orElse(0),
+        controls.isEmpty() ? null : controlPauses.p50Ms(),
+        controls.isEmpty() ? null : controlPauses.maxMs(),
         streamIntervals(StepKind.MIGRATION).mapToDouble(Interval::computeSeconds).sum(),
         (latency.overall().writes().count() - failedWriteCount) / run.durationSeconds(),
         (latency.overall().reads().count() - failedReadCount) / run.durationSeconds(),
         failedWriteCount + failedReadCount,
+        unexpectedFailureCount,
         run.loadSeconds(),
         run.durationSeconds(),
         run.auditSeconds(),
@@ -90,22 +104,43 @@ public final class ReportBuilder {
         describeLag(),
         measurements.writeRefusals(),
         measurements.readRefusals(),
+        measurements.failures(),
         check,
         run.steps().stream().map(this::describeStep).toList(),
         switches,
+        controls,
         run.faults(),
         run.faultWarnings(),
         run.nodes());
   }
 
   private BenchReport.SwitchReport describeSwitch(RunLog.SwitchRecord record) {
-    Interval interval = record.interval().widen(generatorCount > 1 ? GENERATOR_SKEW_SECONDS : 0);
     return new BenchReport.SwitchReport(
         record.targetSite(),
         record.completed(),
-        record.sealCount(),
-        record.interval(),
-        measurements.pauses().findWorstMillis(interval));
+        // Each attempt takes two epochs: its seal and its decision.
+        (record.endEpoch() - record.startEpoch()) / 2,
+        record.gateWaitMs(),
+        measurePauses(record.interval()),
+        run.controlHistory().stream()
+            .filter(
+                entry ->
+                    entry.epoch().number() > record.startEpoch()
+                        && entry.epoch().number() <= record.endEpoch())
+            // The last epoch lasts beyond the cutover, so it also has the commands that follow.
+            .takeWhile(entry -> !entry.action().startsWith("migrate "))
+            .toList());
+  }
+
+  private PauseWindow measurePauses(Interval interval) {
+    return new PauseWindow(
+        interval,
+        measurements.slowestWrites().findWorstMillis(interval),
+        measurements.slowestReads().findWorstMillis(interval));
+  }
+
+  private static LatencySummary summarizeWritePauses(List<PauseWindow> windows) {
+    return LatencySummary.summarize(windows.stream().map(PauseWindow::writePauseMs).toList());
   }
 
   private BenchReport.StepReport describeStep(RunLog.StepRecord step) {

@@ -40,12 +40,15 @@ public final class ReportSummary {
   }
 
   String formatResult() {
-    return "%s: %,d violations in %,d operations and %,d audited rows%s"
+    return "%s: %,d violations in %,d operations and %,d audited rows%s%s"
         .formatted(
             report.passed() ? "PASSED" : "FAILED",
             report.violationCount(),
             report.check().countOperations(),
             report.check().getCount(Counter.AUDITED_ROWS),
+            report.unexpectedFailureCount() == 0
+                ? ""
+                : "; %,d requests failed unexpectedly".formatted(report.unexpectedFailureCount()),
             report.failure().isEmpty() ? "" : "; the run ended early: " + report.failure());
   }
 
@@ -78,19 +81,41 @@ public final class ReportSummary {
                 run.offeredWritesPerSecond(),
                 run.offeredReadsPerSecond(),
                 report.failedRequestCount()));
+    report
+        .requestFailures()
+        .forEach(
+            (code, failures) ->
+                figures.put(
+                    "  " + code,
+                    "%,d writes and %,d reads%s, such as: %s"
+                        .formatted(
+                            failures.writeCount(),
+                            failures.readCount(),
+                            run.expectedFailures().contains(code) ? " (expected)" : "",
+                            failures.message())));
   }
 
   private void addMigrationFigures() {
     if (!report.switches().isEmpty()) {
       figures.put(
           "Worst write pause",
-          "%.0f ms over %d switches (first %.0f, p50 %.0f, p90 %.0f)"
+          "%.0f ms over %d switches (first %.0f, median %.0f, p90 %.0f)"
               .formatted(
                   report.worstWritePauseMs(),
                   report.switchCount(),
-                  report.switches().getFirst().writePauseMs(),
-                  report.switchPauses().p50Ms(),
+                  report.firstPauseMs(),
+                  report.medianPauseMs(),
                   report.switchPauses().p90Ms()));
+      figures.put("Worst read pause", "%.0f ms".formatted(report.worstReadPauseMs()));
+    }
+    if (!report.controlWindows().isEmpty()) {
+      figures.put(
+          "Control windows",
+          "slowest write %.0f ms over %d windows without a cutover (median %.0f)"
+              .formatted(
+                  report.controlWorstMs(),
+                  report.controlWindows().size(),
+                  report.controlMedianMs()));
     }
     Map<String, Double> secondsByStep = new LinkedHashMap<>();
     report.steps().stream()

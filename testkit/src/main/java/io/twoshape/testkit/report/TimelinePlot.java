@@ -167,7 +167,11 @@ public final class TimelinePlot {
         .forEach(
             entry ->
                 appendMarker(
-                    svg, entry.interval(), 54, "#333", "switch to site " + entry.targetSite()));
+                    svg,
+                    entry.window().interval(),
+                    54,
+                    "#333",
+                    "switch to site " + entry.targetSite()));
     report
         .faults()
         .forEach(

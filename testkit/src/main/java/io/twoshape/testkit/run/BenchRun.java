@@ -76,7 +76,7 @@ public final class BenchRun {
         return share.isCoordinator()
             ? new CoordinatorRun(context)
                 .coordinateRun(new Command.Start(options.planFile().toString(), planText))
-            : new FollowerRun(context).followRun();
+            : new FollowerRun(context).followRun(options.clockError());
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.twoshape.testkit.run;
 
+import io.twoshape.server.operator.OperatorClient;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.server.ClusterException;
@@ -39,9 +40,10 @@ final class CoordinatorRun {
     double loadSeconds = RunClock.measureSecondsSince(startMicros);
     saveDisks();
 
-    progress.publishStage(ProgressRows.RUNNING);
-    LoadGenerator load = new LoadGenerator(context.loops(), workload);
-    RunRecorder recorder = new RunRecorder(listener, load.getOriginMicros());
+    long originMicros = RunClock.readMicros();
+    progress.publishStart(originMicros);
+    LoadGenerator load = new LoadGenerator(context.loops(), workload, originMicros);
+    RunRecorder recorder = new RunRecorder(listener, originMicros);
     runOrRecordFailure(
         recorder, () -> new StepRunner(context, startCommand, load, recorder).runSteps());
     progress.publishStage(ProgressRows.STOPPING);
@@ -50,6 +52,8 @@ final class CoordinatorRun {
 
     runOrRecordFailure(recorder, this::coordinateAudit);
     progress.publishStage(ProgressRows.FINISHED);
+    OperatorClient operator = new OperatorClient(context.cluster().getDirectory());
+    runOrRecordFailure(recorder, () -> recorder.setControlHistory(operator.getHistory()));
     return context.createReport(
         recorder.buildLog(
             describeParameters(),
@@ -104,6 +108,7 @@ final class CoordinatorRun {
         scenario.load().writesPerSecond(),
         scenario.load().readsPerSecond(),
         workload.roundTrip().toNanos() / 1e6,
-        scenario.pauseLimit().toMillis());
+        scenario.pauseLimit().toMillis(),
+        scenario.expectedFailures());
   }
 }

@@ -1,5 +1,6 @@
 package io.twoshape.testkit.run;
 
+import io.twoshape.server.ClusterException;
 import io.twoshape.testkit.measure.LoadMeasurements;
 import io.twoshape.testkit.measure.RunClock;
 import io.twoshape.testkit.measure.RunListener;
@@ -8,6 +9,8 @@ import io.twoshape.testkit.scenario.Action;
 import io.twoshape.testkit.scenario.Step;
 import io.twoshape.testkit.workload.LoadGenerator;
 import io.twoshape.testkit.workload.Workload;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 
 /**
@@ -27,11 +30,18 @@ final class FollowerRun {
     listener = context.listener();
   }
 
-  GeneratorReport followRun() {
+  GeneratorReport followRun(Duration clockError) {
     context.loadRows();
     progress.publishStage(ProgressRows.LOADED);
-    var _ = progress.awaitCoordinator(ProgressRows.RUNNING);
-    LoadGenerator load = new LoadGenerator(context.loops(), workload);
+    long originMicros = progress.awaitStart();
+    Duration clockLag = Duration.of(originMicros - RunClock.readMicros(), ChronoUnit.MICROS);
+    if (clockLag.compareTo(clockError.multipliedBy(2)) > 0) {
+      throw new ClusterException(
+          "this machine's clock is at least %d ms behind that of generator 1, which --clock-error does not allow"
+              .formatted(clockLag.toMillis()));
+    }
+    RunClock.sleepFor(clockLag);
+    LoadGenerator load = new LoadGenerator(context.loops(), workload, originMicros);
     listener.onStageStarted("follow generator 1", "");
     List<Step> steps = workload.scenario().steps();
     for (int index = 0; index < steps.size(); index++) {

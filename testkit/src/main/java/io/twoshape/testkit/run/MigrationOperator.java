@@ -4,6 +4,7 @@ import io.twoshape.checker.history.Event;
 import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.Command;
+import io.twoshape.orchestrator.api.CommandResult;
 import io.twoshape.orchestrator.api.Status;
 import io.twoshape.server.operator.OperatorClient;
 import io.twoshape.testkit.measure.RunClock;
@@ -12,6 +13,8 @@ import io.twoshape.testkit.measure.RunLog;
 import io.twoshape.testkit.measure.RunRecorder;
 import io.twoshape.testkit.probe.EpochWatch;
 import io.twoshape.testkit.probe.FenceProber;
+import io.twoshape.testkit.probe.GateWatch;
+import io.twoshape.testkit.scenario.Scenario;
 import io.twoshape.testkit.workload.ClusterClient;
 import io.twoshape.testkit.workload.Workload;
 import java.time.Duration;
@@ -90,13 +93,10 @@ final class MigrationOperator {
   }
 
   private void runCommand(Command command, Event.Step.Kind kind, boolean switchesSite) {
-    if (switchesSite) {
-      collectGarbageIfDue();
-    }
     EpochSummary before = epoch;
     long sentMicros = RunClock.readMicros();
     try {
-      epoch = switchesSite ? executeSwitch(command) : executeCommand(command);
+      epoch = switchesSite ? executeSwitch((Command.Goal) command) : executeCommand(command);
     } finally {
       workload
           .history()
@@ -119,36 +119,44 @@ final class MigrationOperator {
                 1e3 * RunClock.measureSecondsSince(sentMicros)));
   }
 
-  /** A collection in this process stops all app servers at once, which no real fleet does. */
-  private void collectGarbageIfDue() {
-    probeClient.<Boolean>awaitReply(
-        (_, onCollected) ->
-            probeClient.getLoop().collectGarbageIfDue(() -> onCollected.accept(true)));
-  }
-
   void awaitProbes() {
     prober.awaitIdle();
   }
 
-  private EpochSummary executeSwitch(Command command) {
+  private EpochSummary executeSwitch(Command.Goal command) {
     Status status = operator.getStatus();
     prober.startProbing(status, epoch);
     EpochWatch watch = new EpochWatch(probeClient, status);
+    GateWatch gates = new GateWatch(() -> hasClosedGate(command));
+    long sentMicros = RunClock.readMicros();
     EpochSummary after = epoch;
-    try {
+    try (watch;
+        gates) {
       after = executeCommand(command);
       return after;
     } finally {
-      watch.close();
       prober.stopProbing();
-      // Each attempt takes two epochs: its seal and its decision.
+      // A whole aborted attempt can pass between two polls of the gates, so the first seal bounds
+      // it.
+      long preflightMicros =
+          Math.max(sentMicros, Math.min(gates.getLastClosedMicros(), watch.getLastOpenMicros()));
+      Scenario.CutoverWindow window = workload.scenario().cutoverWindow();
+      long startMicros =
+          window.start() == Scenario.WindowStart.COMMAND ? sentMicros : preflightMicros;
       recorder.addSwitch(
           new RunLog.SwitchRecord(
               epoch.primarySite().getOther(),
               after.primarySite() != epoch.primarySite(),
-              (after.number() - epoch.number()) / 2,
-              recorder.measureInterval(watch.getLastOpenMicros())));
+              epoch.number(),
+              after.number(),
+              (preflightMicros - sentMicros) / 1e3,
+              recorder.measureInterval(startMicros).extendBy(window.afterActivation())));
     }
+  }
+
+  private boolean hasClosedGate(Command.Goal command) {
+    return operator.previewCommand(command) instanceof CommandResult.DryRun dryRun
+        && dryRun.steps().stream().anyMatch(step -> step.findBlocker().isPresent());
   }
 
   private EpochSummary executeCommand(Command command) {

@@ -17,6 +17,7 @@ import io.twoshape.testkit.workload.GeneratorShare;
 import io.twoshape.testkit.workload.KeySpace;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
@@ -37,6 +38,7 @@ final class ProgressRows implements AutoCloseable {
   private static final long FAILED = -1;
   private static final int CONCURRENT_POLL_COUNT = 32;
   private static final String STAGE_COLUMN = "weight_grams";
+  private static final String ORIGIN_COLUMN = "notes";
   private static final int POLL_INTERVAL_MILLIS_MIN = 100;
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(2);
   private static final Duration SILENCE_TIMEOUT = Duration.ofMinutes(5);
@@ -46,6 +48,7 @@ final class ProgressRows implements AutoCloseable {
   private final GeneratorShare share;
   private final TaskGroup heartbeat = new TaskGroup();
   private volatile long stage;
+  private volatile long originMicros;
 
   /** Creates this generator's row, which also claims the seed's keys for this run. */
   ProgressRows(ClusterClient client, KeySpace keys, GeneratorShare share) {
@@ -75,9 +78,20 @@ final class ProgressRows implements AutoCloseable {
     }
   }
 
+  /** Announces {@link #RUNNING}, and the time from which every generator's measurements count. */
+  void publishStart(long startMicros) {
+    originMicros = startMicros;
+    publishStage(RUNNING);
+  }
+
+  /** Waits until generator 1 has called {@link #publishStart}, and returns its time. */
+  long awaitStart() {
+    return Long.parseLong(String.valueOf(awaitGenerator(0, RUNNING).get(ORIGIN_COLUMN)));
+  }
+
   /** Waits until generator 1 is at {@code stageMin} or later, and returns its stage. */
   long awaitCoordinator(long stageMin) {
-    return awaitGenerator(0, stageMin);
+    return (Long) Objects.requireNonNull(awaitGenerator(0, stageMin).get(STAGE_COLUMN));
   }
 
   void awaitFollowers(long stageMin) {
@@ -97,7 +111,7 @@ final class ProgressRows implements AutoCloseable {
     }
   }
 
-  private long awaitGenerator(int index, long stageMin) {
+  private Row awaitGenerator(int index, long stageMin) {
     String name = "generator %d/%d".formatted(index + 1, share.count());
     Deadline deadline = Deadline.after(SILENCE_TIMEOUT);
     long lastVersion = Mutation.ABSENT;
@@ -120,7 +134,7 @@ final class ProgressRows implements AutoCloseable {
           throw new ClusterException(name + " has failed");
         }
         if (reached >= stageMin) {
-          return reached;
+          return row.columns();
         }
         lastVersion = row.version();
         deadline = Deadline.after(SILENCE_TIMEOUT);
@@ -146,7 +160,10 @@ final class ProgressRows implements AutoCloseable {
             new Mutation(
                 Mutation.Kind.PUT,
                 keys.formatProgressKey(share.index()),
-                Row.of(STAGE_COLUMN, stage),
+                Row.builder()
+                    .set(STAGE_COLUMN, stage)
+                    .set(ORIGIN_COLUMN, Long.toString(originMicros))
+                    .build(),
                 expectedVersion)));
   }
 }

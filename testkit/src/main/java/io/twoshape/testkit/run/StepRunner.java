@@ -3,10 +3,12 @@ package io.twoshape.testkit.run;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.server.ClusterException;
 import io.twoshape.server.operator.OperatorClient;
+import io.twoshape.testkit.fault.ColdRestart;
 import io.twoshape.testkit.fault.FaultInjector;
 import io.twoshape.testkit.fault.LinkControl;
 import io.twoshape.testkit.measure.HeapMonitor;
 import io.twoshape.testkit.measure.Interval;
+import io.twoshape.testkit.measure.LatencySummary;
 import io.twoshape.testkit.measure.ResourceMonitor;
 import io.twoshape.testkit.measure.RunClock;
 import io.twoshape.testkit.measure.RunLog;
@@ -88,6 +90,7 @@ final class StepRunner {
       for (int index = 0; index < scenario.steps().size(); index++) {
         runStep(index, scenario.steps().get(index));
       }
+      awaitCutoverWindows();
     } finally {
       recorder.setNodeResources(resources.getResources());
       operator.awaitProbes();
@@ -130,6 +133,9 @@ final class StepRunner {
       case Action.Await await -> waiter.awaitTask(await);
       case Action.Switch _ -> operator.switchSites();
       case Action.LaggedSwitch drill -> runLagDrill(drill);
+      case Action.ControlWindows windows -> runControlWindows(windows);
+      case Action.RestartSite restart ->
+          new ColdRestart(context.cluster()).restartSite(restart.site(), recorder);
       case Action.RunCommand run -> operator.runCommand(run.command());
       case Action.Audit audit -> {
         long startMicros = RunClock.readMicros();
@@ -142,6 +148,34 @@ final class StepRunner {
         load.applyAction(clientAction);
       }
     }
+  }
+
+  private void runControlWindows(Action.ControlWindows windows) {
+    awaitCutoverWindows();
+    double lengthSeconds =
+        LatencySummary.summarize(
+                    recorder.listCutoverWindows().stream()
+                        .map(window -> 1e3 * window.computeSeconds())
+                        .toList())
+                .p50Ms()
+            / 1e3;
+    double periodSeconds = Math.max(lengthSeconds, windows.interval().toNanos() / 1e9);
+    double firstStartSeconds = recorder.measureElapsedSeconds();
+    for (int index = 0; index < windows.count(); index++) {
+      double startSeconds = firstStartSeconds + index * periodSeconds;
+      sleepUntil(startSeconds + periodSeconds);
+      recorder.addControlWindow(new Interval(startSeconds, startSeconds + lengthSeconds));
+    }
+  }
+
+  /** A cutover's window ends after its step does. */
+  private void awaitCutoverWindows() {
+    recorder.listCutoverWindows().forEach(window -> sleepUntil(window.endSeconds()));
+  }
+
+  private void sleepUntil(double elapsedSeconds) {
+    sleepWithProgress(
+        Duration.ofNanos((long) (1e9 * (elapsedSeconds - recorder.measureElapsedSeconds()))));
   }
 
   private void runLagDrill(Action.LaggedSwitch drill) {

@@ -1,5 +1,6 @@
 package io.twoshape.testkit.scenario;
 
+import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.Command;
 import java.time.Duration;
@@ -29,6 +30,14 @@ public sealed interface Action {
    * link after {@code hold}.
    */
   record LaggedSwitch(Duration lag, Duration hold) implements Action {}
+
+  /**
+   * Measures {@code count} windows of the median cutover's length, at least {@code interval} apart.
+   */
+  record ControlWindows(int count, Duration interval) implements Action {}
+
+  /** Restarts each node of {@code site} with none of its files in the page cache. */
+  record RestartSite(Site site) implements Action {}
 
   /** Scans every row in {@code shape} into the history, under load. */
   record Audit(String shape) implements Action {}

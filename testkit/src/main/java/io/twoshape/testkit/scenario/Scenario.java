@@ -1,6 +1,7 @@
 package io.twoshape.testkit.scenario;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.row.ErrorCode;
 import io.twoshape.server.config.NodeSettings;
 import java.time.Duration;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.function.Predicate;
  * One benchmark: a cluster, a load, and the steps that run under that load.
  *
  * @param pauseLimit the longest write pause that the checker accepts
+ * @param expectedFailures the codes with which requests may fail without failing the run
  * @param heapSampleInterval how often each node's live heap is read; 0 for never
  */
 public record Scenario(
@@ -19,7 +21,9 @@ public record Scenario(
     Rows rows,
     Clients clients,
     LoadProfile load,
+    CutoverWindow cutoverWindow,
     Duration pauseLimit,
+    List<ErrorCode> expectedFailures,
     Duration heapSampleInterval,
     List<Step> steps) {
 
@@ -60,6 +64,18 @@ public record Scenario(
     }
   }
 
+  /** The event that starts a cutover's window. */
+  public enum WindowStart {
+    PREFLIGHT,
+    COMMAND
+  }
+
+  /** The time that counts toward a cutover's pause: until {@code afterActivation} of its epoch. */
+  public record CutoverWindow(WindowStart start, Duration afterActivation) {
+    static final CutoverWindow DEFAULT =
+        new CutoverWindow(WindowStart.PREFLIGHT, Duration.ofMillis(500));
+  }
+
   /** Multiplies the request rates and the row count. */
   public Scenario scale(double rateFactor, double rowFactor) {
     int rowCount = Math.clamp(Math.round(rows.count() * rowFactor), 1, ScenarioFile.ROW_COUNT_MAX);
@@ -70,7 +86,9 @@ public record Scenario(
         new Rows(rowCount, rows.bytesMin(), rows.bytesMax(), rows.addresses()),
         clients,
         load.scaleRate(rateFactor),
+        cutoverWindow,
         pauseLimit,
+        expectedFailures,
         heapSampleInterval,
         steps);
   }

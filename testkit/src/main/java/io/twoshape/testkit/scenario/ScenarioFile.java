@@ -1,6 +1,7 @@
 package io.twoshape.testkit.scenario;
 
 import io.twoshape.core.cluster.ClusterMap;
+import io.twoshape.core.row.ErrorCode;
 import io.twoshape.plan.input.InvalidInputException;
 import io.twoshape.plan.input.TextFiles;
 import io.twoshape.plan.input.YamlNode;
@@ -61,7 +62,9 @@ public final class ScenarioFile {
                 "rows",
                 "clients",
                 "load",
+                "cutover_window",
                 "pause_limit",
+                "expected_failures",
                 "heap_sample_interval",
                 "steps");
     Scenario.ClusterSize cluster = parseCluster(getSection(root, "cluster"));
@@ -76,7 +79,11 @@ public final class ScenarioFile {
         parseRows(root.get("rows"), file),
         parseClients(getSection(root, "clients")),
         parseLoad(root.get("load")),
+        parseCutoverWindow(getSection(root, "cutover_window")),
         root.getDuration("pause_limit", Duration.ofSeconds(2)),
+        root.getList("expected_failures").stream()
+            .map(code -> code.asEnum(ErrorCode.class))
+            .toList(),
         root.getDuration("heap_sample_interval", Duration.ZERO),
         new StepParser(new FaultParser(cluster.shardCount(), link)).parseSteps(root.get("steps")));
   }
@@ -146,6 +153,17 @@ public final class ScenarioFile {
         node.getInt("count", 20, 1, 10_000),
         node.getDouble("site_b_share", 0, 0, 1),
         getPositiveDuration(node, "timeout", Duration.ofSeconds(10)));
+  }
+
+  private static Scenario.CutoverWindow parseCutoverWindow(YamlNode node) {
+    node.allowKeys("from", "after");
+    Scenario.CutoverWindow defaults = Scenario.CutoverWindow.DEFAULT;
+    Duration afterActivation = node.getDuration("after", defaults.afterActivation());
+    if (afterActivation.compareTo(defaults.afterActivation()) < 0) {
+      throw node.get("after")
+          .createError("'after' must be at least " + defaults.afterActivation().toMillis() + "ms");
+    }
+    return new Scenario.CutoverWindow(node.getEnum("from", defaults.start()), afterActivation);
   }
 
   private static LoadProfile parseLoad(YamlNode node) {

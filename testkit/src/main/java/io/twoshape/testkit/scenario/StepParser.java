@@ -1,5 +1,6 @@
 package io.twoshape.testkit.scenario;
 
+import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.plan.input.YamlNode;
@@ -28,6 +29,8 @@ final class StepParser {
               Map.entry("await", List.of("share")),
               Map.entry("switch", List.of("interval")),
               Map.entry("lagged_switch", List.of("hold")),
+              Map.entry("control_windows", List.of("interval")),
+              Map.entry("cold_restart", List.of()),
               Map.entry("audit", List.of()),
               Map.entry("command", List.of()),
               Map.entry("throttle", List.of()),
@@ -134,6 +137,15 @@ final class StepParser {
         yield new Action.LaggedSwitch(
             value.asDuration(), node.getDuration("hold", Duration.ofSeconds(1)));
       }
+      case "control_windows" -> {
+        if (phase != Phase.SITE_CUTOVER || node.find("faults").isPresent()) {
+          throw node.createError(
+              "control_windows needs phase site-cutover and no faults; the phase here is " + phase);
+        }
+        yield new Action.ControlWindows(
+            value.asInt(1, STEP_COUNT_MAX), node.getDuration("interval", Duration.ofSeconds(1)));
+      }
+      case "cold_restart" -> new Action.RestartSite(value.asEnum(Site.class));
       case "audit" ->
           new Action.Audit(value.asEnum(ShapeName.class).name().toLowerCase(Locale.ROOT));
       case "command" -> new Action.RunCommand(parseCommand(value));

@@ -17,13 +17,17 @@ public final class LoadGenerator {
   private static final int REQUESTS_PER_SECOND_PER_LOOP = 24_000;
 
   private final ClientLoops loops;
-  private final long originMicros = RunClock.readMicros();
   private final List<LoadWorker> workers = new ArrayList<>();
   private long frozenSinceMicros;
 
-  /** Starts this generator's share of the clients. */
-  public LoadGenerator(ClientLoops loops, Workload workload) {
+  /**
+   * Starts this generator's share of the clients.
+   *
+   * @param originMicros the past {@link RunClock} time from which all generators of the run count
+   */
+  public LoadGenerator(ClientLoops loops, Workload workload, long originMicros) {
     this.loops = loops;
+    long startMicros = RunClock.readMicros();
     GeneratorShare share = workload.share();
     share
         .selectIndexes(workload.scenario().clients().count())
@@ -33,7 +37,8 @@ public final class LoadGenerator {
                 clientIndex -> clientIndex / share.count() % loops.getLoopCount()))
         .forEach(
             (loopIndex, clientIndexes) -> {
-              LoadWorker worker = new LoadWorker(loops, loopIndex, workload, originMicros);
+              LoadWorker worker =
+                  new LoadWorker(loops, loopIndex, workload, originMicros, startMicros);
               workers.add(worker);
               worker.getLoop().execute(() -> worker.startLoad(clientIndexes));
             });
@@ -48,11 +53,6 @@ public final class LoadGenerator {
                     / share.count()
                     / REQUESTS_PER_SECOND_PER_LOOP);
     return Math.clamp(needed, 1, coreCount);
-  }
-
-  /** Returns the {@link RunClock} time at which the load started. */
-  public long getOriginMicros() {
-    return originMicros;
   }
 
   /** Returns how far the slowest loop is behind its schedule. */

@@ -28,7 +28,7 @@ final class LoadWorker {
   private final int loopIndex;
   private final Scenario.Clients clients;
   private final LoadProfile profile;
-  private final long originMicros;
+  private final long startMicros;
   private final RandomGenerator random;
   private final KeyChooser keyChooser;
   private final MutationGenerator mutations;
@@ -46,10 +46,11 @@ final class LoadWorker {
   private @Nullable Waiter waiter;
   private volatile long backlogMicros;
 
-  LoadWorker(ClientLoops loops, int loopIndex, Workload workload, long originMicros) {
+  LoadWorker(
+      ClientLoops loops, int loopIndex, Workload workload, long originMicros, long startMicros) {
     this.loops = loops;
     this.loopIndex = loopIndex;
-    this.originMicros = originMicros;
+    this.startMicros = startMicros;
     clients = workload.scenario().clients();
     profile = workload.scenario().load();
     activeClientCount = clients.count();
@@ -85,7 +86,7 @@ final class LoadWorker {
 
   /** Sends what is due by now, and runs {@code onDrained} when every request has ended. */
   void stopLoad(Runnable onDrained) {
-    stopMicros = RunClock.readMicros() - originMicros;
+    stopMicros = RunClock.readMicros() - startMicros;
     wakeStragglers();
     waiter =
         new Waiter(
@@ -115,7 +116,7 @@ final class LoadWorker {
   private void onTick() {
     tickMicros = RunClock.readMicros();
     arrivals.takeDueArrivals(
-        Math.min(tickMicros - originMicros, stopMicros), REQUESTS_PER_TICK_MAX, this::sendRequest);
+        Math.min(tickMicros - startMicros, stopMicros), REQUESTS_PER_TICK_MAX, this::sendRequest);
     if (waiter != null && waiter.condition().getAsBoolean()) {
       waiter.onReached().run();
       waiter = null;
@@ -123,7 +124,7 @@ final class LoadWorker {
     long delayMicros =
         arrivals.getNextMicros() > stopMicros
             ? TICK_MICROS_MAX
-            : originMicros + arrivals.getNextMicros() - RunClock.readMicros();
+            : startMicros + arrivals.getNextMicros() - RunClock.readMicros();
     backlogMicros = -delayMicros;
     boolean behindSchedule = backlogMicros > TICK_MICROS_MIN;
     getLoop()
@@ -145,7 +146,7 @@ final class LoadWorker {
   }
 
   private void sendRequest(long elapsedMicros) {
-    long intendedMicros = originMicros + elapsedMicros;
+    long intendedMicros = startMicros + elapsedMicros;
     AppServer server = activeServers.get(random.nextInt(activeServers.size()));
     boolean newShape = versions.isNewVersion(server.getIndex(), clients.count(), tickMicros);
     if (random.nextDouble() * profile.getRequestsPerSecond() < profile.writesPerSecond()) {

@@ -11,7 +11,9 @@ import io.twoshape.core.row.Row;
 import io.twoshape.rpc.message.Result;
 import io.twoshape.testkit.measure.LatencySeries;
 import io.twoshape.testkit.measure.LoadMeasurements;
+import io.twoshape.testkit.measure.RequestFailures;
 import io.twoshape.testkit.measure.RunClock;
+import io.twoshape.testkit.measure.SlowestRequests;
 import io.twoshape.testkit.scenario.Scenario;
 import java.util.concurrent.TimeUnit;
 
@@ -47,16 +49,23 @@ final class RequestRecorder {
 
   void recordRead(Request request, String key, Outcome outcome) {
     long completedMicros = RunClock.readMicros();
-    recordLatency(measurements.reads(), request, completedMicros, outcome);
+    recordLatency(
+        measurements.reads(), measurements.slowestReads(), request, completedMicros, outcome);
     if (outcome.result() instanceof Result.Found found) {
       recordRow(request, completedMicros, key, found.version(), found.columns());
       return;
     }
-    ErrorCode code = ((Result.Refused) outcome.result()).code();
+    Result.Refused refusal = (Result.Refused) outcome.result();
+    ErrorCode code = refusal.code();
     measurements.readRefusals().merge(code, 1L, Long::sum);
     if (code == ErrorCode.NOT_FOUND) {
       recordRow(request, completedMicros, key, Mutation.ABSENT, Row.EMPTY);
-    } else if (code == ErrorCode.SHAPE_RETIRED) {
+      return;
+    }
+    measurements
+        .failures()
+        .merge(code, new RequestFailures(0, 1, refusal.message()), RequestFailures::add);
+    if (code == ErrorCode.SHAPE_RETIRED) {
       history.record(
           new Event.RefusedRead(
               request.clientIndex,
@@ -91,13 +100,16 @@ final class RequestRecorder {
           .merge(code == null ? LoadMeasurements.APPLIED : code.name(), 1L, Long::sum);
       return;
     }
-    recordLatency(measurements.writes(), request, completedMicros, outcome);
-    measurements
-        .pauses()
-        .recordWrite(
-            request.intendedMicros - originMicros, completedMicros - request.intendedMicros);
-    if (code != null) {
-      measurements.writeRefusals().merge(code, 1L, Long::sum);
+    recordLatency(
+        measurements.writes(), measurements.slowestWrites(), request, completedMicros, outcome);
+    if (outcome.result() instanceof Result.Refused refusal) {
+      measurements.writeRefusals().merge(refusal.code(), 1L, Long::sum);
+      if (WriteOutcomes.isFailure(mutation, refusal)) {
+        measurements
+            .failures()
+            .merge(
+                refusal.code(), new RequestFailures(1, 0, refusal.message()), RequestFailures::add);
+      }
     }
   }
 
@@ -115,12 +127,17 @@ final class RequestRecorder {
             columns));
   }
 
-  /** Records the latency, less one link round trip if the primary is at the other site. */
+  /** Records the latency: in {@code series}, less one link round trip if the primary is remote. */
   private void recordLatency(
-      LatencySeries series, Request request, long completedMicros, Outcome outcome) {
+      LatencySeries series,
+      SlowestRequests slowest,
+      Request request,
+      long completedMicros,
+      Outcome outcome) {
     boolean local = outcome.epoch().primarySite() == clients.getSite(request.clientIndex);
-    series.recordLatency(
-        request.intendedMicros - originMicros,
-        completedMicros - request.intendedMicros - (local ? 0 : roundTripMicros));
+    long elapsedMicros = request.intendedMicros - originMicros;
+    long latencyMicros = completedMicros - request.intendedMicros;
+    series.recordLatency(elapsedMicros, latencyMicros - (local ? 0 : roundTripMicros));
+    slowest.recordLatency(elapsedMicros, latencyMicros);
   }
 }

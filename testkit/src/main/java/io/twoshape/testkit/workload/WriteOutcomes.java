@@ -2,12 +2,27 @@ package io.twoshape.testkit.workload;
 
 import io.twoshape.checker.history.Outcome;
 import io.twoshape.core.row.ErrorCode;
+import io.twoshape.core.row.Mutation;
 import io.twoshape.rpc.message.Result;
+import java.util.Set;
 
-/** Converts the answer to a write into what the history records. */
+/** Interprets the answer to a write. */
 public final class WriteOutcomes {
   private WriteOutcomes() {}
 
+  /** Returns false for the refusals that are correct answers to the workload's own writes. */
+  static boolean isFailure(Mutation mutation, Result.Refused refusal) {
+    return switch (refusal.code()) {
+      case NOT_FOUND, VERSION_MISMATCH -> false;
+      // The workload patches one field without knowing whether the row's address is unparsed.
+      case BAD_REQUEST ->
+          !(mutation.columns().toMap().keySet().equals(Set.of("unit"))
+              && refusal.message().contains("while address_unparsed has text"));
+      default -> true;
+    };
+  }
+
+  /** Converts {@code result} into what the history records. */
   public static Outcome convertResult(Result result) {
     return switch (result) {
       case Result.Written written ->

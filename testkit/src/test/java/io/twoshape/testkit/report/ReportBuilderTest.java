@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.twoshape.checker.format.PartitionRange;
 import io.twoshape.checker.report.CheckReport;
 import io.twoshape.checker.report.Promise;
@@ -14,6 +15,7 @@ import io.twoshape.core.row.ErrorCode;
 import io.twoshape.server.Json;
 import io.twoshape.testkit.measure.Interval;
 import io.twoshape.testkit.measure.LoadMeasurements;
+import io.twoshape.testkit.measure.RequestFailures;
 import io.twoshape.testkit.measure.RunLog;
 import io.twoshape.testkit.measure.RunLog.StepKind;
 import java.io.IOException;
@@ -22,11 +24,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * A 40 s run: baseline until 10 s, migration until 25 s, a switch at 24 s, and then a lag drill.
+ * A 40 s run: baseline until 10 s, migration until 25 s, cutovers at 22, 23 and 24 s, and then a
+ * lag drill.
  */
 class ReportBuilderTest {
   private static final CheckReport CLEAN =
@@ -49,6 +53,35 @@ class ReportBuilderTest {
     recordWrite(measurements, 24.05, 60);
 
     assertThat(buildReport("").worstWritePauseMs()).isEqualTo(300);
+  }
+
+  @Test
+  void reportsTheFirstAndMedianCutoverReadsAndControlWindows() {
+    Map.of(22.05, 90, 23.05, 70, 24.05, 40, 31.05, 20, 32.05, 35, 32.5, 99, 33.05, 25)
+        .forEach((seconds, latencyMillis) -> recordWrite(measurements, seconds, latencyMillis));
+    measurements.slowestReads().recordLatency(23_050_000, 120_000);
+    measurements.slowestReads().recordLatency(31_050_000, 500_000);
+
+    JsonNode report = Json.MAPPER.valueToTree(buildReport(""));
+    assertThat(
+            List.of(
+                "first_pause_ms",
+                "median_pause_ms",
+                "worst_read_pause_ms",
+                "control_median_ms",
+                "control_worst_ms"))
+        .map(field -> report.required(field).asInt())
+        .containsExactly(90, 70, 120, 25, 35);
+  }
+
+  @Test
+  void failedRequestFailsTheRunUnlessItsCodeIsExpected() {
+    measurements.failures().put(ErrorCode.UNAVAILABLE, new RequestFailures(1, 2, "timeout"));
+    assertThat(buildReport("").passed()).isTrue();
+
+    measurements.failures().put(ErrorCode.BAD_REQUEST, new RequestFailures(4, 0, "no such column"));
+    assertThat(new ReportSummary(buildReport("")).formatText())
+        .contains("FAILED", "4 requests failed unexpectedly", "no such column");
   }
 
   @Test
@@ -75,9 +108,7 @@ class ReportBuilderTest {
   @Test
   void timeoutsCountAsFailuresAndNotAsThroughput() {
     IntStream.range(0, 50).forEach(_ -> recordWrite(measurements, 1, 1));
-    measurements
-        .writeRefusals()
-        .putAll(Map.of(ErrorCode.OUTCOME_UNKNOWN, 10L, ErrorCode.VERSION_MISMATCH, 5L));
+    measurements.failures().put(ErrorCode.OUTCOME_UNKNOWN, new RequestFailures(10, 0, "timeout"));
 
     BenchReport report = buildReport("");
 
@@ -117,6 +148,7 @@ class ReportBuilderTest {
     recordWrite(measurements, 24, 70);
     LoadMeasurements follower = LoadMeasurements.createEmpty();
     recordWrite(follower, 24, 95);
+    recordWrite(follower, 24.2, 200);
     follower.stragglerOutcomes().put("SHAPE_RETIRED", 2L);
 
     BenchReport report =
@@ -127,7 +159,7 @@ class ReportBuilderTest {
             .buildReport(CLEAN, 0);
 
     assertThat(report.worstWritePauseMs()).isEqualTo(95);
-    assertThat(report.latency().overall().writes().count()).isEqualTo(2);
+    assertThat(report.latency().overall().writes().count()).isEqualTo(3);
     assertThat(report.scaleFailures().refusedStragglerCount()).isEqualTo(2);
   }
 
@@ -156,12 +188,13 @@ class ReportBuilderTest {
   private static void recordWrite(
       LoadMeasurements target, double intendedSeconds, long latencyMillis) {
     target.writes().recordLatency((long) (intendedSeconds * 1e6), latencyMillis * 1000);
-    target.pauses().recordWrite((long) (intendedSeconds * 1e6), latencyMillis * 1000);
+    target.slowestWrites().recordLatency((long) (intendedSeconds * 1e6), latencyMillis * 1000);
   }
 
   private static RunLog createLog(String failure) {
     return new RunLog(
-        new RunLog.Parameters("<script>", 1, 100, 2, 1, 6, 10, 40, 30, 2000),
+        new RunLog.Parameters(
+            "<script>", 1, 100, 2, 1, 6, 10, 40, 30, 2000, List.of(ErrorCode.UNAVAILABLE)),
         1,
         40,
         1,
@@ -169,7 +202,14 @@ class ReportBuilderTest {
             createStep(StepKind.BASELINE, 0, 10),
             createStep(StepKind.MIGRATION, 10, 25),
             createStep(StepKind.LAG_DRILL, 25, 40)),
-        List.of(new RunLog.SwitchRecord(Site.B, true, 1, new Interval(24, 24.1))),
+        Stream.of(22, 23, 24)
+            .map(
+                start ->
+                    new RunLog.SwitchRecord(
+                        Site.B, true, 5, 7, 0, new Interval(start, start + 0.1)))
+            .toList(),
+        Stream.of(31, 32, 33).map(start -> new Interval(start, start + 0.1)).toList(),
+        List.of(),
         List.of(),
         List.of(),
         List.of(

@@ -98,6 +98,7 @@ class ScenarioFileTest {
       {switch: 1}                                            | the phase here is baseline
       {rollback: expand}                                     | cannot roll back from baseline to expand
       {await: purge}                                         | purge starts in phase contract
+      {control_windows: 21}                                  | needs phase site-cutover
       {wake_stragglers: 1s}                                  | must alternate
       {wait: 1s, faults: [{kind: kill}]}                     | missing key 'target'
       {wait: 1s, faults: [{kind: slow-link}]}                | slow-link needs

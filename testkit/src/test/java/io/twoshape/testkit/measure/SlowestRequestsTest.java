@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
-class WritePausesTest {
+class SlowestRequestsTest {
   private record Write(long intendedMicros, long latencyMicros) {}
 
   @Property(tries = 200, seed = "1")
@@ -19,19 +19,21 @@ class WritePausesTest {
         Stream.generate(() -> new Write(random.nextLong(5_000_000), random.nextLong(300_000)))
             .limit(60)
             .toList();
-    WritePauses pauses = new WritePauses();
-    WritePauses otherLoop = new WritePauses();
+    SlowestRequests pauses = new SlowestRequests();
+    SlowestRequests otherLoop = new SlowestRequests();
     writes.forEach(
         write ->
             (random.nextBoolean() ? pauses : otherLoop)
-                .recordWrite(write.intendedMicros(), write.latencyMicros()));
+                .recordLatency(write.intendedMicros(), write.latencyMicros()));
     pauses.addAll(otherLoop);
     Interval interval = new Interval(2, 2 + random.nextDouble());
 
     assertThat(pauses.findWorstMillis(interval))
         .isBetween(
             computeWorstMillis(writes, interval),
-            computeWorstMillis(writes, interval.widen(0.011)));
+            computeWorstMillis(
+                writes,
+                new Interval(interval.startSeconds() - 0.011, interval.endSeconds() + 0.011)));
   }
 
   private static double computeWorstMillis(List<Write> writes, Interval interval) {

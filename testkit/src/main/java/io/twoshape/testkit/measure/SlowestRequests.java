@@ -5,32 +5,32 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Arrays;
 
 /**
- * The slowest write of each 10 ms slot of intended send time. That is enough to find the slowest
- * write that overlaps any interval, afterwards. It is not thread-safe.
+ * The slowest request of each 10 ms slot of intended send time. That is enough to find the slowest
+ * request that overlaps any interval, afterwards. It is not thread-safe.
  */
-public final class WritePauses {
+public final class SlowestRequests {
   private static final int SLOT_MICROS = 10_000;
 
   private int[] worstMicrosBySlot;
 
-  public WritePauses() {
+  public SlowestRequests() {
     this(new int[0]);
   }
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
-  WritePauses(int[] worstMicrosBySlot) {
+  SlowestRequests(int[] worstMicrosBySlot) {
     this.worstMicrosBySlot = worstMicrosBySlot;
   }
 
-  /** Records a write that was due {@code intendedMicros} after the start of the load. */
-  public void recordWrite(long intendedMicros, long latencyMicros) {
+  /** Records a request that was due {@code intendedMicros} after the start of the load. */
+  public void recordLatency(long intendedMicros, long latencyMicros) {
     updateSlot(
         (int) (intendedMicros / SLOT_MICROS), Math.clamp(latencyMicros, 0, Integer.MAX_VALUE));
   }
 
   /**
-   * Returns the latency of the slowest write that overlaps {@code interval}. It may count a write
-   * that misses the interval by under one slot, and never omits one that overlaps it.
+   * Returns the latency of the slowest request that overlaps {@code interval}. It may count a
+   * request that misses the interval by under one slot, and never omits one that overlaps it.
    */
   public double findWorstMillis(Interval interval) {
     int worstMicros = 0;
@@ -45,7 +45,7 @@ public final class WritePauses {
     return worstMicros / 1e3;
   }
 
-  void addAll(WritePauses other) {
+  void addAll(SlowestRequests other) {
     for (int slot = 0; slot < other.worstMicrosBySlot.length; slot++) {
       if (other.worstMicrosBySlot[slot] > 0) {
         updateSlot(slot, other.worstMicrosBySlot[slot]);
