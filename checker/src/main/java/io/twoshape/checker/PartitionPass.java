@@ -31,6 +31,7 @@ final class PartitionPass {
   private final Timeline timeline;
   private final Findings findings;
   private final long pauseLimitMicros;
+  private final long clockErrorMicros;
   private final FenceChecker fenceChecker;
   private final RowChecker rowChecker;
   private final Evidence evidence = new Evidence();
@@ -40,6 +41,7 @@ final class PartitionPass {
     this.timeline = timeline;
     this.findings = findings;
     pauseLimitMicros = TimeUnit.MICROSECONDS.convert(options.pauseLimit());
+    clockErrorMicros = history.computeClockErrorMicrosMax();
     fenceChecker = new FenceChecker(timeline, findings);
     rowChecker = new RowChecker(timeline, findings, options.searchStateCountMax());
   }
@@ -167,8 +169,13 @@ final class PartitionPass {
   private void checkPause(String key, Entry.Write write) {
     long intendedMicros =
         Math.min(write.sentMicros(), write.completedMicros() - write.pauseMicros());
+    // A write that timed out can be resolved long after its pause has ended.
+    long pauseEndMicros =
+        Math.min(
+            write.completedMicros(),
+            write.sentMicros() + write.pauseMicros() + 2 * clockErrorMicros);
     if (write.pauseMicros() == Entry.Write.FROZEN
-        || !timeline.getSwitches().overlapsInterval(intendedMicros, write.completedMicros())) {
+        || !timeline.getSwitches().overlapsInterval(intendedMicros, pauseEndMicros)) {
       return;
     }
     // A probe goes to one node and is never retried, so its timeout says nothing about the pause.

@@ -11,6 +11,7 @@ import io.twoshape.checker.report.Promise;
 import io.twoshape.checker.report.Verdict;
 import io.twoshape.checker.report.Violation.Kind;
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
@@ -249,6 +250,30 @@ class PlantedViolationTest {
     addWriteAcrossSwitch(2_000_001, false);
     script.assertViolation(Promise.P5, Kind.LONG_PAUSE);
     assertThat(script.checkHistory().getCount(Counter.WORST_PAUSE_MICROS)).isEqualTo(2_000_001);
+  }
+
+  @Test
+  void judgesThePauseOfAResolvedWriteOnlyUntilItsTimeout() {
+    script.addEvent(
+        new Event.Write(
+            1,
+            100,
+            100,
+            9_000_000,
+            "people",
+            "v1",
+            createPatch("score", 1),
+            script.createAcknowledgement(5),
+            false,
+            null,
+            3_000_000));
+    EpochSummary epoch = new EpochSummary(3, Phase.DUAL_SHAPE, Site.A, false);
+    script.addEvent(
+        new Event.Step(Event.Step.Kind.OTHER, 5_000_000, 6_000_000, true, epoch, epoch));
+    script.assertPassed();
+    script.addEvent(
+        new Event.Step(Event.Step.Kind.OTHER, 2_000_000, 4_000_000, true, epoch, epoch));
+    script.assertViolation(Promise.P5, Kind.LONG_PAUSE);
   }
 
   @Test

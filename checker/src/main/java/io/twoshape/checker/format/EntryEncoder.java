@@ -89,9 +89,7 @@ final class EntryEncoder {
     byte[] columns = shape.encodeColumns(malformed ? Row.EMPTY : mutation.columns());
     encodePrefix(WRITE, shape, mutation.key());
     encodeCall(write.client(), write.sentMicros(), write.completedMicros());
-    output.writeVarLong(
-        (write.frozen() ? Entry.Write.FROZEN : write.completedMicros() - write.intendedMicros())
-            + 1);
+    output.writeVarLong((write.frozen() ? Entry.Write.FROZEN : write.pauseMicros()) + 1);
     KIND_CODEC.write(output, mutation.kind());
     output.writeVarLong(mutation.expectedVersion() + 1);
     output.writeBytes(columns);

@@ -47,6 +47,8 @@ public sealed interface Event {
    * @param sentMicros a time at or before its first attempt
    * @param frozen whether the client itself was suspended, which exempts it from the pause limit
    * @param probe the target of a single direct attempt, or null for a routed write
+   * @param pauseMicros how long the client waited from {@code intendedMicros}. That ends before
+   *     {@code completedMicros} if it timed out and learned the outcome later.
    */
   record Write(
       int client,
@@ -58,8 +60,35 @@ public sealed interface Event {
       Mutation mutation,
       Outcome outcome,
       boolean frozen,
-      @Nullable Probe probe)
+      @Nullable Probe probe,
+      long pauseMicros)
       implements Event {
+    /** A write whose client waited until {@code completedMicros}. */
+    public Write(
+        int client,
+        long intendedMicros,
+        long sentMicros,
+        long completedMicros,
+        String table,
+        String shape,
+        Mutation mutation,
+        Outcome outcome,
+        boolean frozen,
+        @Nullable Probe probe) {
+      this(
+          client,
+          intendedMicros,
+          sentMicros,
+          completedMicros,
+          table,
+          shape,
+          mutation,
+          outcome,
+          frozen,
+          probe,
+          completedMicros - intendedMicros);
+    }
+
     /** A routed write that was sent on schedule. */
     public Write(
         int client,

@@ -126,6 +126,37 @@ class BenchIT {
   }
 
   @Test
+  void timeoutsFailTheRunAndTheirWritesAreResolved() throws IOException {
+    // No client at site B can get an answer in time.
+    Path scenario =
+        Files.writeString(
+            directory.resolve("scenario.yaml"),
+            """
+            name: test
+            rows: {count: 200}
+            clients: {count: 4, site_b_share: 1, timeout: 500ms}
+            load: {writes_per_second: 100, reads_per_second: 10}
+            steps:
+            - wait: 3s
+            - {wait: 3s, faults: [{kind: slow-link, round_trip: 700ms, duration: 3s}]}
+            """);
+    Path reportFile = directory.resolve("report.json");
+    try (TestCluster cluster = TestCluster.start(directory.resolve("cluster"))) {
+      assertThat(cluster.runCommand(1, "bench " + scenario + " --report " + reportFile).output())
+          .contains("FAILED: 0 violations", "requests failed unexpectedly");
+    }
+
+    assertThat(
+            Json.MAPPER
+                .readTree(reportFile.toFile())
+                .required("unanswered_write_outcomes")
+                .fieldNames())
+        .toIterable()
+        .contains("APPLIED")
+        .doesNotContain("OUTCOME_UNKNOWN");
+  }
+
+  @Test
   void terminatedRunLeavesNoProcessAndNoWorkDirectory() throws Exception {
     Path scenario =
         writeScenario(

@@ -113,6 +113,12 @@ public final class RequestRouter {
         onOutcome);
   }
 
+  /** As {@link #resumeWrite}, but a write that has no answer yet is refused with CANCELLED. */
+  public CallHandle abortWrite(
+      AbandonedWrite write, CallOptions options, Consumer<Outcome> onOutcome) {
+    return resumeWrite(write.toAbort(), options, onOutcome);
+  }
+
   /**
    * Ends a call now, unless it has ended. Its outcome is OUTCOME_UNKNOWN for a write that was sent,
    * and CANCELLED otherwise.

@@ -13,6 +13,7 @@ import java.util.TreeMap;
  * @param failures the refusals that the workload does not cause by itself
  * @param stragglerOutcomes how the writes of frozen clients ended: an error code or {@link
  *     #APPLIED}
+ * @param unansweredWriteOutcomes likewise, what became of the writes that timed out
  */
 public record LoadMeasurements(
     LatencySeries reads,
@@ -23,7 +24,8 @@ public record LoadMeasurements(
     Map<ErrorCode, Long> readRefusals,
     Map<ErrorCode, Long> writeRefusals,
     Map<ErrorCode, RequestFailures> failures,
-    Map<String, Long> stragglerOutcomes) {
+    Map<String, Long> stragglerOutcomes,
+    Map<String, Long> unansweredWriteOutcomes) {
   public static final String APPLIED = "APPLIED";
 
   public static LoadMeasurements createEmpty() {
@@ -36,6 +38,7 @@ public record LoadMeasurements(
         new EnumMap<>(ErrorCode.class),
         new EnumMap<>(ErrorCode.class),
         new EnumMap<>(ErrorCode.class),
+        new TreeMap<>(),
         new TreeMap<>());
   }
 
@@ -48,6 +51,8 @@ public record LoadMeasurements(
     other.readRefusals.forEach((code, count) -> readRefusals.merge(code, count, Long::sum));
     other.writeRefusals.forEach((code, count) -> writeRefusals.merge(code, count, Long::sum));
     other.failures.forEach((code, counts) -> failures.merge(code, counts, RequestFailures::add));
+    other.unansweredWriteOutcomes.forEach(
+        (outcome, count) -> unansweredWriteOutcomes.merge(outcome, count, Long::sum));
     other.stragglerOutcomes.forEach(
         (outcome, count) -> stragglerOutcomes.merge(outcome, count, Long::sum));
   }

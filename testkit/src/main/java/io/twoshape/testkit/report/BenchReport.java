@@ -44,6 +44,7 @@ public record BenchReport(
     Map<ErrorCode, Long> writeRefusals,
     Map<ErrorCode, Long> readRefusals,
     Map<ErrorCode, RequestFailures> requestFailures,
+    Map<String, Long> unansweredWriteOutcomes,
     CheckReport check,
     List<StepReport> steps,
     List<SwitchReport> switches,

@@ -105,6 +105,7 @@ public final class ReportBuilder {
         measurements.writeRefusals(),
         measurements.readRefusals(),
         measurements.failures(),
+        measurements.unansweredWriteOutcomes(),
         check,
         run.steps().stream().map(this::describeStep).toList(),
         switches,

@@ -183,6 +183,10 @@ public final class ReportSummary {
   }
 
   private void addFailureFigures() {
+    if (!report.unansweredWriteOutcomes().isEmpty()) {
+      figures.put(
+          "Unanswered writes", "resolved afterwards as " + report.unansweredWriteOutcomes());
+    }
     if (!report.faults().isEmpty()) {
       figures.put(
           "Faults",

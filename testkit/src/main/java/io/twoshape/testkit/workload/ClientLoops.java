@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The few event loops that all clients of one generator process share. */
 public final class ClientLoops implements AutoCloseable {
-  private static final Duration TOOL_TIMEOUT = Duration.ofMinutes(1);
+  static final Duration TOOL_TIMEOUT = Duration.ofMinutes(1);
 
   private final ClientCredentials credentials;
   private final List<NodeInfo> seeds;

@@ -77,6 +77,7 @@ public final class LoadGenerator {
   /** Stops the load, waits for every request to end, and returns what the clients measured. */
   public LoadMeasurements stopLoad() {
     awaitWorkers(LoadWorker::stopLoad);
+    awaitWorkers(LoadWorker::resolveWrites);
     LoadMeasurements total = LoadMeasurements.createEmpty();
     workers.forEach(worker -> total.addAll(worker.getMeasurements()));
     return total;

@@ -34,6 +34,7 @@ final class LoadWorker {
   private final MutationGenerator mutations;
   private final ArrivalSchedule arrivals;
   private final RequestRecorder recorder;
+  private final WriteResolver resolver = new WriteResolver();
   private final List<AppServer> activeServers = new ArrayList<>();
   private final List<AppServer> stragglers = new ArrayList<>();
   private final List<AppServer> closingServers = new ArrayList<>();
@@ -62,7 +63,7 @@ final class LoadWorker {
     keyChooser = new KeyChooser(profile, workload.keys(), workload.shardCount(), random);
     mutations =
         new MutationGenerator(profile, workload.keys(), keyChooser, workload.rows(), random);
-    recorder = new RequestRecorder(workload, originMicros);
+    recorder = new RequestRecorder(workload, originMicros, resolver);
     arrivals = new ArrivalSchedule(random, this::computeRatePerSecond);
   }
 
@@ -95,6 +96,18 @@ final class LoadWorker {
                     && Stream.concat(activeServers.stream(), closingServers.stream())
                         .allMatch(AppServer::isIdle),
             onDrained);
+  }
+
+  /** Runs {@code onResolved} when every write that timed out is in the history. */
+  void resolveWrites(Runnable onResolved) {
+    if (resolver.isIdle()) {
+      onResolved.run();
+      return;
+    }
+    ClusterClient client =
+        loops.connectClient(loopIndex, "bench-resolver", null, ClientLoops.TOOL_TIMEOUT);
+    resolver.resolveWrites(client.getRouter());
+    waiter = new Waiter(resolver::isIdle, onResolved);
   }
 
   void applyAction(Action.ClientAction action, Runnable onApplied) {

@@ -15,6 +15,7 @@ import io.twoshape.testkit.measure.RequestFailures;
 import io.twoshape.testkit.measure.RunClock;
 import io.twoshape.testkit.measure.SlowestRequests;
 import io.twoshape.testkit.scenario.Scenario;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** Times every request of one event loop's app servers, and records it in the history. */
@@ -25,10 +26,12 @@ final class RequestRecorder {
   private final HistoryRecorder history;
   private final Scenario.Clients clients;
   private final LoadMeasurements measurements = LoadMeasurements.createEmpty();
+  private final WriteResolver resolver;
   private final long originMicros;
   private final long roundTripMicros;
 
-  RequestRecorder(Workload workload, long originMicros) {
+  RequestRecorder(Workload workload, long originMicros, WriteResolver resolver) {
+    this.resolver = resolver;
     this.originMicros = originMicros;
     history = workload.history();
     clients = workload.scenario().clients();
@@ -81,23 +84,23 @@ final class RequestRecorder {
   /** Records a write. One that a {@code frozen} app server held counts toward no latency. */
   void recordWrite(Request request, Mutation mutation, boolean frozen, Outcome outcome) {
     long completedMicros = RunClock.readMicros();
-    history.record(
-        new Event.Write(
-            request.clientIndex,
-            request.intendedMicros,
-            request.sentMicros,
-            completedMicros,
-            TABLE,
-            request.shape,
-            mutation,
-            WriteOutcomes.convertResult(outcome.result()),
-            frozen,
-            null));
-    ErrorCode code = outcome.result() instanceof Result.Refused refused ? refused.code() : null;
+    long pauseMicros = completedMicros - request.intendedMicros;
+    if (outcome.abandonedWrite() == null) {
+      history.record(
+          createWriteEvent(
+              request, mutation, frozen, outcome.result(), completedMicros, pauseMicros));
+    } else {
+      resolver.addWrite(
+          outcome.abandonedWrite(),
+          result -> {
+            history.record(
+                createWriteEvent(
+                    request, mutation, frozen, result, RunClock.readMicros(), pauseMicros));
+            countOutcome(measurements.unansweredWriteOutcomes(), result);
+          });
+    }
     if (frozen) {
-      measurements
-          .stragglerOutcomes()
-          .merge(code == null ? LoadMeasurements.APPLIED : code.name(), 1L, Long::sum);
+      countOutcome(measurements.stragglerOutcomes(), outcome.result());
       return;
     }
     recordLatency(
@@ -111,6 +114,34 @@ final class RequestRecorder {
                 refusal.code(), new RequestFailures(1, 0, refusal.message()), RequestFailures::add);
       }
     }
+  }
+
+  private static Event.Write createWriteEvent(
+      Request request,
+      Mutation mutation,
+      boolean frozen,
+      Result result,
+      long completedMicros,
+      long pauseMicros) {
+    return new Event.Write(
+        request.clientIndex,
+        request.intendedMicros,
+        request.sentMicros,
+        completedMicros,
+        TABLE,
+        request.shape,
+        mutation,
+        WriteOutcomes.convertResult(result),
+        frozen,
+        null,
+        pauseMicros);
+  }
+
+  private static void countOutcome(Map<String, Long> counts, Result result) {
+    counts.merge(
+        result instanceof Result.Refused refused ? refused.code().name() : LoadMeasurements.APPLIED,
+        1L,
+        Long::sum);
   }
 
   private void recordRow(
