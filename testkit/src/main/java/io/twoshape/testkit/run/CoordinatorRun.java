@@ -1,9 +1,9 @@
 package io.twoshape.testkit.run;
 
-import io.twoshape.server.operator.OperatorClient;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.server.ClusterException;
+import io.twoshape.server.operator.OperatorClient;
 import io.twoshape.testkit.measure.LoadMeasurements;
 import io.twoshape.testkit.measure.RunClock;
 import io.twoshape.testkit.measure.RunListener;
