@@ -47,6 +47,20 @@ A start also syncs `state/` now. The simulator had hidden that omission by keepi
 A failed read is repeated sector by sector, and the file then appears to end at the first sector that fails again. The existing handling of short files does the rest.
 Only reads count: a failed `open`, such as at the descriptor limit, still stops the node and discards nothing. A damaged segment is truncated and a damaged run file is deleted, so that recycling does not keep the sector.
 
+## Which replicas a verification covers
+
+The restored copy also passed every gate at a standby, because the verdict outlived the disk that it described.
+
+| Option | Verdict |
+| --- | --- |
+| Rely on the checkpoint ids | They do not cover files of 0.1.0, or a backfill that the replica repeats. |
+| Drop the verdict at any restart | One restart would verify the whole cluster again. |
+| Store each verified process's id in the result, and poll | Constant traffic for the days of a migration |
+| **Each replica remembers, in memory only, that its digest was compared** | Chosen. The others send a notice twice a second, and only their shards verify again. |
+
+A node that restarts more often than a shard verifies keeps the gate closed until it is stopped. A replica that answered without a digest counts as unverified at once:
+its own notice would leave the gate open for half a second.
+
 ## Can the simulator find them?
 
 | Guard removed | First failing seed |

@@ -49,7 +49,7 @@ final class Gates {
       gates.add(work.createBackfillGate());
     }
     if (requiresVerification(step)) {
-      gates.add(work.createVerificationGate());
+      gates.add(work.createVerificationGate(command instanceof Command.Rollback));
     }
     if (step.to().sealed()) {
       gates.addAll(

@@ -124,6 +124,14 @@ final class WorkScheduler {
     }
     boolean idle = work.rewriteId() == 0 && work.verificationId() == 0;
     if (idle
+        && listUnverifiedShards().stream()
+            .anyMatch(status -> status.work().verification().done())) {
+      return List.of(
+          work.startVerification(),
+          context.createAutomaticEvent(
+              "verifying all shards, because one has failed a repeated verification"));
+    }
+    if (idle
         || (work.rewriteId() != 0 && !rewritten.isReached())
         || (work.verificationId() != 0 && !verified.isReached())) {
       return List.of();
@@ -191,11 +199,26 @@ final class WorkScheduler {
             rewritten.describeProgress("are backfilled") + describePause());
   }
 
-  Gate createVerificationGate() {
+  /** A {@code rollback} may be urgent, so it waits for no repeated verification. */
+  Gate createVerificationGate(boolean rollback) {
     WorkState work = state.getWork();
     WorkState.Verdict verdict = work.verdict();
     if (work.verificationId() != 0 || verdict == null) {
       return new Gate("verification", false, describeVerification());
+    }
+    List<ShardStatus> unverified = rollback ? List.of() : listUnverifiedShards();
+    if (!unverified.isEmpty()) {
+      ShardStatus first = unverified.getFirst();
+      String throttleReason = first.work().throttleReason();
+      return new Gate(
+          "verification",
+          false,
+          unverified.size()
+              + " of "
+              + context.getShardCount()
+              + " shards are being verified again, for a replica that was restarted, rebuilt or skipped; waiting for shard "
+              + first.shard()
+              + (throttleReason.isEmpty() ? "" : ": " + throttleReason));
     }
     return new Gate("verification", verdict.isClean(), verdict.formatResult());
   }
@@ -209,6 +232,18 @@ final class WorkScheduler {
         ? replicated.describeProgress("are purged at the standby site")
             + "; detach it if it is switched off"
         : rewritten.describeProgress("are purged") + describePause();
+  }
+
+  /** Returns the shards that no longer report the result on which a clean verdict is based. */
+  private List<ShardStatus> listUnverifiedShards() {
+    WorkState.Verdict verdict = state.getWork().verdict();
+    if (verdict == null || !verdict.isClean() || !Transitions.isMigrating(state.getEpoch())) {
+      return List.of();
+    }
+    return context.listStatuses(state.getEpoch().primarySite()).stream()
+        .filter(status -> status.work().verification().id() >= verdict.id())
+        .filter(status -> !status.work().verification().isClean())
+        .toList();
   }
 
   private boolean isPurgeStopped() {

@@ -2,11 +2,18 @@ package io.twoshape.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.runtime.Disk;
+import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.orchestrator.api.Command;
 import io.twoshape.simulator.cluster.SimNode;
+import io.twoshape.simulator.workload.Submission;
+import io.twoshape.store.state.Change;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Restarts on disks that may differ from what the previous process left. */
 class DiskFaultScheduleTest extends ScriptedCluster {
@@ -30,6 +37,53 @@ class DiskFaultScheduleTest extends ScriptedCluster {
     cluster.getNodes().forEach(SimNode::losePower);
 
     assertThat(listCheckpointsByNode()).isEqualTo(expectedNames);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void replicaThatRestartsWithOtherRowsClosesTheVerificationGate(Site site) {
+    advanceTo(Phase.READ_FLIP);
+    String key = findKey(0);
+    writeRow(createPut(key, "address", "2 Elm St, Portland, OR 97201"));
+    SimNode node = getStoreNodes(site).getLast();
+    Runnable releaseDigests = holdPool(site.getOther(), EventLoop.Pool.BACKGROUND);
+    restartAndRecover(node);
+    byte[] record = getTable(node).get(key);
+    getTable(node).write(key, null);
+    node.findReplica(0).group().requestCheckpoint();
+    runMillis(100);
+    restartAndRecover(node);
+    Submission cutover = submitAdvance(Phase.SITE_CUTOVER);
+
+    harness.changes.allowMismatches();
+    releaseDigests.run();
+    waitUntil(cutover::isFinished);
+
+    assertThat(cutover.toString()).contains("the rows on nodes [" + node.getId() + "] differ");
+    assertThat(getEpoch().primarySite()).isEqualTo(Site.A);
+    getTable(node).write(key, record);
+    harness.runCommand(new Command.Verify());
+  }
+
+  @Test
+  void rollbackDoesNotWaitForARepeatedVerification() {
+    advanceTo(Phase.SITE_CUTOVER);
+    Runnable releaseDigests = holdPool(Site.B, EventLoop.Pool.BACKGROUND);
+    restartAndRecover(getStoreNodes(Site.A).getLast());
+
+    rollBackTo(Phase.READ_FLIP);
+
+    assertThat(getEpoch().primarySite()).isEqualTo(Site.A);
+    assertThat(listChanges(0, Change.FinishVerification.class)).hasSize(1);
+    releaseDigests.run();
+    runMillis(10_000);
+    assertThat(listChanges(0, Change.FinishVerification.class)).hasSize(2);
+  }
+
+  private void restartAndRecover(SimNode node) {
+    node.getProcess().crash();
+    cluster.restartNode(node);
+    runMillis(3000);
   }
 
   private List<List<String>> listCheckpointsByNode() {

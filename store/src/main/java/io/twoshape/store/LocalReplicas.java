@@ -182,6 +182,8 @@ final class LocalReplicas {
     ShardLeader leader = findLeader(message.shard());
     if (replica != null && message instanceof MaintenanceMessage.Poll poll) {
       replica.getWorker().onPoll(senderId, poll);
+    } else if (replica != null && message instanceof MaintenanceMessage.Unverified notice) {
+      replica.getWorker().getCoverage().onNotice(senderId, notice);
     } else if (leader != null && message instanceof MaintenanceMessage.Progress progress) {
       leader.getWork().onProgress(senderId, progress);
     }

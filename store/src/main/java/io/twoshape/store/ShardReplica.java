@@ -139,6 +139,7 @@ public final class ShardReplica implements StateMachine {
   }
 
   void tick() {
+    worker.getCoverage().sendNoticeIfDue();
     if (leader != null) {
       leader.tick();
     }

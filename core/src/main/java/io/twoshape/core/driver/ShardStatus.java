@@ -92,6 +92,10 @@ public record ShardStatus(
       @Since(2) boolean standbySkipped) {
     public static final Verification NONE = createRunning(0, 0);
 
+    public boolean isClean() {
+      return done && mismatch.isEmpty() && untranslatable.count() == 0;
+    }
+
     public static Verification createRunning(long id, long checkedCount) {
       return new Verification(id, false, checkedCount, 0, "", FailedRows.NONE, List.of(), false);
     }

@@ -41,4 +41,8 @@ public sealed interface MaintenanceMessage {
       boolean rewritten,
       @Nullable Digest digest)
       implements MaintenanceMessage {}
+
+  /** The last verification up to {@code position} does not cover the sender's current files. */
+  @Tag(3)
+  record Unverified(int shard, long position) implements MaintenanceMessage {}
 }

@@ -44,6 +44,7 @@ public final class ReplicaWorker {
 
   private final ShardContext shard;
   private final NodeContext node;
+  private final VerificationCoverage coverage;
   private int coordinatorId = NodeInfo.NO_NODE;
   private long pollSentNanos;
   private long restoreId;
@@ -59,6 +60,7 @@ public final class ReplicaWorker {
   public ReplicaWorker(ShardContext shard) {
     this.shard = shard;
     this.node = shard.node();
+    this.coverage = new VerificationCoverage(shard);
     this.permitEndNanos = node.loop().nanoTime();
     this.restoreId = node.loop().getRandom().nextLong();
   }
@@ -66,6 +68,7 @@ public final class ReplicaWorker {
   /** Reacts to a snapshot or a site copy that has replaced the rows. */
   public void onRestored() {
     restoreId++;
+    coverage.onRestored();
     dropDigest();
   }
 
@@ -79,7 +82,11 @@ public final class ReplicaWorker {
         digestScan = new DigestScan(shard.state(), node.loop(), coordinating);
         digestNeededNanos = node.loop().nanoTime();
       }
-      case Change.FinishVerification _, Change.InstallEpoch _ -> dropDigest();
+      case Change.FinishVerification finish -> {
+        coverage.onResultApplied(finish.result(), getDigest());
+        dropDigest();
+      }
+      case Change.InstallEpoch _ -> dropDigest();
       case Change.Write _,
           Change.ExpireSessions _,
           Change.RecreateStandby _,
@@ -98,6 +105,10 @@ public final class ReplicaWorker {
     digestNeededNanos = node.loop().nanoTime();
     permitEndNanos = node.loop().nanoTime() + (poll.permit() ? PERMIT_DURATION.toNanos() : 0);
     sendProgress();
+  }
+
+  public VerificationCoverage getCoverage() {
+    return coverage;
   }
 
   /** Releases the views of an unfinished verification. */

@@ -1,7 +1,6 @@
 package io.twoshape.store.maintenance;
 
 import io.twoshape.core.driver.ShardStatus;
-import io.twoshape.core.driver.WorkOrder;
 import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
 import io.twoshape.store.state.Change;
@@ -22,21 +21,32 @@ final class VerificationRound {
   private final ShardContext shard;
   private final LeaderLog log;
   private final ReplicaPoller poller;
-  private final WorkOrder order;
+  private final VerificationCoverage coverage;
+  private final long epoch;
+  private final long id;
   private final Map<Integer, Long> suspectRestoreIds = new TreeMap<>();
   private long position;
   private boolean concluded;
+  private boolean committed;
 
-  VerificationRound(ShardContext shard, LeaderLog log, ReplicaPoller poller, WorkOrder order) {
+  VerificationRound(
+      ShardContext shard,
+      LeaderLog log,
+      ReplicaPoller poller,
+      VerificationCoverage coverage,
+      long epoch,
+      long id) {
+    this.coverage = coverage;
     this.shard = shard;
     this.log = log;
     this.poller = poller;
-    this.order = order;
+    this.epoch = epoch;
+    this.id = id;
     appendMark();
   }
 
-  boolean serves(WorkOrder current) {
-    return order.epoch() == current.epoch() && order.verificationId() == current.verificationId();
+  boolean isRunning(long expectedEpoch, long expectedId) {
+    return epoch == expectedEpoch && id == expectedId && !committed;
   }
 
   /** Logs the result once every answering replica has its digest. {@code own} is the leader's. */
@@ -52,6 +62,7 @@ final class VerificationRound {
             ? List.of(poller.getLocalReplicas(), shard.getRemoteReplicas())
             : List.of(poller.getLocalReplicas());
     Map<Integer, Long> differingRestoreIds = new TreeMap<>();
+    Set<Integer> answeringNodeIds = new TreeSet<>();
     Set<Integer> skippedNodeIds = new TreeSet<>(shard.group().getStatus().membership().learners());
     for (List<Integer> nodeIds : sites) {
       Map<Integer, MaintenanceMessage.Progress> answers =
@@ -59,6 +70,7 @@ final class VerificationRound {
       if (answers == null) {
         return;
       }
+      answeringNodeIds.addAll(answers.keySet());
       answers.values().removeIf(progress -> findDigest(progress) == null);
       if (2 * answers.size() <= nodeIds.size()) {
         appendMark();
@@ -102,7 +114,7 @@ final class VerificationRound {
     log.append(
         new Change.FinishVerification(
             new ShardStatus.Verification(
-                order.verificationId(),
+                id,
                 true,
                 own.rowCount(),
                 own.unparsedCount(),
@@ -111,7 +123,14 @@ final class VerificationRound {
                 List.copyOf(skippedNodeIds),
                 sites.size() == 1),
             own.lossyCount()),
-        shard.node().control()::reportNow);
+        () -> {
+          committed = true;
+          // No gate may open before that replica's own notice arrives.
+          if (skippedNodeIds.stream().anyMatch(answeringNodeIds::contains)) {
+            coverage.recordUnverifiedReplica();
+          }
+          shard.node().control().reportNow();
+        });
   }
 
   private static String describeInconsistentRows(Digest digest) {

@@ -53,8 +53,7 @@ public final class WorkCoordinator {
     boolean rewriting =
         order.rewriteId() != 0
             && !(state.getRewrite().id() == order.rewriteId() && state.getRewrite().done());
-    boolean verifying =
-        order.verificationId() != 0 && state.getVerification().id() != order.verificationId();
+    boolean verifying = findDueVerificationId(order) != 0;
     if (!log.isWritable()
         || order.epoch() != log.getEpoch().number()
         || !(rewriting || verifying)) {
@@ -80,16 +79,14 @@ public final class WorkCoordinator {
 
   public ShardStatus.Work getStatus() {
     Collection<TableStorage> tables = state.getStorage().getTables();
-    Digest digest = worker.getDigest();
+
     WorkOrder order = shard.node().control().getWorkOrder();
     return new ShardStatus.Work(
         state.getRowCount(),
         state.getRowCount(order.tableId()),
         tables.stream().mapToLong(TableStorage::estimateBytes).sum(),
         state.getRewrite().done() ? state.getRewrite() : describeRewrite(false),
-        verification == null || digest == null
-            ? state.getVerification()
-            : ShardStatus.Verification.createRunning(order.verificationId(), digest.rowCount()),
+        describeVerification(order),
         state.getLoss(),
         throttleReason);
   }
@@ -127,12 +124,31 @@ public final class WorkCoordinator {
   }
 
   private void advanceVerification(WorkOrder order, Replication.State streamState) {
-    if (verification != null && verification.serves(order)) {
+    long id = findDueVerificationId(order);
+    if (verification != null && verification.isRunning(order.epoch(), id)) {
       verification.concludeIfComplete(worker.getDigest());
     } else if (throttleReason.isEmpty()
         && (streamState == Replication.State.OFF || streamState == Replication.State.STREAMING)) {
-      verification = new VerificationRound(shard, log, poller, order);
+      verification =
+          new VerificationRound(shard, log, poller, worker.getCoverage(), order.epoch(), id);
     }
+  }
+
+  /** Returns 0 if none is due. An unverified replica repeats the last one, on this shard only. */
+  private long findDueVerificationId(WorkOrder order) {
+    long lastId = state.getVerification().id();
+    if (order.verificationId() != 0 && order.verificationId() != lastId) {
+      return order.verificationId();
+    }
+    return worker.getCoverage().hasUnverifiedReplica() ? lastId : 0;
+  }
+
+  private ShardStatus.Verification describeVerification(WorkOrder order) {
+    long id = findDueVerificationId(order);
+    Digest digest = verification == null ? null : worker.getDigest();
+    return id != 0 && (digest != null || worker.getCoverage().hasUnverifiedReplica())
+        ? ShardStatus.Verification.createRunning(id, digest == null ? 0 : digest.rowCount())
+        : state.getVerification();
   }
 
   private boolean isRewritten(List<Integer> nodeIds) {

@@ -1,0 +1,91 @@
+package io.twoshape.store.maintenance;
+
+import io.twoshape.core.driver.ShardStatus;
+import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.epoch.Transitions;
+import io.twoshape.store.shard.NodeContext;
+import io.twoshape.store.shard.ShardContext;
+import java.time.Duration;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks whether the shard's last verification covers its running replicas. A replica is covered
+ * only while the process whose digest was compared keeps its files, because a disk may be replaced
+ * between two starts. Any other replica tells the primary site, whose leader verifies the shard
+ * again.
+ */
+public final class VerificationCoverage {
+  private static final Duration NOTICE_INTERVAL = Duration.ofMillis(500);
+
+  /** A replica that has stopped needs no verification until it returns. */
+  private static final Duration NOTICE_TIMEOUT = Duration.ofSeconds(3);
+
+  private final ShardContext shard;
+  private final NodeContext node;
+  private boolean locallyVerified;
+  private long resultPosition;
+  private long noticeSentNanos;
+  private OptionalLong noticeReceivedNanos = OptionalLong.empty();
+
+  VerificationCoverage(ShardContext shard) {
+    this.shard = shard;
+    node = shard.node();
+    noticeSentNanos = node.loop().nanoTime() - NOTICE_INTERVAL.toNanos();
+  }
+
+  public void sendNoticeIfDue() {
+    if (locallyVerified || !isResultInUse() || !node.hasElapsed(NOTICE_INTERVAL, noticeSentNanos)) {
+      return;
+    }
+    noticeSentNanos = node.loop().nanoTime();
+    MaintenanceMessage notice =
+        new MaintenanceMessage.Unverified(shard.index(), shard.state().getPosition());
+    node.control()
+        .getClusterMap()
+        .getReplicas(shard.state().getEpoch().primarySite(), shard.index())
+        .forEach(nodeId -> node.network().send(nodeId, MaintenanceMessage.PROTOCOL, notice));
+  }
+
+  public void onNotice(int senderId, MaintenanceMessage.Unverified notice) {
+    boolean member =
+        shard.group().getStatus().membership().voters().contains(senderId)
+            || (shard.state().getEpoch().replicating()
+                && shard.getRemoteReplicas().contains(senderId));
+    if (member && notice.position() >= resultPosition) {
+      recordUnverifiedReplica();
+    }
+  }
+
+  void recordUnverifiedReplica() {
+    noticeReceivedNanos = OptionalLong.of(node.loop().nanoTime());
+  }
+
+  /** Reacts to a result that was just applied, while this replica held {@code digest}. */
+  void onResultApplied(ShardStatus.Verification result, @Nullable Digest digest) {
+    locallyVerified =
+        digest != null && digest.complete() && !result.skippedNodeIds().contains(node.self().id());
+    resultPosition = shard.state().getPosition();
+    noticeReceivedNanos = OptionalLong.empty();
+  }
+
+  void onRestored() {
+    locallyVerified = false;
+  }
+
+  boolean hasUnverifiedReplica() {
+    boolean notified =
+        noticeReceivedNanos.isPresent()
+            && !node.hasElapsed(NOTICE_TIMEOUT, noticeReceivedNanos.getAsLong());
+    return (notified || !locallyVerified) && isResultInUse();
+  }
+
+  /** Returns whether the last result may still open a gate. */
+  private boolean isResultInUse() {
+    Epoch epoch = shard.state().getEpoch();
+    return shard.state().getVerification().isClean()
+        && Transitions.isMigrating(epoch)
+        && epoch.phase().compareTo(Phase.BACKFILL) >= 0;
+  }
+}
