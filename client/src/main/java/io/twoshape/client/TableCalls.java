@@ -4,8 +4,10 @@ import io.twoshape.client.routing.AbandonedWrite;
 import io.twoshape.client.routing.CallOptions;
 import io.twoshape.client.routing.Outcome;
 import io.twoshape.core.row.ErrorCode;
+import io.twoshape.core.row.Limits;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.Row;
+import io.twoshape.core.row.RowProblem;
 import io.twoshape.core.schema.ShapeDefinitions;
 import io.twoshape.rpc.message.Operation;
 import io.twoshape.rpc.message.Result;
@@ -49,6 +51,26 @@ record TableCalls(String table, String shape, AtomicLong definitionId, CallOptio
     return new ClientCall<>(
         (router, onOutcome) -> router.scan(table, shape, shard, scan, getBoundOptions(), onOutcome),
         this::toScanPage,
+        null);
+  }
+
+  /** It names no shape, so it does not count as traffic in one. */
+  static ClientCall<ScanPage> createProblemScan(
+      String table, RowProblem problem, int shard, String afterKey) {
+    Objects.requireNonNull(table, "table");
+    Operation.Scan scan =
+        new Operation.Scan(
+            Objects.requireNonNull(afterKey, "afterKey"),
+            Limits.BATCH_ROW_COUNT_MAX,
+            false,
+            Objects.requireNonNull(problem, "problem"));
+    return new ClientCall<>(
+        (router, onOutcome) ->
+            router.scan(table, null, shard, scan, CallOptions.DEFAULT, onOutcome),
+        outcome -> {
+          Result.Page page = requireResult(outcome, Result.Page.class);
+          return new ScanPage(page.rows(), page.resumeAfterKey());
+        },
         null);
   }
 

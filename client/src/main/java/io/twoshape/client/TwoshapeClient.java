@@ -1,9 +1,11 @@
 package io.twoshape.client;
 
 import io.twoshape.core.cluster.ClusterMap;
+import io.twoshape.core.row.RowProblem;
 import io.twoshape.core.schema.Shape;
 import io.twoshape.core.schema.ShapeDefinitions;
 import io.twoshape.rpc.message.ClientMessage;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * A connection to a cluster. It is thread-safe; an application needs only one.
@@ -48,6 +50,15 @@ public final class TwoshapeClient implements AutoCloseable {
         runtime,
         new TableCalls(table, shape.name(), ShapeDefinitions.computeId(shape)),
         shardCount);
+  }
+
+  /**
+   * As {@link AsyncTableClient#scanPage}, for the rows of {@code table} that have {@code problem}.
+   * Each row has only the text column {@code reason}.
+   */
+  public CompletableFuture<ScanPage> scanProblemPage(
+      String table, RowProblem problem, int shard, String afterKey) {
+    return runtime.submitCall(TableCalls.createProblemScan(table, problem, shard, afterKey));
   }
 
   /** Fetches the cluster map and the newest epoch, with its tables, that one store node knows. */

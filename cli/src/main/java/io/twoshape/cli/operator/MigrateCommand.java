@@ -3,6 +3,7 @@ package io.twoshape.cli.operator;
 import io.twoshape.cli.CommandException;
 import io.twoshape.cli.DirectoryOption;
 import io.twoshape.cli.Terminal;
+import io.twoshape.cli.rows.ProblemRowLister;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.Command.Advance;
@@ -144,6 +145,13 @@ public final class MigrateCommand {
       throw CommandException.forBadInput("no table has a shape " + shape + "; see 'table list'");
     }
     System.out.print(StatusText.formatAppServers(usages));
+  }
+
+  @Command(
+      name = "rows",
+      description = "List the failed, lossy or unparsed rows as JSON Lines, with key and reason.")
+  void printProblemRows(@Mixin ProblemRowLister lister) {
+    lister.printRows(directory.getPath());
   }
 
   @Command(name = "history", description = "Show who did what, and when.")

@@ -7,7 +7,6 @@ import io.twoshape.cli.rowfile.FileShape;
 import io.twoshape.cli.rowfile.PageWriter;
 import io.twoshape.cli.rowfile.RowFormat;
 import io.twoshape.client.AsyncTableClient;
-import io.twoshape.client.ScanPage;
 import io.twoshape.core.row.Limits;
 import io.twoshape.core.schema.Shape;
 import io.twoshape.core.schema.Table;
@@ -24,7 +23,6 @@ import java.util.Iterator;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -37,8 +35,6 @@ import picocli.CommandLine.Spec;
 @Command(name = "export", description = "Print a table's rows as JSON Lines or CSV.")
 public final class ExportCommand implements Callable<Integer> {
   private static final int SHARDS_PER_WORKER = 4;
-
-  private record PendingPage(int shard, CompletableFuture<ScanPage> page) {}
 
   @Spec CommandSpec command;
   @Mixin DirectoryOption directory;
@@ -125,28 +121,15 @@ public final class ExportCommand implements Callable<Integer> {
         });
   }
 
-  /** Scans several shards at once, and requests each one's next page before writing its last. */
   private void copyRows(AsyncTableClient rows, Iterator<Integer> shards, PageWriter writer) {
-    Queue<PendingPage> pending = new ArrayDeque<>();
-    while (!pending.isEmpty() || shards.hasNext()) {
-      while (pending.size() < SHARDS_PER_WORKER && shards.hasNext()) {
-        pending.add(requestPage(rows, shards.next(), ""));
-      }
-      PendingPage oldest = pending.remove();
-      ScanPage page = ClusterConnection.awaitResult(oldest.page());
-      if (page.resumeAfterKey() != null) {
-        pending.add(requestPage(rows, oldest.shard(), page.resumeAfterKey()));
-      }
-      writer.writePage(page.rows());
-    }
-  }
-
-  private PendingPage requestPage(AsyncTableClient rows, int shard, String afterKey) {
     int limit = Limits.BATCH_ROW_COUNT_MAX;
-    return new PendingPage(
-        shard,
-        unparsedOnly
-            ? rows.scanUnparsedPage(shard, afterKey, limit)
-            : rows.scanPage(shard, afterKey, limit));
+    ShardScans.scanShards(
+        shards,
+        SHARDS_PER_WORKER,
+        (shard, afterKey) ->
+            unparsedOnly
+                ? rows.scanUnparsedPage(shard, afterKey, limit)
+                : rows.scanPage(shard, afterKey, limit),
+        writer::writePage);
   }
 }

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
@@ -90,6 +91,7 @@ class MigrationIT {
     assertThat(cluster.runCommand(0, "migrate history").output()).isEqualTo(history);
     cluster.runCommand(0, START);
     cluster.runCommand(0, "migrate advance --to site-cutover");
+    assertThat(listRows("--unparsed")).containsOnlyKeys("unparsed");
     assertThat(cluster.runCommand(1, "migrate advance").errors())
         .contains("columns at both sites: address", "1 at the last verification", "--yes");
     assertThat(cluster.getStatus().phase()).isEqualTo(Phase.SITE_CUTOVER);
@@ -267,6 +269,59 @@ class MigrationIT {
 
   private Process startCommand(String arguments) throws IOException {
     return new ProcessBuilder(CommandRun.createCommandLine(directory, arguments)).start();
+  }
+
+  @Test
+  void failedAndLossyRowsAreListedAndOnlyAcceptLossContracts() throws IOException {
+    HttpCaller app = cluster.createAppCaller(Site.A);
+    Map.of("exact", "420", "padded", "00420", "bad-1", "n/a", "bad-2", "none")
+        .forEach(
+            (key, code) -> app.writeRow("PUT", key, "v1", "{'status':'" + code + "'}").assertOk());
+    Path plan =
+        Files.writeString(
+            directory.resolve("integer.yaml"),
+            """
+            {name: integer, table: shipments, from: v1, to: v2, operations: [transform: {
+              columns: [status], into: [{name: status, type: integer}],
+              up: {status: int(status)}, down: {status: string(status)}}]}
+            """);
+    assertThat(cluster.runCommand(1, "plan check " + plan).output())
+        .contains("Lossy: 1 ", "Failed: 2 ", "--accept-loss");
+    cluster.runCommand(1, "migrate rows --lossy");
+    cluster.runCommand(0, "migrate start " + plan);
+    cluster.runCommand(2, "migrate rows");
+    cluster.runCommand(2, "migrate rows --lossy --failed");
+
+    assertThat(cluster.runCommand(1, "migrate advance --to read-flip").errors())
+        .contains("2 rows", "bad-1", "bad-2");
+    assertThat(listRows("--failed")).containsOnlyKeys("bad-1", "bad-2");
+    app.writeRow("PUT", "bad-1", "v1", "{'status':'1'}").assertOk();
+    assertThat(cluster.runCommand(1, "migrate verify").errors()).contains("1 row (bad-2)");
+    app.writeRow("PUT", "bad-2", "v1", "{'status':'2'}").assertOk();
+    assertThat(cluster.runCommand(0, "migrate verify").output()).contains("skipped site b");
+
+    app.writeRow("PUT", "late", "v1", "{'status':'007'}").assertOk();
+    assertThat(cluster.runCommand(1, "migrate advance --to contract --force").errors())
+        .contains("lossless: 2 rows");
+    assertThat(listRows("--lossy"))
+        .containsOnlyKeys("padded", "late")
+        .extractingByKey("late")
+        .asString()
+        .contains("007");
+    assertThat(cluster.runCommand(0, "migrate status").output()).containsPattern("Lossy +2 rows");
+    cluster.runCommand(0, "migrate advance --force --accept-loss");
+    assertThat(cluster.getStatus().phase()).isEqualTo(Phase.CONTRACT);
+  }
+
+  /** Returns the reasons that {@code migrate rows} prints, by key. */
+  private Map<String, String> listRows(String option) {
+    return cluster
+        .runCommand(0, "migrate rows " + option)
+        .output()
+        .lines()
+        .map(line -> UncheckedIo.call(() -> Json.MAPPER.readTree(line)))
+        .collect(
+            Collectors.toMap(row -> row.get("key").asText(), row -> row.get("reason").asText()));
   }
 
   private void checkPhase(Phase phase) {

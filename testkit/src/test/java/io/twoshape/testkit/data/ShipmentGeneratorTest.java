@@ -2,9 +2,16 @@ package io.twoshape.testkit.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twoshape.core.codec.ByteSlice;
+import io.twoshape.core.schema.RecordMapper;
+import io.twoshape.core.schema.Table;
+import io.twoshape.plan.Plan;
+import io.twoshape.plan.RecordMappers;
+import io.twoshape.plan.SchemaFile;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -18,6 +25,20 @@ class ShipmentGeneratorTest {
         .isEqualTo(new ShipmentGenerator(1).generateRow(7))
         .isNotEqualTo(new ShipmentGenerator(1).generateRow(8))
         .isNotEqualTo(new ShipmentGenerator(2).generateRow(6));
+  }
+
+  @Test
+  void splittingTheAddressesLosesNothing() {
+    Table table = SchemaFile.load(Path.of("../examples/shipments.yaml")).getFirst();
+    RecordMapper mapper =
+        RecordMappers.create(Plan.load(Path.of("../examples/split-address.yaml")).attach(table, 2));
+    ShipmentGenerator generator = new ShipmentGenerator(1);
+
+    for (int index = 0; index < 200_000; index++) {
+      byte[] record =
+          mapper.put(null, ShipmentGenerator.OLD_SHAPE, generator.generateRow(index), 1);
+      assertThat(mapper.findLoss(ByteSlice.of(record))).isNull();
+    }
   }
 
   @Test
