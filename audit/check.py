@@ -148,7 +148,7 @@ class Checker:
                            for earlier in self.attempts_by_write[attempt["write_id"]]
                            if earlier["start"] <= attempt["start"] and earlier["status"] != 409)
             return self.is_writable(shape, reply["epoch"]) if status == 200 else status in (404, 412)
-        if shape is None:
+        if shape == "default":
             default_shape = "v2" if phase in V2_DEFAULT_PHASES else "v1"
             return status == 404 or (status == 200 and reply["shape"] == default_shape)
         if (phase, shape) == ("contract", "v1"):

@@ -135,7 +135,7 @@ class Client:
         """Reads every page, and records the keys in the order of their arrival."""
         time.sleep(random.uniform(3, 10))
         start, keys = time.monotonic(), []
-        request = {"method": "GET", "key": None, "shape": None, "cursor": None}
+        request = {"method": "GET", "key": None, "shape": "default", "cursor": None}
         while (page := self.send_until_answered(request))["status"] == 200:
             keys += [row["key"] for row in page["reply"]["rows"]]
             request["cursor"] = page["reply"].get("next_cursor")

@@ -233,7 +233,7 @@ components:
     token: {type: http, scheme: bearer, description: app.token for rows; operator.token for everything.}
   parameters:
     Table: {name: table, in: path, required: true, schema: {type: string}}
-    ReadShape: {name: shape, in: query, description: The default is the epoch's read shape., schema: {type: string}}
+    ReadShape: {name: shape, in: query, required: true, description: "A shape's name, or `default` for the epoch's default shape.", schema: {type: string}}
     Client: {name: Twoshape-Client, in: header, description: The app server's name., schema: {type: string}}
   requestBodies:
     Columns:

@@ -70,7 +70,7 @@ class RelayIT {
 
       cluster
           .createCaller(nodeId, Peer.Role.APP)
-          .sendGet(ROWS_PATH + "/missing")
+          .sendGet(ROWS_PATH + "/missing?shape=default")
           .assertError(404, "NOT_FOUND");
     }
   }

@@ -98,7 +98,7 @@ class MonitoringIT {
       store.sendGet("/metrics").assertError(401, "UNAUTHENTICATED");
       control.sendGet("/v1/dashboard").assertError(401, "UNAUTHENTICATED");
       new HttpCaller(store.baseUrl(), token)
-          .sendGet(HttpCaller.ROWS_PATH + "/k")
+          .sendGet(HttpCaller.ROWS_PATH + "/k?shape=default")
           .assertError(401, "UNAUTHENTICATED");
       new HttpCaller(control.baseUrl(), token)
           .sendRequest("POST", "/v1/commands", "{}")

@@ -173,7 +173,7 @@ class BoundedMemoryIT {
     assertOnlyRetryableStatuses(
         index ->
             app.sendRequest("PUT", HttpCaller.formatWritePath("row-" + index, "v1", epoch), body));
-    assertOnlyRetryableStatuses(_ -> app.sendGet(HttpCaller.ROWS_PATH + "/hot"));
+    assertOnlyRetryableStatuses(_ -> app.sendGet(HttpCaller.ROWS_PATH + "/hot?shape=default"));
 
     cluster.nodes().awaitReady(TestCluster.TIMEOUT);
     app.writeRow("PUT", "hot", "v1", body).assertOk();

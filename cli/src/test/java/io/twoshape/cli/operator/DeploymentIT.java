@@ -75,7 +75,12 @@ class DeploymentIT {
       cluster.runCommand(0, "migrate advance --to contract --force");
       assertThat(
               https
-                  .sendRequest(store, "GET", HttpCaller.ROWS_PATH + "/one", null, JsonNode.class)
+                  .sendRequest(
+                      store,
+                      "GET",
+                      HttpCaller.ROWS_PATH + "/one?shape=default",
+                      null,
+                      JsonNode.class)
                   .at("/row/city")
                   .asText())
           .isEqualTo("Portland");

@@ -53,7 +53,7 @@ class HttpApiIT {
   @Test
   void eachTokenGrantsOnlyItsRole() throws IOException {
     new HttpCaller(app.baseUrl(), "wrong")
-        .sendGet(ROWS_PATH + "/any")
+        .sendGet(ROWS_PATH + "/any?shape=default")
         .assertError(401, "UNAUTHENTICATED");
     new HttpCaller(app.baseUrl(), "wrong").sendGet("/healthz").assertOk();
     HttpCaller appAtControl =
@@ -101,6 +101,7 @@ class HttpApiIT {
       shape=v1&epoch=soon | {} | 'epoch' must be an integer
       shape=v1&shape=v2&epoch=EPOCH | {} | 'shape' is repeated
       shape=v9&epoch=EPOCH | {} | v9
+      shape=default&epoch=EPOCH | {} | shape is required
       shape=v1&epoch=EPOCH | {'address':'Secret','city':'Secret'} | city
       shape=v1&epoch=EPOCH | {'weight_grams':'Secret'} | weight_grams
       shape=v1&epoch=EPOCH | {'id':'Secret'} | differs from the key
@@ -113,7 +114,7 @@ class HttpApiIT {
     assertThat(app.sendRequest("PUT", path, body).assertError(400, "BAD_REQUEST"))
         .contains(expectedMessage)
         .doesNotContain("Secret");
-    app.sendGet(ROWS_PATH + "/bad").assertError(404, "NOT_FOUND");
+    app.sendGet(ROWS_PATH + "/bad?shape=default").assertError(404, "NOT_FOUND");
   }
 
   @Test
@@ -124,7 +125,7 @@ class HttpApiIT {
       reply.assertError(409, "STALE_EPOCH");
       assertThat(reply.body().get("epoch").asLong()).isEqualTo(cluster.getStatus().epoch());
     }
-    app.sendGet(ROWS_PATH + "/stale").assertError(404, "NOT_FOUND");
+    app.sendGet(ROWS_PATH + "/stale?shape=default").assertError(404, "NOT_FOUND");
   }
 
   @Test
@@ -133,11 +134,12 @@ class HttpApiIT {
       app.writeRow("PUT", "large", "v1", "{'notes':'" + "x".repeat(byteCount) + "'}")
           .assertError(413, "TOO_LARGE");
     }
-    app.sendGet(ROWS_PATH + "/" + "k".repeat(Limits.KEY_BYTES_MAX + 1))
+    app.sendGet(ROWS_PATH + "/" + "k".repeat(Limits.KEY_BYTES_MAX + 1) + "?shape=default")
         .assertError(413, "TOO_LARGE");
-    app.sendGet(ROWS_PATH + "/large").assertError(404, "NOT_FOUND");
-    app.sendGet("/v1/tables/missing/rows/large").assertError(404, "UNKNOWN_TABLE");
-    app.sendRequest("POST", ROWS_PATH + "/large", "{}").assertError(405, "BAD_REQUEST");
+    app.sendGet(ROWS_PATH + "/large?shape=default").assertError(404, "NOT_FOUND");
+    app.sendGet("/v1/tables/missing/rows/large?shape=v1").assertError(404, "UNKNOWN_TABLE");
+    app.sendRequest("POST", ROWS_PATH + "/large?shape=default", "{}")
+        .assertError(405, "BAD_REQUEST");
   }
 
   @Test
@@ -201,10 +203,10 @@ class HttpApiIT {
         "{\"address\":\"\",\"status\":null,\"notes\":\"null \\u0000 <b>é\",\"weight_grams\":\"9007199254740993\"}";
     app.writeRow("PUT", encodedKey, "v1", body, "Content-Type", "application/x-www-form-urlencoded")
         .assertOk();
-    JsonNode reply = app.sendGet(ROWS_PATH + "/" + encodedKey).assertOk();
+    JsonNode reply = app.sendGet(ROWS_PATH + "/" + encodedKey + "?shape=default").assertOk();
     assertThat(reply.get("key").asText()).isEqualTo("a/b+c 📦");
     assertThat(reply.get("row")).isEqualTo(Json.MAPPER.readTree(body));
-    app.sendGet(ROWS_PATH + "/%FF").assertError(400, "BAD_REQUEST");
+    app.sendGet(ROWS_PATH + "/%FF?shape=default").assertError(400, "BAD_REQUEST");
   }
 
   @ParameterizedTest
@@ -225,6 +227,29 @@ class HttpApiIT {
   }
 
   @Test
+  void aReadWithoutAShapeIsRefused() {
+    for (String path : List.of(ROWS_PATH, ROWS_PATH + "/any")) {
+      assertThat(app.sendGet(path).assertError(400, "BAD_REQUEST")).contains("'shape' is required");
+    }
+  }
+
+  @Test
+  void aCursorKeepsItsShape() {
+    List.of("cursor-1", "cursor-2").forEach(key -> app.writeRow("PUT", key, "v1", "{}").assertOk());
+    String nextPage =
+        ROWS_PATH
+            + "?cursor="
+            + app.sendGet(ROWS_PATH + "?shape=v2&limit=1").assertOk().get("next_cursor").asText();
+
+    assertThat(app.sendGet(ROWS_PATH + "?shape=default").assertOk().get("shape").asText())
+        .isEqualTo("v1");
+    assertThat(app.sendGet(nextPage + "&shape=default").assertOk().get("shape").asText())
+        .isEqualTo("v2");
+    assertThat(app.sendGet(nextPage + "&shape=v1").assertError(400, "BAD_REQUEST"))
+        .contains("shape 'v2'");
+  }
+
+  @Test
   void aScanVisitsEachRowOnce() {
     List<String> expectedKeys = IntStream.range(0, 30).mapToObj(i -> "scan-" + i).toList();
     expectedKeys.forEach(key -> app.writeRow("PUT", key, "v1", "{}").assertOk());
@@ -237,7 +262,7 @@ class HttpApiIT {
           page.get("next_cursor").isNull() ? null : "&cursor=" + page.get("next_cursor").asText();
     }
     assertThat(keys).doesNotHaveDuplicates().containsAll(expectedKeys);
-    app.sendGet(ROWS_PATH + "?cursor=nonsense").assertError(400, "BAD_REQUEST");
+    app.sendGet(ROWS_PATH + "?shape=v1&cursor=nonsense").assertError(400, "BAD_REQUEST");
   }
 
   @Test

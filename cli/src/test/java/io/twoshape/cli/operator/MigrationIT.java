@@ -340,7 +340,11 @@ class MigrationIT {
                 .isEqualTo(street + ", Portland, OR 97205");
             assertThat(app.readRow(key, "v2").get("street").asText()).isEqualTo(street);
           });
-      assertThat(app.sendGet(HttpCaller.ROWS_PATH + "/old-1").assertOk().get("shape").asText())
+      assertThat(
+              app.sendGet(HttpCaller.ROWS_PATH + "/old-1?shape=default")
+                  .assertOk()
+                  .get("shape")
+                  .asText())
           .isEqualTo(phase.compareTo(Phase.READ_FLIP) >= 0 ? "v2" : "v1");
     }
   }

@@ -137,7 +137,7 @@ class NodeFailureIT {
         .createCaller(storeIds.get(1), Peer.Role.APP)
         .sendGet("/readyz")
         .assertError(503, "UNAVAILABLE");
-    HttpCaller.Reply refused = app.sendGet(HttpCaller.ROWS_PATH + "/row-0");
+    HttpCaller.Reply refused = app.sendGet(HttpCaller.ROWS_PATH + "/row-0?shape=default");
     refused.assertError(503, "UNAVAILABLE");
     assertThat(refused.headers().firstValue("Retry-After")).isPresent();
 

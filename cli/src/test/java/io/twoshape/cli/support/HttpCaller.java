@@ -68,7 +68,7 @@ public record HttpCaller(String baseUrl, String token) {
 
   /** Returns the epoch of the shard of {@code key}. */
   public long readEpoch(String key) {
-    return sendGet(ROWS_PATH + "/" + key).body().path("epoch").asLong();
+    return sendGet(ROWS_PATH + "/" + key + "?shape=default").body().path("epoch").asLong();
   }
 
   public String generateIdempotencyKey() {

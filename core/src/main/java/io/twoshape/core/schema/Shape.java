@@ -5,6 +5,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One named version of a table's columns, without the key. */
 public record Shape(String name, List<Column> columns, List<UnparsedConstraint> constraints) {
+  /**
+   * In a read, the name of the epoch's default shape, unless the table has a shape of this name.
+   */
+  public static final String DEFAULT_ALIAS = "default";
+
   public Shape(String name, List<Column> columns) {
     this(name, columns, List.of());
   }

@@ -45,7 +45,7 @@ final class RowRequest {
   void readRow() {
     router.read(
         table,
-        exchange.findQueryParameter("shape"),
+        exchange.getQueryParameter("shape"),
         key,
         RequestParameters.createReadOptions(exchange),
         this::sendOutcome);

@@ -10,20 +10,31 @@ import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Limits;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.row.VersionedRow;
+import io.twoshape.core.schema.Shape;
 import io.twoshape.rpc.message.Operation;
 import io.twoshape.rpc.message.Result;
 import io.twoshape.server.http.HttpExchange;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** One page of a table, filled from consecutive shards. */
 final class ScanRequest {
-  /** The position of a scan, which clients see as opaque text. */
-  public record Cursor(int shard, String afterKey) {}
+  /**
+   * The position of a scan, which clients see as opaque text. It keeps the shape of the first page,
+   * so neither a read flip nor a reused name changes the columns in mid-scan.
+   *
+   * @param shapeDefinitionId 0 before the first page
+   */
+  public record Cursor(int shard, String afterKey, String shape, long shapeDefinitionId) {}
 
-  private static final Codec<Cursor> CURSOR_CODEC = Codecs.derive(Cursor.class);
+  private static final int FORMAT_VERSION = 2;
+  private static final Codec<Cursor> CURSOR_CODEC =
+      Codec.addVersion(
+          Codecs.derive(Cursor.class),
+          FORMAT_VERSION,
+          FORMAT_VERSION,
+          version -> new MalformedDataException("cursor has format version " + version));
   private static final int DEFAULT_ROW_COUNT = 100;
 
   private final HttpExchange exchange;
@@ -33,7 +44,7 @@ final class ScanRequest {
   private final int rowCountMax;
   private final boolean unparsedOnly;
   private final List<VersionedRow> rows = new ArrayList<>();
-  private @Nullable String shape;
+
   private Cursor cursor;
   private int shardCount;
   private long pageBytes;
@@ -62,9 +73,13 @@ final class ScanRequest {
               throw HttpExchange.createBadRequest(
                   "query parameter 'unparsed' must be true or false");
         };
-    shape = exchange.findQueryParameter("shape");
+    String shape = exchange.getQueryParameter("shape");
     String cursorText = exchange.findQueryParameter("cursor");
-    cursor = cursorText == null ? new Cursor(0, "") : parseCursor(cursorText);
+    cursor = cursorText == null ? new Cursor(0, "", shape, 0) : parseCursor(cursorText);
+    if (!shape.equals(cursor.shape()) && !shape.equals(Shape.DEFAULT_ALIAS)) {
+      throw HttpExchange.createBadRequest(
+          "query parameter 'cursor' belongs to a scan of shape '" + cursor.shape() + "'");
+    }
   }
 
   void startScan() {
@@ -85,10 +100,10 @@ final class ScanRequest {
   private void scanShard() {
     router.scan(
         table,
-        shape,
+        cursor.shape(),
         cursor.shard(),
         new Operation.Scan(cursor.afterKey(), rowCountMax - rows.size(), unparsedOnly),
-        options,
+        options.withShapeDefinitionId(cursor.shapeDefinitionId()),
         this::addPage);
   }
 
@@ -97,8 +112,7 @@ final class ScanRequest {
       RowReplies.sendRefusal(exchange, outcome);
       return;
     }
-    // A read flip between two shards must not mix shapes in one reply.
-    shape = page.shape();
+
     if (firstEpoch == 0) {
       firstEpoch = outcome.epoch().number();
     }
@@ -107,8 +121,9 @@ final class ScanRequest {
         page.rows().stream().mapToLong(row -> Row.CODEC.encode(row.columns()).length).sum();
     cursor =
         page.resumeAfterKey() == null
-            ? new Cursor(cursor.shard() + 1, "")
-            : new Cursor(cursor.shard(), page.resumeAfterKey());
+            ? new Cursor(cursor.shard() + 1, "", page.shape(), page.shapeDefinitionId())
+            : new Cursor(
+                cursor.shard(), page.resumeAfterKey(), page.shape(), page.shapeDefinitionId());
     if (page.resumeAfterKey() == null
         && cursor.shard() < shardCount
         && rows.size() < rowCountMax

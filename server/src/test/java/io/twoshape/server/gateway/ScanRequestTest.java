@@ -31,7 +31,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -51,7 +50,8 @@ class ScanRequestTest {
         HttpClient http = HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build()) {
       int port = startGateway(loop, startStoreNode(loop));
       HttpRequest request =
-          HttpRequest.newBuilder(URI.create("http://" + HOST + ":" + port + "/v1/tables/t/rows"))
+          HttpRequest.newBuilder(
+                  URI.create("http://" + HOST + ":" + port + "/v1/tables/t/rows?shape=default"))
               .header("Authorization", "Bearer app")
               .build();
 
@@ -91,7 +91,7 @@ class ScanRequestTest {
 
   private static ClientMessage.Reply answerScan(ClientMessage.Request request) {
     int shard = request.shard();
-    String shape = Objects.requireNonNullElse(request.shape(), DEFAULT_SHAPES.get(shard));
+    String shape = "default".equals(request.shape()) ? DEFAULT_SHAPES.get(shard) : request.shape();
     List<VersionedRow> rows = List.of(new VersionedRow(shard + "-" + shape, 1, Row.EMPTY));
     return new ClientMessage.Reply(
         request.callId(),

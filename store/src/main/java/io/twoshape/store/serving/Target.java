@@ -28,7 +28,7 @@ record Target(
           ErrorCode.UNKNOWN_TABLE, "unknown table '" + request.table() + "'");
     }
     String shape = request.shape();
-    if (shape == null) {
+    if (shape == null || (shape.equals(Shape.DEFAULT_ALIAS) && !isKnownShape(table, shape))) {
       if (call.isWrite()) {
         throw new RefusalException(ErrorCode.BAD_REQUEST, "shape is required for a write");
       }
