@@ -82,6 +82,9 @@ final class EntryEncoder {
     }
     ShapeModel shape = model.getShape(write.table(), write.shape());
     Mutation mutation = write.mutation();
+    if (mutation.kind() == Mutation.Kind.UPSERT) {
+      throw new IllegalArgumentException("the checker does not model mutation kind UPSERT");
+    }
     // A malformed request may name columns that the shape does not have.
     boolean malformed =
         write.outcome() instanceof Outcome.Refused refused

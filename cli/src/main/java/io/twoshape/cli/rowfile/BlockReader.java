@@ -14,6 +14,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,7 @@ final class BlockReader {
   private int start;
   private int end;
   private boolean inputEnded;
+  private boolean hasByteOrderMark;
   private long line = 1;
 
   BlockReader(String fileName, InputStream input) {
@@ -59,11 +61,15 @@ final class BlockReader {
    *     no effect
    */
   @Nullable TextBlock readBlock(int recordCountMax, String separators) {
+    return readBlock(() -> skipRecords(recordCountMax, separators), !separators.isEmpty());
+  }
+
+  private @Nullable TextBlock readBlock(IntSupplier recordSkipper, boolean hasQuotes) {
     long firstLine = line;
-    int blockEnd = skipRecords(recordCountMax, separators);
+    int blockEnd = recordSkipper.getAsInt();
     while (blockEnd == start && !inputEnded) {
-      fillBuffer(separators);
-      blockEnd = skipRecords(recordCountMax, separators);
+      fillBuffer(hasQuotes);
+      blockEnd = recordSkipper.getAsInt();
     }
     int blockStart = start;
     // The last record needs no line break.
@@ -71,6 +77,37 @@ final class BlockReader {
     ByteSlice bytes = new ByteSlice();
     bytes.wrap(buffer, blockStart, start - blockStart);
     return start == blockStart ? null : new TextBlock(fileName, firstLine, bytes);
+  }
+
+  /**
+   * As {@link #readBlock(int, String)}, for records that end at a line feed that no backslash
+   * escapes.
+   */
+  @Nullable TextBlock readEscapedBlock(int recordCountMax) {
+    return readBlock(() -> skipEscapedRecords(recordCountMax), false);
+  }
+
+  /** Returns whether the input starts with UTF-8's byte order mark. */
+  boolean hasByteOrderMark() {
+    return hasByteOrderMark;
+  }
+
+  private int skipEscapedRecords(int recordCountMax) {
+    int recordStart = start;
+    int recordCount = 0;
+    int lineCount = 0;
+    boolean escaped = false;
+    for (int i = start; i < end && recordCount < recordCountMax; i++) {
+      lineCount += buffer[i] == '\n' ? 1 : 0;
+      if (buffer[i] == '\n' && !escaped) {
+        recordStart = i + 1;
+        recordCount++;
+        line += lineCount;
+        lineCount = 0;
+      }
+      escaped = !escaped && buffer[i] == '\\';
+    }
+    return recordStart;
   }
 
   /** Advances the line number over the buffered whole records, and returns their end. */
@@ -133,7 +170,7 @@ final class BlockReader {
     return true;
   }
 
-  private void fillBuffer(String separators) {
+  private void fillBuffer(boolean hasQuotes) {
     if (end - start > RECORD_BYTES_MAX) {
       throw new InvalidInputException(
           fileName,
@@ -141,7 +178,7 @@ final class BlockReader {
           "the row exceeds the limit of "
               + RECORD_BYTES_MAX
               + " bytes of text"
-              + (separators.isEmpty() ? "" : "; check for an unclosed quote"));
+              + (hasQuotes ? "; check for an unclosed quote" : ""));
     }
     if (end == buffer.length - Long.BYTES) {
       byte[] next = new byte[end - start + READ_BYTES_MAX + Long.BYTES];
@@ -160,10 +197,11 @@ final class BlockReader {
   }
 
   /** Returns the text without its byte order mark. */
-  private static InputStream convertToUtf8(InputStream source) throws IOException {
+  private InputStream convertToUtf8(InputStream source) throws IOException {
     PushbackInputStream input = new PushbackInputStream(source, BYTE_ORDER_MARK.length);
     byte[] prefix = input.readNBytes(BYTE_ORDER_MARK.length);
-    if (!Arrays.equals(prefix, BYTE_ORDER_MARK)) {
+    hasByteOrderMark = Arrays.equals(prefix, BYTE_ORDER_MARK);
+    if (!hasByteOrderMark) {
       input.unread(prefix);
     }
     // No UTF-8 text has the bytes of UTF-16's byte order mark, 0xfe and 0xff.

@@ -1,9 +1,12 @@
 package io.twoshape.cli.rowfile;
 
+import io.twoshape.core.row.Bytes;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.schema.Column;
 import io.twoshape.core.schema.ColumnType;
 import io.twoshape.plan.format.ColumnValues;
+import java.util.HexFormat;
+import java.util.regex.Pattern;
 
 /**
  * Encodes one value as a CSV cell. An empty cell is null. Empty text and an absent column have
@@ -15,9 +18,14 @@ final class CsvCells {
   private static final String EMPTY = "\\E";
 
   /** Accepted on import, since MySQL and PostgreSQL write it. */
-  private static final String NULL = "\\N";
+  static final String NULL = "\\N";
+
+  static final String HEX_PREFIX = "\\x";
 
   private static final String FORMULA_PREFIXES = "=+-@\t\r\n＝＋－＠";
+
+  /** How pandas writes an integer column that has nulls. More digits may have been rounded. */
+  private static final Pattern WHOLE_DOUBLE = Pattern.compile("-?\\d{1,15}\\.0");
 
   private CsvCells() {}
 
@@ -33,18 +41,46 @@ final class CsvCells {
     return !(value instanceof Number) && needsApostrophe(text) ? "'" + text : text;
   }
 
-  static void decode(String cell, Column column, Row.Builder row) {
+  static boolean isMarker(String cell) {
+    return cell.equals(ABSENT) || cell.equals(EMPTY) || cell.equals(NULL);
+  }
+
+  /** A quoted cell is literal, except that some tools also quote the null of a number. */
+  static void decode(String cell, boolean quoted, Column column, Row.Builder row) {
+    if (quoted && (column.type() == ColumnType.TEXT || column.type() == ColumnType.BYTES)) {
+      row.set(column.name(), parseValue(column, cell));
+      return;
+    }
     switch (column.type() == ColumnType.TEXT ? cell : cell.strip()) {
       case ABSENT -> {}
       case "", NULL -> row.set(column.name(), null);
-      case EMPTY -> row.set(column.name(), ColumnValues.parse(column, ""));
-      default ->
-          row.set(
-              column.name(),
-              ColumnValues.parse(
-                  column,
-                  cell.startsWith("'") && needsApostrophe(cell) ? cell.substring(1) : cell));
+      case EMPTY -> row.set(column.name(), parseValue(column, ""));
+      default -> row.set(column.name(), parseValue(column, cell));
     }
+  }
+
+  /** As {@link ColumnValues#parse}, and also accepts pandas' integers and PostgreSQL's bytes. */
+  static Object parseValue(Column column, String text) {
+    if (column.type() == ColumnType.INTEGER
+        && text.endsWith(".0")
+        && WHOLE_DOUBLE.matcher(text).matches()) {
+      return Long.valueOf(text.substring(0, text.indexOf('.')));
+    }
+    if (column.type() != ColumnType.BYTES || !text.startsWith(HEX_PREFIX)) {
+      return ColumnValues.parse(column, text);
+    }
+    try {
+      return Bytes.copyOf(HexFormat.of().parseHex(text, HEX_PREFIX.length(), text.length()));
+    } catch (IllegalArgumentException e) {
+      throw ColumnValues.createTypeError(column);
+    }
+  }
+
+  /**
+   * Returns whether {@code cell} starts with an apostrophe that {@link #encode} could have added.
+   */
+  static boolean mayHaveAddedApostrophe(String cell) {
+    return cell.startsWith("'") && needsApostrophe(cell);
   }
 
   /**
@@ -56,10 +92,6 @@ final class CsvCells {
       start++;
     }
     String rest = text.substring(start);
-    return !rest.isEmpty()
-        && (FORMULA_PREFIXES.indexOf(rest.charAt(0)) >= 0
-            || rest.equals(ABSENT)
-            || rest.equals(EMPTY)
-            || rest.equals(NULL));
+    return !rest.isEmpty() && (FORMULA_PREFIXES.indexOf(rest.charAt(0)) >= 0 || isMarker(rest));
   }
 }

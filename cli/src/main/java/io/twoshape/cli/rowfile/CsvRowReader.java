@@ -2,20 +2,15 @@ package io.twoshape.cli.rowfile;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.CsvRecord;
-import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
-import de.siegmar.fastcsv.reader.FieldModifier;
-import de.siegmar.fastcsv.reader.FieldModifiers;
-import io.twoshape.core.row.ErrorCode;
-import io.twoshape.core.row.RefusalException;
+import io.twoshape.cli.rowfile.CsvCellHandler.Cell;
+import io.twoshape.cli.rowfile.CsvCellHandler.CellRecord;
+import io.twoshape.cli.rowfile.CsvDialect.Origin;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.schema.Column;
 import io.twoshape.core.schema.Shape;
-import io.twoshape.plan.format.ColumnValues;
 import io.twoshape.plan.input.InvalidInputException;
 import java.io.InputStream;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
 import java.util.regex.Matcher;
@@ -33,38 +28,41 @@ final class CsvRowReader implements RowReader {
   /** In FastCSV's messages, which count from the start of a block. */
   private static final Pattern LINE_NUMBER = Pattern.compile("(?<=line )\\d+");
 
-  /** Removes the space after a separator, in a file whose header has such a space. */
-  private static final FieldModifier REMOVE_PADDING =
-      new FieldModifier() {
-        @Override
-        public String modify(long line, int index, boolean quoted, String cell) {
-          return index > 0 && !quoted && cell.startsWith(" ") ? cell.substring(1) : cell;
-        }
-      };
-
   private final String fileName;
   private final BlockReader blocks;
 
   /** With its padding, if it has any. */
   private final String separator;
 
-  /** Null for a header cell without a name, which spreadsheets write for unused columns. */
-  private final List<@Nullable Column> columns = new ArrayList<>();
+  private final FileColumns columns;
+  private final Origin origin;
+  private final CsvDialect dialect;
 
-  CsvRowReader(String fileName, InputStream input, Shape shape) {
+  CsvRowReader(String fileName, InputStream input, Shape shape, ReadOptions options) {
     this.fileName = fileName;
     blocks = new BlockReader(fileName, input);
     TextBlock block = readLeadingRecord(SEPARATORS);
     // No column name contains a separator, so the first one in the header is the file's.
     Matcher match = SEPARATOR.matcher(block.decodeText());
     separator = match.find() ? match.group() : ",";
-    List<CsvRecord> header = parseRecords(block);
-    while (header.isEmpty()
-        || header.getFirst().getField(0).equalsIgnoreCase(SEPARATOR_DECLARATION)) {
+    List<CellRecord> records = parseRecords(block, true);
+    while (records.isEmpty()
+        || records.getFirst().cells().getFirst().text().equalsIgnoreCase(SEPARATOR_DECLARATION)) {
       block = readLeadingRecord(separator.substring(0, 1));
-      header = parseRecords(block);
+      records = parseRecords(block, true);
     }
-    resolveColumns(shape, header.getFirst(), block.firstLine());
+    List<String> names = records.getFirst().cells().stream().map(Cell::text).toList();
+    String header = block.decodeText();
+    columns =
+        FileColumns.resolveHeader(
+            shape,
+            names,
+            fileName,
+            block.firstLine(),
+            FileColumns.describeMissingHeader(shape) + FormatHints.describeFirstLine(header));
+    origin = inferOrigin(header, names, shape);
+    dialect =
+        new CsvDialect(origin, isTabSeparated(), names.contains(FileShape.VERSION.name()), options);
   }
 
   @Override
@@ -74,15 +72,32 @@ final class CsvRowReader implements RowReader {
   }
 
   /** {@link BlockReader} must agree with this parser on where a record ends. */
-  static CsvReader<CsvRecord> createParser(String text, String separator) {
-    FieldModifier modifier = separator.endsWith(" ") ? REMOVE_PADDING : FieldModifiers.NOP;
+  static CsvReader<CellRecord> createParser(String text, String separator) {
     return CsvReader.builder()
         .fieldSeparator(separator.charAt(0))
         .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
         .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
         .allowUnclosedQuote(false)
         .trimWhitespacesAroundQuotes(true)
-        .build(CsvRecordHandler.builder().fieldModifier(modifier).build(), text);
+        .build(new CsvCellHandler(separator.endsWith(" ")), text);
+  }
+
+  /** Spreadsheets that write a byte order mark end lines with CRLF, and export does not. */
+  private Origin inferOrigin(String header, List<String> names, Shape shape) {
+    boolean isPlain = header.indexOf('"') < 0 && header.indexOf('\r') < 0;
+    if (!blocks.hasByteOrderMark()) {
+      return isPlain ? Origin.UNKNOWN : Origin.CSV_WRITER;
+    }
+    List<String> columnNames = shape.getColumnNames();
+    return isPlain
+            && names.getFirst().equals(columnNames.getFirst())
+            && columnNames.containsAll(names)
+        ? Origin.EXPORT
+        : Origin.SPREADSHEET;
+  }
+
+  private boolean isTabSeparated() {
+    return separator.charAt(0) == '\t';
   }
 
   private TextBlock readLeadingRecord(String separators) {
@@ -97,20 +112,21 @@ final class CsvRowReader implements RowReader {
   }
 
   private void decodeRows(TextBlock block, ObjLongConsumer<Row> action) {
-    for (CsvRecord record : parseRecords(block)) {
-      long line = block.firstLine() - 1 + record.getStartingLineNumber();
-      block.runAtLine(line, () -> action.accept(decodeRow(record.getFields()), line));
+    // Export writes no blank rows, and release 0.1.0 did not quote a blank key.
+    for (CellRecord record : parseRecords(block, origin != Origin.EXPORT)) {
+      long line = block.firstLine() - 1 + record.line();
+      block.runAtLine(line, () -> action.accept(decodeRow(record.cells()), line));
     }
   }
 
-  /** Returns the records that have a non-blank cell. Their line numbers start at 1. */
-  private List<CsvRecord> parseRecords(TextBlock block) {
+  /**
+   * Returns the records that have some text, besides unquoted white space if {@code
+   * skipsWhiteSpace}.
+   */
+  private List<CellRecord> parseRecords(TextBlock block, boolean skipsWhiteSpace) {
     try {
       return createParser(block.decodeText(), separator).stream()
-          .filter(
-              record ->
-                  !record.getField(0).isBlank()
-                      || !record.getFields().stream().allMatch(String::isBlank))
+          .filter(record -> hasText(record.cells(), skipsWhiteSpace))
           .toList();
     } catch (CsvParseException e) {
       String reason =
@@ -123,57 +139,31 @@ final class CsvRowReader implements RowReader {
                   .matcher(reason)
                   .replaceAll(
                       number ->
-                          Long.toString(block.firstLine() - 1 + Long.parseLong(number.group()))));
+                          Long.toString(block.firstLine() - 1 + Long.parseLong(number.group())))
+              + (isTabSeparated() ? "; " + FormatHints.TEXT_DUMP : ""));
     }
   }
 
-  private void resolveColumns(Shape shape, CsvRecord header, long line) {
-    List<String> names =
-        header.getFields().stream()
-            .map(name -> name.strip().replace(' ', '_').replace('-', '_'))
-            .toList();
-    // Checked first, so that the errors below never quote the values of a file without a header.
-    String keyName = shape.columns().getFirst().name();
-    if (names.stream().noneMatch(keyName::equalsIgnoreCase)) {
-      throw new InvalidInputException(
-          fileName,
-          line,
-          "the first row must be a header that names the key column '" + keyName + "'");
-    }
-    for (String name : names) {
-      Column column =
-          shape.columns().stream()
-              .filter(candidate -> candidate.name().equalsIgnoreCase(name))
-              .findFirst()
-              .orElse(null);
-      if (column == null && !name.isEmpty()) {
-        throw new InvalidInputException(
-            fileName, line, ColumnValues.createUnknownColumnError(shape, name).getMessage());
+  private static boolean hasText(List<Cell> cells, boolean skipsWhiteSpace) {
+    for (Cell cell : cells) {
+      if (!((skipsWhiteSpace && !cell.quoted()) ? cell.text().isBlank() : cell.text().isEmpty())) {
+        return true;
       }
-      if (column != null && columns.contains(column)) {
-        throw new InvalidInputException(fileName, line, "duplicate column '" + name + "'");
-      }
-      columns.add(column);
     }
+    return false;
   }
 
-  private Row decodeRow(List<String> cells) {
+  private Row decodeRow(List<Cell> cells) {
     Row.Builder row = Row.builder();
-    for (int i = 0; i < Math.max(cells.size(), columns.size()); i++) {
-      Column column = i < columns.size() ? columns.get(i) : null;
-      if (column != null && i < cells.size()) {
-        CsvCells.decode(cells.get(i), column, row);
-      } else if (column != null) {
-        throw new RefusalException(
-            ErrorCode.BAD_REQUEST, "the row ends before column '" + column.name() + "'");
-      } else if (i < cells.size() && !cells.get(i).isBlank()) {
-        throw new RefusalException(
-            ErrorCode.BAD_REQUEST,
-            "cell "
-                + (i + 1)
-                + " has no column in the header; quote any value that contains the separator");
+    for (int i = 0; i < cells.size(); i++) {
+      Cell cell = cells.get(i);
+      Column column = columns.findColumn(i, cell.text().isBlank());
+      if (column != null) {
+        Cell resolved = dialect.resolveCell(cell, column);
+        CsvCells.decode(resolved.text(), resolved.quoted(), column, row);
       }
     }
+    columns.requireAllColumns(cells.size());
     return row.build();
   }
 }

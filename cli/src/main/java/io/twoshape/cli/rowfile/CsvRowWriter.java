@@ -13,12 +13,18 @@ import java.util.List;
 
 /** Writes comma-separated values with a header line. */
 final class CsvRowWriter implements RowWriter {
-  /** Some spreadsheets also split at these characters, which could start a formula in mid-cell. */
-  private static final QuoteStrategy QUOTE_OTHER_SEPARATORS =
+  /**
+   * Some spreadsheets also split at these characters, which could start a formula in mid-cell.
+   * Blank text is quoted so that its row differs from a blank row.
+   */
+  private static final QuoteStrategy QUOTE_STRATEGY =
       new QuoteStrategy() {
         @Override
         public boolean quoteValue(int lineNumber, int fieldIndex, String value) {
-          return value.indexOf(';') >= 0 || value.indexOf('\t') >= 0;
+          return value.indexOf(';') >= 0
+              || value.indexOf('\t') >= 0
+              || value.indexOf(',') >= 0
+              || value.isBlank();
         }
       };
 
@@ -29,12 +35,13 @@ final class CsvRowWriter implements RowWriter {
   private final CsvWriter writer;
   private final List<String> names;
 
-  CsvRowWriter(OutputStream output, Shape shape) {
+  CsvRowWriter(OutputStream output, Shape shape, char separator) {
     this.output = output;
     writer =
         CsvWriter.builder()
+            .fieldSeparator(separator)
             .lineDelimiter(LineDelimiter.LF)
-            .quoteStrategy(QUOTE_OTHER_SEPARATORS)
+            .quoteStrategy(QUOTE_STRATEGY)
             .build(output);
     names = shape.getColumnNames();
   }

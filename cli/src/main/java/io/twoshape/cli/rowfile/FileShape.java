@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 /** A shape as files hold it: the key, optionally the row version, and then the columns. */
 public record FileShape(Column key, Shape shape, boolean versioned) {
   /** No table column can have this name, since those start with a letter. */
-  private static final Column VERSION = new Column(0, "_version", ColumnType.INTEGER, false);
+  static final Column VERSION = new Column(0, "_version", ColumnType.INTEGER, false);
 
   public Shape toShape() {
     Stream<Column> leading = versioned ? Stream.of(key, VERSION) : Stream.of(key);
@@ -29,8 +29,12 @@ public record FileShape(Column key, Shape shape, boolean versioned) {
     return fileRow.setAll(row.columns()).build();
   }
 
-  /** Returns the PUT of {@code fileRow}, which is conditional if the row has a version. */
-  public Mutation toMutation(Row fileRow) {
+  /**
+   * Returns the write of {@code fileRow}, which is conditional if the row has a version.
+   *
+   * @param replace whether columns that {@code fileRow} lacks become absent instead of being kept
+   */
+  public Mutation toMutation(Row fileRow, boolean replace) {
     Object keyValue = fileRow.get(key.name());
     if (keyValue == null) {
       throw ColumnValues.createTypeError(key);
@@ -42,10 +46,13 @@ public record FileShape(Column key, Shape shape, boolean versioned) {
         columns.set(name, fileRow.getValue(i));
       }
     }
+    Row row = columns.build();
     return new Mutation(
-        Mutation.Kind.PUT,
+        (replace || row.size() == shape.columns().size())
+            ? Mutation.Kind.PUT
+            : Mutation.Kind.UPSERT,
         ColumnValues.format(keyValue),
-        columns.build(),
+        row,
         getExpectedVersion(fileRow));
   }
 

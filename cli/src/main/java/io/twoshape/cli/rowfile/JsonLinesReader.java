@@ -30,10 +30,16 @@ public final class JsonLinesReader implements RowReader {
     for (String text : block.decodeText().lines().toList()) {
       long line = nextLine++;
       if (!text.isBlank()) {
-        block.runAtLine(
-            line,
-            () -> action.accept(RowJson.parse(text.getBytes(StandardCharsets.UTF_8), shape), line));
+        block.runAtLine(line, () -> action.accept(parseRow(text, line), line));
       }
     }
+  }
+
+  private Row parseRow(String text, long line) {
+    if (line == 1 && !text.stripLeading().startsWith("{")) {
+      throw FileColumns.createRefusal(
+          "expected a JSON object of columns" + FormatHints.describeFirstLine(text));
+    }
+    return RowJson.parse(text.getBytes(StandardCharsets.UTF_8), shape);
   }
 }

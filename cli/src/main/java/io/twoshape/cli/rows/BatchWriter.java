@@ -1,24 +1,28 @@
 package io.twoshape.cli.rows;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.twoshape.client.AsyncTableClient;
+import io.twoshape.client.ReadResult;
+import io.twoshape.client.TwoshapeException;
 import io.twoshape.client.VersionMismatchException;
 import io.twoshape.client.WriteResult;
 import io.twoshape.client.routing.RequestValidator;
 import io.twoshape.core.cluster.ClusterMap;
+import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Limits;
 import io.twoshape.core.row.Mutation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Groups mutations by shard and keeps a bounded number of batches in flight. A conditional mutation
+ * Groups mutations by shard and keeps a bounded number of batches in flight. A conditional update
  * is sent alone, because a batch applies entirely or not at all. Used by one thread.
  */
 final class BatchWriter {
@@ -28,7 +32,7 @@ final class BatchWriter {
 
   private record Request(List<Mutation> mutations, CompletableFuture<WriteResult> result) {}
 
-  private final Function<List<Mutation>, CompletableFuture<WriteResult>> sender;
+  private final AsyncTableClient rows;
   private final Consumer<String> onSkippedKey;
   private final List<List<Mutation>> buffers;
   private final int[] bufferedBytes;
@@ -38,11 +42,8 @@ final class BatchWriter {
   private long writtenCount;
   private long skippedCount;
 
-  BatchWriter(
-      int shardCount,
-      Function<List<Mutation>, CompletableFuture<WriteResult>> sender,
-      Consumer<String> onSkippedKey) {
-    this.sender = sender;
+  BatchWriter(int shardCount, AsyncTableClient rows, Consumer<String> onSkippedKey) {
+    this.rows = rows;
     this.onSkippedKey = onSkippedKey;
     buffers = Stream.<List<Mutation>>generate(ArrayList::new).limit(shardCount).toList();
     bufferedBytes = new int[shardCount];
@@ -50,7 +51,7 @@ final class BatchWriter {
   }
 
   void addMutation(Mutation mutation) {
-    if (mutation.expectedVersion() != Mutation.ANY_VERSION) {
+    if (mutation.expectedVersion() > Mutation.ABSENT) {
       sendBatch(List.of(mutation));
       return;
     }
@@ -91,10 +92,10 @@ final class BatchWriter {
   }
 
   private void sendBatch(List<Mutation> mutations) {
-    if (inFlightCount == IN_FLIGHT_COUNT_MAX) {
+    while (inFlightCount == IN_FLIGHT_COUNT_MAX) {
       awaitAnyRequest();
     }
-    Request request = new Request(mutations, sender.apply(mutations));
+    Request request = new Request(mutations, rows.writeBatch(mutations));
     inFlightCount++;
     var _ = request.result().whenComplete((_, _) -> answered.add(request));
   }
@@ -107,8 +108,43 @@ final class BatchWriter {
       ClusterConnection.awaitResult(request.result());
       writtenCount += request.mutations().size();
     } catch (VersionMismatchException e) {
-      skippedCount++;
-      onSkippedKey.accept(request.mutations().getFirst().key());
+      if (request.mutations().size() == 1) {
+        skipMutation(request.mutations().getFirst());
+      } else {
+        resendMissingRows(request.mutations());
+      }
     }
+  }
+
+  /** Sends a refused batch of inserts again, without the rows that exist. */
+  private void resendMissingRows(List<Mutation> inserts) {
+    var reads = inserts.stream().map(insert -> rows.get(insert.key())).toList();
+    List<Mutation> missing = new ArrayList<>();
+    for (int i = 0; i < inserts.size(); i++) {
+      if (awaitExistence(reads.get(i))) {
+        skipMutation(inserts.get(i));
+      } else {
+        missing.add(inserts.get(i));
+      }
+    }
+    if (!missing.isEmpty()) {
+      sendBatch(missing);
+    }
+  }
+
+  private static boolean awaitExistence(CompletableFuture<Optional<ReadResult>> read) {
+    try {
+      return ClusterConnection.awaitResult(read).isPresent();
+    } catch (TwoshapeException e) {
+      if (e.getCode() == ErrorCode.TRANSLATION_FAILED) {
+        return true;
+      }
+      throw e;
+    }
+  }
+
+  private void skipMutation(Mutation mutation) {
+    skippedCount++;
+    onSkippedKey.accept(mutation.key());
   }
 }

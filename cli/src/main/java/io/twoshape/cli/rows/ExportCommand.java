@@ -10,13 +10,7 @@ import io.twoshape.client.AsyncTableClient;
 import io.twoshape.core.row.Limits;
 import io.twoshape.core.schema.Shape;
 import io.twoshape.core.schema.Table;
-import java.io.BufferedOutputStream;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Iterator;
@@ -60,12 +54,17 @@ public final class ExportCommand implements Callable<Integer> {
 
   @Option(
       names = "--format",
-      paramLabel = "csv|jsonl",
-      description = "Default: csv if FILE ends in .csv, otherwise jsonl.")
+      paramLabel = "csv|tsv|jsonl",
+      description = "Default: by the extension .csv or .tsv, otherwise jsonl.")
   @Nullable RowFormat format;
 
   @Override
   public Integer call() throws IOException {
+    RowFormat fileFormat =
+        Objects.requireNonNullElse(format, RowFormat.inferFromName(Objects.toString(file, "")));
+    if (fileFormat.isTextDump()) {
+      throw CommandException.forBadInput("--format must be csv, tsv or jsonl for an export");
+    }
     try (ClusterConnection cluster = ClusterConnection.open(directory.getPath())) {
       Table table = tableOption.selectTable(cluster.epoch());
       Shape shape =
@@ -79,29 +78,21 @@ public final class ExportCommand implements Callable<Integer> {
                 + " has no unparsed column; split_column adds one when its migration starts");
       }
       FileShape fileShape = new FileShape(table.key(), shape, unparsedOnly);
-      // System.out would hide a full disk or a closed pipe.
-      try (OutputStream output =
-          new BufferedOutputStream(
-              file == null ? new FileOutputStream(FileDescriptor.out) : Files.newOutputStream(file),
-              1 << 16)) {
-        PageWriter writer =
-            new PageWriter(
-                Objects.requireNonNullElse(
-                    format, RowFormat.inferFromName(Objects.toString(file, ""))),
-                fileShape,
-                output);
-        writer.writeHeader();
-        copyTable(table, shape, cluster.client().getShardCount(), writer);
-        output.flush();
-        command
-            .commandLine()
-            .getErr()
-            .printf(
-                "Exported %s of %s (shape %s).%n",
-                RowCounts.formatRowCount(writer.getRowCount()), table.name(), shape.name());
-      } catch (UncheckedIOException e) {
-        throw Objects.requireNonNull(e.getCause());
-      }
+      long rowCount =
+          ExportFile.writeContent(
+              file,
+              output -> {
+                PageWriter writer = new PageWriter(fileFormat, fileShape, output);
+                writer.writeHeader();
+                copyTable(table, shape, cluster.client().getShardCount(), writer);
+                return writer.getRowCount();
+              });
+      command
+          .commandLine()
+          .getErr()
+          .printf(
+              "Exported %s of %s (shape %s).%n",
+              RowCounts.formatRowCount(rowCount), table.name(), shape.name());
     }
     return ExitStatus.DONE;
   }

@@ -3,7 +3,6 @@ package io.twoshape.cli.rows;
 import io.twoshape.cli.CommandException;
 import io.twoshape.cli.DirectoryOption;
 import io.twoshape.cli.ExitStatus;
-import io.twoshape.cli.rowfile.RowFormat;
 import io.twoshape.core.schema.Shape;
 import io.twoshape.core.schema.Table;
 import java.io.IOException;
@@ -25,8 +24,9 @@ import picocli.CommandLine.Spec;
 /** {@code twoshape import}. */
 @Command(
     name = "import",
-    description = "Write rows from a CSV or JSON Lines file, or generated rows.",
-    footer = "%nA row replaces the row with the same key. A file with any defect changes nothing.")
+    description = "Write rows from a CSV, JSON Lines or text dump file, or generated rows.",
+    footer =
+        "%nColumns that the file does not name are kept. A file with any defect changes nothing.")
 public final class ImportCommand implements Callable<Integer> {
 
   private static final long GENERATED_COUNT_MAX = 1_000_000_000_000L;
@@ -37,6 +37,7 @@ public final class ImportCommand implements Callable<Integer> {
   @Spec CommandSpec command;
   @Mixin DirectoryOption directory;
   @Mixin TableOption tableOption;
+  @Mixin ImportOptions options;
 
   @Parameters(
       arity = "0..1",
@@ -47,7 +48,7 @@ public final class ImportCommand implements Callable<Integer> {
   @Option(
       names = "--generate",
       paramLabel = "N",
-      description = "Write N synthetic rows instead of a file.")
+      description = "Write N synthetic rows instead of a file, skipping keys that exist.")
   @Nullable Long generatedCount;
 
   @Option(names = "--seed", paramLabel = "N", description = "The seed of --generate (default: 1).")
@@ -59,16 +60,14 @@ public final class ImportCommand implements Callable<Integer> {
       description = "Default: the writable shape that the file fits.")
   @Nullable String shapeName;
 
-  @Option(
-      names = "--format",
-      paramLabel = "csv|jsonl",
-      description = "Default: csv for .csv and .tsv, otherwise jsonl.")
-  @Nullable RowFormat format;
-
   @Override
   public Integer call() throws IOException {
     if ((file == null) == (generatedCount == null)) {
       throw CommandException.forBadInput("give either FILE or --generate N");
+    }
+    if (file == null && options.replace) {
+      throw CommandException.forBadInput(
+          "--replace requires FILE; --generate never overwrites a row");
     }
     long count = Objects.requireNonNullElse(generatedCount, 0L);
     if (count < 0 || count > GENERATED_COUNT_MAX) {
@@ -104,10 +103,9 @@ public final class ImportCommand implements Callable<Integer> {
 
   private void importFile(Importer importer, Path source, List<Shape> shapes) throws IOException {
     String name = source.toString();
-    RowFormat fileFormat = Objects.requireNonNullElse(format, RowFormat.inferFromName(name));
     boolean isStandardInput = name.equals("-");
     if (!isStandardInput && (Files.isRegularFile(source) || Files.isDirectory(source))) {
-      importer.importFile(name, source, fileFormat, shapes);
+      importer.importFile(name, source, options, shapes);
       return;
     }
     // A pipe cannot be read twice.
@@ -117,6 +115,6 @@ public final class ImportCommand implements Callable<Integer> {
         OutputStream output = Files.newOutputStream(copy)) {
       input.transferTo(output);
     }
-    importer.importFile(isStandardInput ? "standard input" : name, copy, fileFormat, shapes);
+    importer.importFile(isStandardInput ? "standard input" : name, copy, options, shapes);
   }
 }

@@ -3,16 +3,12 @@ package io.twoshape.cli.rows;
 import com.google.common.collect.Iterators;
 import com.google.common.hash.Hashing;
 import io.twoshape.cli.rowfile.FileShape;
-import io.twoshape.cli.rowfile.RowFormat;
 import io.twoshape.cli.rowfile.RowReader;
 import io.twoshape.cli.rowfile.RowReader.Chunk;
 import io.twoshape.client.ReadResult;
 import io.twoshape.core.row.Mutation;
-import io.twoshape.core.row.RefusalException;
-import io.twoshape.core.schema.RecordMapper;
 import io.twoshape.core.schema.Shape;
 import io.twoshape.core.schema.Table;
-import io.twoshape.plan.RecordMappers;
 import io.twoshape.plan.input.InvalidInputException;
 import io.twoshape.plan.input.TextFiles;
 import java.io.IOException;
@@ -33,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -42,34 +39,20 @@ import java.util.stream.LongStream;
  *
  * @param name the file's name in error messages
  */
-record ImportFile(String name, Path path, RowFormat format, Table table, Shape shape) {
+record ImportFile(String name, Path path, ImportOptions options, Table table, Shape shape) {
   private static final int HASH_PARTITION_COUNT = 16;
-
-  private record Entry(long line, Mutation mutation) {}
 
   /**
    * Returns the row count, or throws {@link InvalidInputException} for the first defect.
    *
-   * @param liveRows reads the row that a conditional write would replace
+   * @param liveRows reads the row that a write would change
    */
   long validateRows(Function<String, CompletableFuture<Optional<ReadResult>>> liveRows) {
-    RecordMapper mapper = RecordMappers.create(table);
-    Consumer<Mutation> check =
-        mutation -> {
-          mapper.validateKey(mutation.key());
-          mapper.put(null, shape.name(), mutation.columns(), 1);
-        };
+    ImportValidator validator = new ImportValidator(name, table, shape, liveRows);
     Queue<long[]> keyHashes = new ConcurrentLinkedQueue<>();
     processChunks(
         WorkQueue.LOCAL_WORKER_COUNT,
-        chunks ->
-            chunks.forEachRemaining(
-                rows -> {
-                  List<Entry> chunk = decodeChunk(rows, check);
-                  keyHashes.add(
-                      chunk.stream().mapToLong(entry -> hashKey(entry.mutation().key())).toArray());
-                  validateReplacements(chunk, mapper, liveRows);
-                }));
+        chunks -> chunks.forEachRemaining(chunk -> keyHashes.add(validateChunk(chunk, validator))));
     requireDistinctKeys(keyHashes);
     return keyHashes.stream().mapToLong(hashes -> hashes.length).sum();
   }
@@ -79,32 +62,19 @@ record ImportFile(String name, Path path, RowFormat format, Table table, Shape s
     processChunks(
         WorkQueue.WORKER_COUNT,
         chunks ->
-            worker.accept(
-                Iterators.transform(
-                    chunks,
-                    rows -> decodeChunk(rows, _ -> {}).stream().map(Entry::mutation).toList())));
+            worker.accept(Iterators.transform(chunks, rows -> decodeChunk(rows, (_, _) -> {}))));
   }
 
-  /** Whether a correction may clear unparsed text depends on the row that it replaces. */
-  private void validateReplacements(
-      List<Entry> chunk,
-      RecordMapper mapper,
-      Function<String, CompletableFuture<Optional<ReadResult>>> liveRows) {
-    List<Entry> conditional =
-        chunk.stream().filter(entry -> entry.mutation().expectedVersion() > 0).toList();
-    List<CompletableFuture<Optional<ReadResult>>> reads =
-        conditional.stream().map(entry -> liveRows.apply(entry.mutation().key())).toList();
-    for (int i = 0; i < conditional.size(); i++) {
-      Mutation mutation = conditional.get(i).mutation();
-      try {
-        ClusterConnection.awaitResult(reads.get(i))
-            .filter(live -> live.version() == mutation.expectedVersion())
-            .map(live -> mapper.put(null, shape.name(), live.columns(), 1))
-            .ifPresent(previous -> mapper.put(previous, shape.name(), mutation.columns(), 2));
-      } catch (RefusalException e) {
-        throw new InvalidInputException(name, conditional.get(i).line(), e.getMessage());
-      }
-    }
+  /** Returns the hashes of the chunk's keys. */
+  private long[] validateChunk(Chunk chunk, ImportValidator validator) {
+    List<Runnable> liveChecks = new ArrayList<>();
+    List<Mutation> mutations =
+        decodeChunk(
+            chunk,
+            (mutation, line) ->
+                validator.validateMutation(mutation, line).ifPresent(liveChecks::add));
+    liveChecks.forEach(Runnable::run);
+    return mutations.stream().mapToLong(mutation -> hashKey(mutation.key())).toArray();
   }
 
   /** Keeps 8 bytes per row, and reads the file again only if two keys have the same hash. */
@@ -123,7 +93,7 @@ record ImportFile(String name, Path path, RowFormat format, Table table, Shape s
         reader ->
             reader.forEachRow(
                 (fileRow, line) -> {
-                  String key = createFileShape().toMutation(fileRow).key();
+                  String key = createFileShape().toMutation(fileRow, options.replace).key();
                   Long firstLine =
                       Arrays.binarySearch(repeated, hashKey(key)) < 0
                           ? null
@@ -162,7 +132,7 @@ record ImportFile(String name, Path path, RowFormat format, Table table, Shape s
 
   private void readFile(Consumer<RowReader> action) {
     try (InputStream input = Files.newInputStream(path)) {
-      action.accept(format.createReader(name, input, createFileShape().toShape()));
+      action.accept(options.createReader(name, input, createFileShape().toShape()));
     } catch (IOException e) {
       throw TextFiles.describeFailure(name, e);
     }
@@ -172,16 +142,16 @@ record ImportFile(String name, Path path, RowFormat format, Table table, Shape s
     return new FileShape(table.key(), shape, true);
   }
 
-  private List<Entry> decodeChunk(Chunk chunk, Consumer<Mutation> check) {
+  private List<Mutation> decodeChunk(Chunk chunk, ObjLongConsumer<Mutation> check) {
     FileShape fileShape = createFileShape();
-    List<Entry> entries = new ArrayList<>();
+    List<Mutation> mutations = new ArrayList<>();
     chunk.forEachRow(
         (fileRow, line) -> {
-          Mutation mutation = fileShape.toMutation(fileRow);
-          check.accept(mutation);
-          entries.add(new Entry(line, mutation));
+          Mutation mutation = fileShape.toMutation(fileRow, options.replace);
+          check.accept(mutation, line);
+          mutations.add(mutation);
         });
-    return entries;
+    return mutations;
   }
 
   private static long hashKey(String key) {

@@ -3,7 +3,6 @@ package io.twoshape.cli.rows;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Iterators;
 import io.twoshape.cli.CommandException;
-import io.twoshape.cli.rowfile.RowFormat;
 import io.twoshape.client.AsyncTableClient;
 import io.twoshape.client.TwoshapeClient;
 import io.twoshape.client.TwoshapeException;
@@ -84,23 +83,26 @@ final class Importer {
         worker ->
             WorkQueue.<Long>processItems(
                 chunkStarts,
-                starts -> worker.accept(Iterators.transform(starts, generateChunk::apply))));
+                starts -> worker.accept(Iterators.transform(starts, generateChunk::apply))),
+        _ -> {});
+    reportSkippedCount("that existed already");
   }
 
   /** Imports the file in the first of {@code shapes} in which all of it is valid. */
-  void importFile(String name, Path path, RowFormat format, List<Shape> shapes) {
+  void importFile(String name, Path path, ImportOptions options, List<Shape> shapes) {
     requireDistinguishable(shapes.getFirst(), shapes.getLast());
     Set<String> defects = new LinkedHashSet<>();
     for (Shape shape : shapes) {
-      ImportFile file = new ImportFile(name, path, format, table, shape);
+      ImportFile file = new ImportFile(name, path, options, table, shape);
       long rowCount;
       try {
-        rowCount = file.validateRows(client.getTable(table.name(), shape.name()).async()::get);
+        rowCount = file.validateRows(client.getBoundTable(table.name(), shape).async()::get);
       } catch (InvalidInputException e) {
         defects.add(e.getMessage());
         continue;
       }
-      writeRows(shape, rowCount, file::processMutations);
+      writeRows(shape, rowCount, file::processMutations, this::reportSkippedKey);
+      reportSkippedCount("that changed after the export");
       return;
     }
     throw CommandException.forBadInput(
@@ -123,9 +125,10 @@ final class Importer {
     }
   }
 
-  private void writeRows(Shape shape, long rowCount, MutationSource source) {
+  private void writeRows(
+      Shape shape, long rowCount, MutationSource source, Consumer<String> onSkippedKey) {
     try {
-      source.processMutations(chunks -> writeChunks(shape, rowCount, chunks));
+      source.processMutations(chunks -> writeChunks(shape, rowCount, chunks, onSkippedKey));
     } catch (TwoshapeException e) {
       throw CommandException.forFailure(
           String.format(
@@ -142,18 +145,19 @@ final class Importer {
         table.name(),
         shape.name(),
         stopwatch.elapsed().toMillis() / 1000.0);
+  }
+
+  private void reportSkippedCount(String reason) {
     if (skippedCount.get() > 0) {
-      results.printf(
-          "Skipped %s that changed after the export.%n",
-          RowCounts.formatRowCount(skippedCount.get()));
+      results.printf("Skipped %s %s.%n", RowCounts.formatRowCount(skippedCount.get()), reason);
     }
   }
 
-  private void writeChunks(Shape shape, long rowCount, Iterator<List<Mutation>> chunks) {
+  private void writeChunks(
+      Shape shape, long rowCount, Iterator<List<Mutation>> chunks, Consumer<String> onSkippedKey) {
     try (ClusterConnection connection = connector.get()) {
-      AsyncTableClient rows = connection.client().getTable(table.name(), shape.name()).async();
-      BatchWriter writer =
-          new BatchWriter(client.getShardCount(), rows::writeBatch, this::reportSkippedKey);
+      AsyncTableClient rows = connection.client().getBoundTable(table.name(), shape).async();
+      BatchWriter writer = new BatchWriter(client.getShardCount(), rows, onSkippedKey);
       try {
         chunks.forEachRemaining(
             chunk -> {

@@ -43,14 +43,14 @@ final class RowGenerator {
                             && ColumnValues.isAssignable(column, example.get(column.name())));
   }
 
-  /** Returns the PUT of row {@code index}, which depends only on the seed and the index. */
+  /** Returns the insert of row {@code index}, which depends only on the seed and the index. */
   Mutation generateMutation(long index) {
     if (isExampleTable) {
       return new Mutation(
           Mutation.Kind.PUT,
           ShipmentGenerator.formatKey(index),
           shipments.generateRow(index),
-          Mutation.ANY_VERSION);
+          Mutation.ABSENT);
     }
     RandomGenerator random = new SplittableRandom(seed + index);
     Row.Builder row = Row.builder();
@@ -61,7 +61,7 @@ final class RowGenerator {
       row.set(column.name(), isUnparsedColumn ? null : generateValue(column.type(), random));
     }
     String key = (table.key().type() == ColumnType.TEXT ? "row-" : "") + index;
-    return new Mutation(Mutation.Kind.PUT, key, row.build(), Mutation.ANY_VERSION);
+    return new Mutation(Mutation.Kind.PUT, key, row.build(), Mutation.ABSENT);
   }
 
   private static Object generateValue(ColumnType type, RandomGenerator random) {

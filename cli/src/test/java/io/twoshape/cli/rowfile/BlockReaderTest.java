@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.nio.charset.Charset;
@@ -112,8 +111,8 @@ class BlockReaderTest {
   private static List<String> describeRecords(String text, long firstLine, String separator) {
     List<String> descriptions = new ArrayList<>();
     try {
-      for (CsvRecord record : CsvRowReader.createParser(text, separator)) {
-        descriptions.add(firstLine + record.getStartingLineNumber() + ": " + record.getFields());
+      for (var record : CsvRowReader.createParser(text, separator)) {
+        descriptions.add(firstLine + record.line() + ": " + record.cells());
       }
     } catch (CsvParseException _) {
       descriptions.add("invalid");

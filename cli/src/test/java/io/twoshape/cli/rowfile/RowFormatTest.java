@@ -39,9 +39,15 @@ class RowFormatTest {
               new Column(5, "payload", ColumnType.BYTES, true)));
 
   @Property(tries = 2000, seed = "1")
-  void everyRowSurvivesARoundTrip(@ForAll RowFormat format, @ForAll("generateRows") Row row)
+  void everyRowSurvivesARoundTrip(
+      @ForAll("listWritableFormats") RowFormat format, @ForAll("generateRows") Row row)
       throws IOException {
     assertThat(readRows(format, writeRow(format, row))).containsExactly(row);
+  }
+
+  @Provide
+  Arbitrary<RowFormat> listWritableFormats() {
+    return Arbitraries.of(RowFormat.class).filter(format -> !format.isTextDump());
   }
 
   @Provide
@@ -49,7 +55,7 @@ class RowFormatTest {
     Arbitrary<String> texts =
         Arbitraries.of(
                 "'", "\\N", "\\A", "\\E", "null", " ", "=", "-", "0", "\"", ",", ";", "\r", "\n",
-                "\t", "\0", "😀", "#")
+                "\t", "\0", "😀", "#", "\\", "NULL")
             .list()
             .ofMaxSize(4)
             .map(parts -> String.join("", parts));
@@ -89,6 +95,7 @@ class RowFormatTest {
   @ValueSource(
       strings = {
         "id,postal_code,count\nk,02108,7",
+        "id,postal_code,count\nk,02108,7.0",
         "count, id, postal_code\n7,\"k\", 02108",
         "sep=;\r\nid;postal_code;count\r\nk;02108;7",
         "id,postal_code,count\nk, \"02108\" ,  \"7\"",
@@ -106,7 +113,7 @@ class RowFormatTest {
   void keepsEmptyCellsAndUnquotedTextBesideQuotedCells() {
     assertThat(
             readRows(
-                RowFormat.CSV, "count\tflag\tid\tpostal_code\n\"7\"\t\t\"k\"\t 5\" pipe \"A\" "))
+                RowFormat.CSV, "count\tflag\tid\tpostal_code\r\n\"7\"\t\t\"k\"\t 5\" pipe \"A\" "))
         .containsExactly(
             Row.builder()
                 .set("count", 7)
@@ -126,6 +133,7 @@ class RowFormatTest {
       CSV   | id,ID                          | f:1: | duplicate column
       CSV   | secret title\\nid              | f:1: | must be a header
       CSV   | id,count\\n"a\\nb",1\\nc,secret | f:4: | 'count' must be a 64-bit integer
+      CSV   | id;count\\nk;1.000             | f:2: | 'count' must be a 64-bit integer
       CSV   | id,ratio\\nk,5d                | f:2: | 'ratio' must be a number
       CSV   | id,count\\nk                   | f:2: | ends before column 'count'
       CSV   | id,count\\nk,1,secret          | f:2: | cell 3 has no column
@@ -181,7 +189,10 @@ class RowFormatTest {
   private static List<Row> readRows(RowFormat format, String text) {
     RowReader reader =
         format.createReader(
-            "f", new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)), SHAPE);
+            "f",
+            new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)),
+            SHAPE,
+            ReadOptions.DEFAULT);
     List<Row> rows = new ArrayList<>();
     reader.forEachRow((row, _) -> rows.add(row));
     return rows;

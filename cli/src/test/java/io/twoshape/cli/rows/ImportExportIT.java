@@ -87,6 +87,37 @@ class ImportExportIT {
         .contains("is running. Run 'twoshape cluster start'");
   }
 
+  @Test
+  void changesOnlyTheValuesThatTheFileNames() throws IOException {
+    Path schema =
+        Files.writeString(
+            directory.resolve("parcels.yaml"),
+            "{table: parcels, shape: v1, key: {name: id, type: integer}, columns:"
+                + " [{name: charge, type: integer, nullable: false}, {name: note, type: text}]}");
+    cluster.runCommand(0, "table create " + schema);
+    importParcels(0, "", "id,charge,note\n1,10,a\n2,20,b\n3,30,c\n");
+
+    importParcels(0, "", "id,charge\n1,11\n4,40\n");
+    importParcels(0, "", "id,note\n2,corrected\n");
+    importParcels(0, "--replace ", "id,charge\n3,33\n");
+    assertThat(importParcels(2, "", "id,note\n1,unwritten\n5,new\n").errors())
+        .contains("parcels.csv:3: column 'charge' is required");
+    assertThat(cluster.runCommand(0, "import --table parcels --generate 500").output())
+        .contains("Imported 496 rows", "Skipped 4 rows that existed already");
+
+    Path exported = directory.resolve("exported.tsv");
+    cluster.runCommand(0, "export --table parcels --output " + exported);
+    assertThat(Files.readAllLines(exported))
+        .hasSize(501)
+        .contains("1\t11\ta", "2\t20\tcorrected", "3\t33\t\\A", "4\t40\t\\A");
+  }
+
+  private CommandRun importParcels(int expectedExitStatus, String options, String text)
+      throws IOException {
+    Path file = Files.writeString(directory.resolve("parcels.csv"), text);
+    return cluster.runCommand(expectedExitStatus, "import --table parcels " + options + file);
+  }
+
   private CommandRun importCsv(int expectedExitStatus, String text) throws IOException {
     return cluster.runCommand(
         expectedExitStatus, "import " + Files.writeString(directory.resolve("rows.csv"), text));

@@ -48,7 +48,9 @@ class ImportFileTest {
 
   private long validateCsv(String rows) throws IOException {
     Path path = Files.writeString(directory.resolve("rows.csv"), "id,count\n" + rows);
-    return new ImportFile("f", path, RowFormat.CSV, TABLE, TABLE.shape())
+    ImportOptions options = new ImportOptions();
+    options.format = RowFormat.CSV;
+    return new ImportFile("f", path, options, TABLE, TABLE.shape())
         .validateRows(_ -> CompletableFuture.completedFuture(Optional.empty()));
   }
 }

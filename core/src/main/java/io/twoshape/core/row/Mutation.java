@@ -14,11 +14,12 @@ public record Mutation(Kind kind, String key, Row columns, long expectedVersion)
 
   /**
    * PUT replaces the shape's columns or inserts the row. PATCH and DELETE of a missing row end in
-   * NOT_FOUND.
+   * NOT_FOUND. UPSERT is a PATCH if the row exists, and otherwise a PUT.
    */
   public enum Kind {
     PUT,
     PATCH,
-    DELETE
+    DELETE,
+    UPSERT
   }
 }

@@ -8,6 +8,7 @@ import io.twoshape.rpc.loop.NettyEventLoop;
 import io.twoshape.server.http.EpochSource;
 import io.twoshape.server.http.HttpExchange;
 import io.twoshape.server.http.HttpRoutes;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -39,7 +40,8 @@ public final class Gateway {
   public void addRoutes(HttpRoutes routes) {
     routes.add(
         HttpMethod.GET, ROW_PATH, Peer.Role.APP, exchange -> createRequest(exchange).readRow());
-    for (Mutation.Kind kind : Mutation.Kind.values()) {
+    for (Mutation.Kind kind :
+        List.of(Mutation.Kind.PUT, Mutation.Kind.PATCH, Mutation.Kind.DELETE)) {
       routes.add(
           HttpMethod.valueOf(kind.name()),
           ROW_PATH,

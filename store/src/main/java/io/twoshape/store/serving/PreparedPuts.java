@@ -30,7 +30,7 @@ public final class PreparedPuts {
     try {
       for (int i = 0; i < records.length && recordBytes <= WriteEvaluator.RECORD_BYTES_MAX; i++) {
         Mutation mutation = mutations.get(i);
-        if (mutation.kind() == Mutation.Kind.PUT) {
+        if (mutation.kind() == Mutation.Kind.PUT || mutation.kind() == Mutation.Kind.UPSERT) {
           byte[] record = target.mapper().put(null, target.shape(), mutation.columns(), 0);
           records[i] = record;
           recordBytes += record.length;

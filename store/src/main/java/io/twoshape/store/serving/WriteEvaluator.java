@@ -92,11 +92,12 @@ final class WriteEvaluator {
           previousVersion);
     }
     byte[] record = null;
-    if (mutation.kind() == Mutation.Kind.PUT) {
+    if (mutation.kind() == Mutation.Kind.PUT
+        || (previous == null && mutation.kind() == Mutation.Kind.UPSERT)) {
       record = puts.put(target, index, mutation, previous, version);
     } else if (previous == null) {
       return ReadHandler.NOT_FOUND;
-    } else if (mutation.kind() == Mutation.Kind.PATCH) {
+    } else if (mutation.kind() != Mutation.Kind.DELETE) {
       record = target.mapper().patch(previous, target.shape(), mutation.columns(), version);
     }
     recordBytes += record == null ? 0 : record.length;

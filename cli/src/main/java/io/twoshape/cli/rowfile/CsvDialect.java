@@ -1,0 +1,130 @@
+package io.twoshape.cli.rowfile;
+
+import com.google.common.base.CharMatcher;
+import io.twoshape.cli.rowfile.CsvCellHandler.Cell;
+import io.twoshape.core.row.RefusalException;
+import io.twoshape.core.schema.Column;
+import io.twoshape.core.schema.ColumnType;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
+
+/**
+ * Resolves the cells whose meaning depends on the program that wrote a CSV file. If neither the
+ * file nor an option decides, it throws {@link RefusalException}. Thread-safe.
+ */
+final class CsvDialect {
+  /** What the start of a file shows about the program that wrote it. */
+  enum Origin {
+    EXPORT,
+    /** It may be an export that a spreadsheet saved again. */
+    SPREADSHEET,
+    /** It quotes cells, as a text dump does not. */
+    CSV_WRITER,
+    UNKNOWN
+  }
+
+  /** The escapes that PostgreSQL and MySQL write. MySQL's escaped separator ends a cell here. */
+  private static final Pattern ESCAPE = Pattern.compile("\\\\([\\\\bfnrtv0\"\n]|$)");
+
+  private static final CharMatcher NEEDS_QUOTES = CharMatcher.anyOf("\"\t\r\n");
+
+  private final Origin origin;
+  private final boolean tabSeparated;
+  private final boolean hasVersionColumn;
+  private final ReadOptions options;
+
+  // Each pair is ambiguous together, in any rows, and the later of the two is refused.
+  private final AtomicBoolean hasNullMarker = new AtomicBoolean();
+  private final AtomicBoolean hasEscape = new AtomicBoolean();
+  private final AtomicBoolean hasExportMarker = new AtomicBoolean();
+  private final AtomicBoolean hasKeptApostrophe = new AtomicBoolean();
+
+  CsvDialect(Origin origin, boolean tabSeparated, boolean hasVersionColumn, ReadOptions options) {
+    this.origin = origin;
+    this.tabSeparated = tabSeparated;
+    this.hasVersionColumn = hasVersionColumn;
+    this.options = options;
+  }
+
+  /** Returns {@code cell}, or the literal cell that follows an apostrophe that export added. */
+  Cell resolveCell(Cell cell, Column column) {
+    String text = cell.text();
+    if (origin != Origin.EXPORT) {
+      if (!options.noEscapes()) {
+        refuseTextDump(cell, column);
+      }
+      if (CsvCells.isMarker(text) && !text.equals(CsvCells.NULL)) {
+        recordApostropheEvidence(hasExportMarker);
+      }
+    }
+    return CsvCells.mayHaveAddedApostrophe(text) && removesApostrophe(column)
+        ? new Cell(text.substring(1), true)
+        : cell;
+  }
+
+  private boolean removesApostrophe(Column column) {
+    // Base64 may start with '+', and never has an apostrophe of its own.
+    if (column.type() != ColumnType.TEXT) {
+      return true;
+    }
+    if (options.apostrophes() != null) {
+      return options.apostrophes() == ReadOptions.Apostrophes.REMOVE;
+    }
+    if (origin == Origin.EXPORT || hasVersionColumn) {
+      return true;
+    }
+    recordApostropheEvidence(hasKeptApostrophe);
+    return false;
+  }
+
+  private void recordApostropheEvidence(AtomicBoolean flag) {
+    setFlag(flag);
+    if (hasKeptApostrophe.get() && (hasExportMarker.get() || origin == Origin.SPREADSHEET)) {
+      throw FileColumns.createRefusal(
+          "the file may be an edited export, and has a leading apostrophe that export may have added;"
+              + " give --apostrophes remove if it is an export, and otherwise --apostrophes keep");
+    }
+  }
+
+  private void refuseTextDump(Cell cell, Column column) {
+    String text = cell.text();
+    if (text.indexOf('\\') >= 0) {
+      if (!cell.quoted() && text.equals(CsvCells.NULL)) {
+        setFlag(hasNullMarker);
+      } else if (ESCAPE.matcher(text).find()) {
+        if (tabSeparated) {
+          throw createDumpRefusal("a backslash escape in column '" + column.name() + "'");
+        }
+        setFlag(hasEscape);
+      }
+      if (hasEscape.get() && hasNullMarker.get()) {
+        throw createDumpRefusal("backslash escapes and \\N");
+      }
+    }
+    if (tabSeparated && origin == Origin.UNKNOWN && column.type() == ColumnType.TEXT) {
+      if (cell.quoted() && !text.isEmpty() && NEEDS_QUOTES.matchesNoneOf(text)) {
+        throw createDumpRefusal(
+            "quotes in column '" + column.name() + "' that may be part of the text");
+      }
+      if (text.equals(TextDumpReader.MYSQL_CLIENT_NULL)) {
+        throw createDumpRefusal("the word NULL in column '" + column.name() + "'");
+      }
+    }
+  }
+
+  /** Reads first, since a write for every cell would make the threads share a cache line. */
+  private static void setFlag(AtomicBoolean flag) {
+    if (!flag.get()) {
+      flag.set(true);
+    }
+  }
+
+  private static RefusalException createDumpRefusal(String evidence) {
+    return FileColumns.createRefusal(
+        "the file has "
+            + evidence
+            + "; "
+            + FormatHints.TEXT_DUMP
+            + ", or --no-escapes if it is not a dump");
+  }
+}

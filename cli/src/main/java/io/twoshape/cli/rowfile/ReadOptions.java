@@ -1,0 +1,22 @@
+package io.twoshape.cli.rowfile;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the user states about a file, where its content may not show it.
+ *
+ * @param columnNames the columns of a text dump that has no header; otherwise empty
+ * @param noEscapes whether a CSV file is known not to be a text dump
+ * @param apostrophes null to decide by whether export wrote the CSV file
+ */
+public record ReadOptions(
+    List<String> columnNames, boolean noEscapes, @Nullable Apostrophes apostrophes) {
+  public static final ReadOptions DEFAULT = new ReadOptions(List.of(), false, null);
+
+  /** What happens to an apostrophe that export could have added. */
+  public enum Apostrophes {
+    KEEP,
+    REMOVE
+  }
+}

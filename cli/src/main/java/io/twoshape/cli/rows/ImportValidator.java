@@ -1,0 +1,106 @@
+package io.twoshape.cli.rows;
+
+import io.twoshape.client.ReadResult;
+import io.twoshape.core.row.Mutation;
+import io.twoshape.core.row.RefusalException;
+import io.twoshape.core.row.Row;
+import io.twoshape.core.schema.Column;
+import io.twoshape.core.schema.RecordMapper;
+import io.twoshape.core.schema.Shape;
+import io.twoshape.core.schema.Table;
+import io.twoshape.core.schema.UnparsedConstraint;
+import io.twoshape.plan.RecordMappers;
+import io.twoshape.plan.input.InvalidInputException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Predicts whether the store would refuse an imported row. Thread-safe. */
+final class ImportValidator {
+  private final String fileName;
+  private final RecordMapper mapper;
+  private final String shapeName;
+  private final Function<String, CompletableFuture<Optional<ReadResult>>> liveRows;
+
+  /** The columns of each {@link UnparsedConstraint}. */
+  private final List<List<String>> constrainedNames;
+
+  ImportValidator(
+      String fileName,
+      Table table,
+      Shape shape,
+      Function<String, CompletableFuture<Optional<ReadResult>>> liveRows) {
+    this.fileName = fileName;
+    this.liveRows = liveRows;
+    mapper = RecordMappers.create(table);
+    shapeName = shape.name();
+    constrainedNames =
+        shape.constraints().stream().map(constraint -> listColumnNames(constraint, shape)).toList();
+  }
+
+  /**
+   * Throws {@link RefusalException} for an invalid row. If validity depends on the live row, starts
+   * reading it, and returns a check that waits for it and throws {@link InvalidInputException}.
+   */
+  Optional<Runnable> validateMutation(Mutation mutation, long line) {
+    mapper.validateKey(mutation.key());
+    boolean keepsColumns = mutation.kind() == Mutation.Kind.UPSERT;
+    boolean needsLiveRow =
+        mutation.expectedVersion() > 0
+            || (keepsColumns && namesPartOfConstraint(mutation.columns()));
+    try {
+      mapper.put(null, shapeName, mutation.columns(), 1);
+    } catch (RefusalException e) {
+      if (!keepsColumns) {
+        throw e;
+      }
+      // The live row may have a required column that the file lacks.
+      needsLiveRow = true;
+    }
+    if (!needsLiveRow) {
+      return Optional.empty();
+    }
+    CompletableFuture<Optional<ReadResult>> read = liveRows.apply(mutation.key());
+    return Optional.of(
+        () -> validateAgainstLiveRow(mutation, line, ClusterConnection.awaitResult(read)));
+  }
+
+  private void validateAgainstLiveRow(Mutation mutation, long line, Optional<ReadResult> live) {
+    long liveVersion = live.map(ReadResult::version).orElse(Mutation.ABSENT);
+    if (mutation.expectedVersion() != Mutation.ANY_VERSION
+        && mutation.expectedVersion() != liveVersion) {
+      return;
+    }
+    try {
+      byte[] previous = live.map(row -> mapper.put(null, shapeName, row.columns(), 1)).orElse(null);
+      if (previous != null && mutation.kind() == Mutation.Kind.UPSERT) {
+        mapper.patch(previous, shapeName, mutation.columns(), 2);
+      } else {
+        mapper.put(previous, shapeName, mutation.columns(), 2);
+      }
+    } catch (RefusalException e) {
+      throw new InvalidInputException(fileName, line, e.getMessage());
+    }
+  }
+
+  private boolean namesPartOfConstraint(Row row) {
+    for (List<String> names : constrainedNames) {
+      boolean namesFirst = row.contains(names.getFirst());
+      if (names.stream().anyMatch(name -> row.contains(name) != namesFirst)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static List<String> listColumnNames(UnparsedConstraint constraint, Shape shape) {
+    return shape.columns().stream()
+        .filter(
+            column ->
+                column.id() == constraint.unparsedId()
+                    || constraint.fieldIds().contains(column.id()))
+        .map(Column::name)
+        .toList();
+  }
+}
