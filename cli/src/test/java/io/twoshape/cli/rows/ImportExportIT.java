@@ -64,7 +64,9 @@ class ImportExportIT {
   }
 
   @Test
-  void migratesASecondTableTwice() {
+  void importsIntoFurtherTablesAndMigratesOneTwice() throws IOException {
+    assertImportChangesOnlyNamedValues();
+
     Path examples = Installation.resolvePath("examples");
     cluster.runCommand(0, "table create " + examples.resolve("customers.yaml"));
     cluster.runCommand(0, "import --table customers --generate 3000");
@@ -87,8 +89,7 @@ class ImportExportIT {
         .contains("is running. Run 'twoshape cluster start'");
   }
 
-  @Test
-  void changesOnlyTheValuesThatTheFileNames() throws IOException {
+  private void assertImportChangesOnlyNamedValues() throws IOException {
     Path schema =
         Files.writeString(
             directory.resolve("parcels.yaml"),
