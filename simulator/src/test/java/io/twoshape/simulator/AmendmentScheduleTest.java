@@ -116,7 +116,7 @@ class AmendmentScheduleTest extends ScriptedCluster {
 
     runMillis(15_000);
     for (SimNode node : cluster.getNodes(NodeInfo.Role.STORE)) {
-      assertThat(getTable(node).hasPendingRewrite()).isFalse();
+      assertThat(getTable(node).hasRewriteCursor()).isFalse();
       assertThat(node.getStores().dumpShard(0)).hasSize(1);
     }
   }

@@ -147,12 +147,8 @@ public final class ReplicaWorker {
           onDone.run();
         };
     for (TableStorage table : shard.state().getStorage().getTables()) {
-      if (table.hasPendingRewrite()) {
-        // Only the end of a rewrite frees its source generation, so one that nobody polls for goes
-        // on.
-        running =
-            (permitted || !shard.state().isRewriteCoordinated())
-                && startRewriteStep(table, dutyCycle, finishStep);
+      if (needsRewriteStep(table, permitted)) {
+        running = startRewriteStep(table, dutyCycle, finishStep);
         return running;
       }
     }
@@ -175,6 +171,15 @@ public final class ReplicaWorker {
 
   @Nullable Digest getDigest() {
     return digestScan == null ? null : digestScan.getDigest();
+  }
+
+  private boolean needsRewriteStep(TableStorage table, boolean permitted) {
+    // Nobody polls for a rewrite that finished while this replica was away.
+    if (permitted || shard.state().getRewrite().done()) {
+      return table.hasPendingRewrite();
+    }
+    // Only the end of a pass frees its source generation.
+    return table.hasRewriteCursor() && shard.state().isRewriteRolledBack();
   }
 
   private boolean startRewriteStep(TableStorage table, DutyCycle dutyCycle, Runnable onDone) {

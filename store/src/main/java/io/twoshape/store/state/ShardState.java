@@ -124,13 +124,9 @@ public final class ShardState {
     return rewrite;
   }
 
-  /**
-   * Returns whether the leader paces the last rewrite. It does not once that has finished without
-   * this replica, or its backfill was rolled back.
-   */
-  public boolean isRewriteCoordinated() {
-    return !rewrite.done()
-        && (getEpoch().phase().compareTo(Phase.BACKFILL) >= 0 || Transitions.isPurging(getEpoch()));
+  /** Returns whether the epoch has no use for a rewrite, as after the rollback of a backfill. */
+  public boolean isRewriteRolledBack() {
+    return getEpoch().phase().compareTo(Phase.BACKFILL) < 0 && !Transitions.isPurging(getEpoch());
   }
 
   /** Returns the position at which the last rewrite began. */

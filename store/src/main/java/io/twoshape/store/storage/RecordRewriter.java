@@ -26,6 +26,10 @@ record RecordRewriter(long position, RecordMapper mapper) {
     return RecordMapper.readVersion(record) < position;
   }
 
+  static ByteSlice applyAll(List<RecordRewriter> rewriters, ByteSlice record) {
+    return rewriters.isEmpty() ? record : ByteSlice.of(applyAll(rewriters, record.toByteArray()));
+  }
+
   /** Returns what {@code record} will be once {@code rewriters} have reached it. */
   static byte[] applyAll(List<RecordRewriter> rewriters, byte[] record) {
     byte[] current = record;

@@ -4,6 +4,7 @@ import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.plan.record.RecordSplitter;
 import java.util.Arrays;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -20,6 +21,7 @@ final class RewriteStep {
 
   private final SortedStore.Snapshot source;
   private final Generation target;
+  private final List<RecordRewriter> supersededRewriters;
   private final RecordRewriter rewriter;
   private final @Nullable RecordSplitter splitter;
   private final int rowLimit;
@@ -40,13 +42,14 @@ final class RewriteStep {
   RewriteStep(
       SortedStore.Snapshot source,
       Generation target,
-      RecordRewriter rewriter,
+      List<RecordRewriter> rewriters,
       @Nullable RecordSplitter splitter,
       byte[] cursor,
       int rowLimit) {
     this.source = source;
     this.target = target;
-    this.rewriter = rewriter;
+    this.supersededRewriters = rewriters.subList(0, rewriters.size() - 1);
+    this.rewriter = rewriters.getLast();
     this.splitter = splitter;
     this.cursor = new ScanCursor(cursor);
     this.rowLimit = rowLimit;
@@ -93,6 +96,10 @@ final class RewriteStep {
     return new RewriteCounts(scannedCount, rewrittenCount, lostRaceCount, failure);
   }
 
+  int getRewriteCount() {
+    return supersededRewriters.size() + 1;
+  }
+
   byte[] getCursor() {
     return cursor.getKey();
   }
@@ -104,7 +111,11 @@ final class RewriteStep {
     // Later rows are only copied. If they counted toward the limit, inserts could outrun the
     // rewrite.
     boolean covered = rewriter.covers(record);
-    load.add(key, covered ? rewriteRecord(key, record) : record);
+    load.add(
+        key,
+        covered
+            ? rewriteRecord(key, RecordRewriter.applyAll(supersededRewriters, record))
+            : record);
     cursor.moveTo(key);
     scannedCount++;
     coveredCount += covered ? 1 : 0;

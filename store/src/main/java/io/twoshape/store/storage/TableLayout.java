@@ -1,5 +1,6 @@
 package io.twoshape.store.storage;
 
+import io.twoshape.core.codec.Since;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -11,7 +12,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nextGeneration holds the keys up to and including {@code cursor}; null unless a rewrite
  *     has started
- * @param rewrites oldest first; the records in {@code nextGeneration} have had the first applied
+ * @param rewrites oldest first; the records in {@code nextGeneration} have had those of the running
+ *     pass applied
+ * @param mergedCount the rewrites after the first that the running pass applies too
  * @param counts what the rewrite logged at {@code lastRewritePosition} has done
  */
 record TableLayout(
@@ -21,11 +24,12 @@ record TableLayout(
     byte[] cursor,
     List<PendingRewrite> rewrites,
     long lastRewritePosition,
-    RewriteCounts counts) {
+    RewriteCounts counts,
+    @Since(2) int mergedCount) {
   static final byte[] START = new byte[0];
 
   static TableLayout create(int tableId, String generation) {
-    return new TableLayout(tableId, generation, null, START, List.of(), 0, RewriteCounts.ZERO);
+    return new TableLayout(tableId, generation, null, START, List.of(), 0, RewriteCounts.ZERO, 0);
   }
 
   List<String> listGenerations() {
@@ -36,6 +40,11 @@ record TableLayout(
     return layouts.stream().flatMap(layout -> layout.listGenerations().stream()).toList();
   }
 
+  /** Returns how many rewrites the next step applies. A new pass takes all that are pending. */
+  int countRewritesInPass() {
+    return nextGeneration == null ? rewrites.size() : 1 + mergedCount;
+  }
+
   TableLayout addRewrite(PendingRewrite rewrite) {
     return new TableLayout(
         tableId,
@@ -44,23 +53,32 @@ record TableLayout(
         cursor,
         Stream.concat(rewrites.stream(), Stream.of(rewrite)).toList(),
         rewrite.position(),
-        RewriteCounts.ZERO);
+        RewriteCounts.ZERO,
+        mergedCount);
   }
 
-  TableLayout moveCursor(String target, byte[] newCursor, RewriteCounts step) {
+  TableLayout moveCursor(String target, byte[] newCursor, int rewriteCount, RewriteCounts step) {
     return new TableLayout(
-        tableId, generation, target, newCursor, rewrites, lastRewritePosition, addCounts(step));
+        tableId,
+        generation,
+        target,
+        newCursor,
+        rewrites,
+        lastRewritePosition,
+        addCounts(rewriteCount, step),
+        rewriteCount - 1);
   }
 
-  TableLayout finishRewrite(String target, RewriteCounts step) {
+  TableLayout finishRewrite(String target, int rewriteCount, RewriteCounts step) {
     return new TableLayout(
         tableId,
         target,
         null,
         START,
-        List.copyOf(rewrites.subList(1, rewrites.size())),
+        List.copyOf(rewrites.subList(rewriteCount, rewrites.size())),
         lastRewritePosition,
-        addCounts(step));
+        addCounts(rewriteCount, step),
+        0);
   }
 
   TableLayout renameGenerations(Supplier<String> newNames) {
@@ -71,11 +89,12 @@ record TableLayout(
         cursor,
         rewrites,
         lastRewritePosition,
-        counts);
+        counts,
+        mergedCount);
   }
 
   // The rows and failures of a superseded rewrite say nothing about the last one.
-  private RewriteCounts addCounts(RewriteCounts step) {
-    return rewrites.size() == 1 ? counts.add(step) : counts;
+  private RewriteCounts addCounts(int rewriteCount, RewriteCounts step) {
+    return rewrites.size() == rewriteCount ? counts.add(step) : counts;
   }
 }

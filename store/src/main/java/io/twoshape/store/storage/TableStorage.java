@@ -130,10 +130,15 @@ public final class TableStorage {
     return !rewriters.isEmpty();
   }
 
+  /** Returns whether a rewrite has moved some rows and not all, so that two generations exist. */
+  public boolean hasRewriteCursor() {
+    return layout.nextGeneration() != null;
+  }
+
   /**
-   * Moves up to {@code rowLimit} rows of the oldest pending rewrite, or finishes it at once if that
-   * takes only the deletion of files. One step runs at a time. {@code onRow} runs off the event
-   * loop, and may block.
+   * Moves up to {@code rowLimit} rows for the pending rewrites, or finishes the oldest at once if
+   * that takes only the deletion of files. One step runs at a time. {@code onRow} runs off the
+   * event loop, and may block.
    */
   public void runRewriteStep(int rowLimit, Runnable onRow, Consumer<RewriteCounts> onDone) {
     if (layout.nextGeneration() == null
@@ -160,7 +165,7 @@ public final class TableStorage {
           }
           if (!closed) {
             long rowCount = estimateRowCount();
-            finishRewrite(layout.generation(), new RewriteCounts(rowCount, rowCount, 0, ""));
+            finishRewrite(layout.generation(), 1, new RewriteCounts(rowCount, rowCount, 0, ""));
           }
           onDone.accept(RewriteCounts.ZERO);
         });
@@ -170,12 +175,13 @@ public final class TableStorage {
     String target = Objects.requireNonNullElseGet(layout.nextGeneration(), registry::createName);
     List<String> used = List.of(layout.generation(), target);
     registry.retain(used);
+    int rewriteCount = layout.countRewritesInPass();
     RewriteStep step =
         new RewriteStep(
             getStore(false).openSnapshot(),
             registry.get(target),
-            rewriters.getFirst(),
-            layout.rewrites().getFirst().createSplitter(),
+            rewriters.subList(0, rewriteCount),
+            layout.rewrites().get(rewriteCount - 1).createSplitter(),
             layout.cursor(),
             rowLimit);
     runningStep = step;
@@ -194,19 +200,19 @@ public final class TableStorage {
     RewriteCounts counts = step.overlayConcurrentWrites(reachedEnd);
     TableLayout previous = layout;
     if (reachedEnd) {
-      finishRewrite(target, counts);
+      finishRewrite(target, step.getRewriteCount(), counts);
 
     } else {
-      layout = previous.moveCursor(target, step.getCursor(), counts);
+      layout = previous.moveCursor(target, step.getCursor(), step.getRewriteCount(), counts);
     }
     registry.retain(layout.listGenerations());
     registry.release(previous.listGenerations());
     return counts;
   }
 
-  private void finishRewrite(String target, RewriteCounts counts) {
-    layout = layout.finishRewrite(target, counts);
-    rewriters = getRemainingRewriters(true);
+  private void finishRewrite(String target, int rewriteCount, RewriteCounts counts) {
+    layout = layout.finishRewrite(target, rewriteCount, counts);
+    rewriters = rewriters.subList(rewriteCount, rewriters.size());
   }
 
   public long estimateRowCount() {
@@ -260,6 +266,6 @@ public final class TableStorage {
   }
 
   private List<RecordRewriter> getRemainingRewriters(boolean moved) {
-    return moved ? rewriters.subList(1, rewriters.size()) : rewriters;
+    return moved ? rewriters.subList(layout.countRewritesInPass(), rewriters.size()) : rewriters;
   }
 }

@@ -22,12 +22,6 @@ public final class TableView implements AutoCloseable {
     boolean endsBefore(ByteSlice key) {
       return lastKey != null && key.compareUnsigned(lastKey) > 0;
     }
-
-    ByteSlice applyRewrites(ByteSlice record) {
-      return rewriters.isEmpty()
-          ? record
-          : ByteSlice.of(RecordRewriter.applyAll(rewriters, record.toByteArray()));
-    }
   }
 
   private final List<Range> ranges;
@@ -47,7 +41,9 @@ public final class TableView implements AutoCloseable {
       byte[] start =
           Arrays.compareUnsigned(afterKey, range.afterKey) > 0 ? afterKey : range.afterKey;
       SortedStore.Visitor rewriting =
-          (key, record) -> range.endsBefore(key) || visitor.visit(key, range.applyRewrites(record));
+          (key, record) ->
+              range.endsBefore(key)
+                  || visitor.visit(key, RecordRewriter.applyAll(range.rewriters, record));
       if (!range.snapshot.scan(start, rewriting)) {
         return false;
       }

@@ -86,6 +86,23 @@ final class ShardStorageTest {
   }
 
   @Test
+  void rewritesThatHaveNotBegunShareOnePassAcrossARestart() {
+    KEYS.forEach(key -> putRow(V1, key, key));
+    getTable().beginRewrite(++position, DUAL);
+    getTable()
+        .beginRewrite(
+            ++position, Plan.parse("plan.yaml", DUAL.migration().planText()).amend(DUAL, 9));
+    Map<String, Bytes> expected = readRows(storage);
+    runStep(3);
+    checkpointStorage();
+    restartNode();
+
+    assertThat(finishRewrite().scannedCount()).isEqualTo(KEYS.size() - 3);
+    assertThat(storage.getRewriteCounts().scannedCount()).isEqualTo(KEYS.size());
+    assertThat(readRows(storage)).isEqualTo(expected);
+  }
+
+  @Test
   void writesDuringAStepWinOverItsFile() {
     List.of("a", "b", "c").forEach(key -> putRow(V1, key, "old"));
     getTable().beginRewrite(++position, DUAL);
