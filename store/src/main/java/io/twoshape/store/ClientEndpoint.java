@@ -52,7 +52,11 @@ final class ClientEndpoint {
               client.id(),
               ClientMessage.PROTOCOL,
               new ClientMessage.ClusterDescription(
-                  describe.callId(), node.control().getClusterMap(), node.control().getEpoch()));
+                  describe.callId(),
+                  node.control()
+                      .getClusterMap()
+                      .replaceNodes(node.network()::applyConfiguredAddress),
+                  node.control().getEpoch()));
     } else if (message instanceof ClientMessage.Relay relay && isStoreNode(relay.nodeId())) {
       node.network()
           .send(

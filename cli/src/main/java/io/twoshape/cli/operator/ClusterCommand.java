@@ -52,10 +52,31 @@ public final class ClusterCommand {
               paramLabel = "TOPOLOGY",
               description = "The topology file; see examples/topology.yaml.")
           Path topologyFile) {
-    ClusterConfig config =
+    printAddresses(
         ClusterInitializer.createDirectory(
                 directory.getPath(), TopologyFile.load(topologyFile, getDefaultSchema()), false)
-            .getConfig();
+            .getConfig());
+  }
+
+  @Command(
+      name = "readdress",
+      description = {
+        "Move a stopped cluster, or a copy of one, to the hosts and ports in its cluster.json.",
+        "A local cluster gets free ports."
+      })
+  void readdressCluster(
+      @Option(
+              names = "--keep-tokens",
+              description = "Keep the tokens that apps have. Never use it for a copy.")
+          boolean keepTokens) {
+    LocalCluster cluster = LocalCluster.attach(directory.getPath());
+    cluster.readdress(keepTokens);
+    printAddresses(cluster.getDirectory().getConfig());
+    System.err.println(
+        keepTokens ? "Give apps the new seeds.txt." : "Give apps the new seeds.txt and app.token.");
+  }
+
+  private void printAddresses(ClusterConfig config) {
     TextTable table = new TextTable().addRow("ID", "ROLE", "SITE", "HOST", "PORT", "URL");
     config
         .nodes()
@@ -64,9 +85,11 @@ public final class ClusterCommand {
                 table.addRow(
                     node.id(), node.role(), node.site(), node.host(), node.port(), node.httpUrl()));
     System.out.print(table);
-    System.err.printf(
-        "Copy %s/hosts/HOST to each HOST, and run 'twoshape node run --id ID' there.%n",
-        directory.getPath());
+    if (!config.local()) {
+      System.err.printf(
+          "Copy %s/hosts/HOST to each HOST, and run 'twoshape node run --id ID' there.%n",
+          directory.getPath());
+    }
   }
 
   @Command(

@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 
 /**
  * The nodes and the intended placement of every shard. Raft groups converge on it.
@@ -38,6 +39,10 @@ public record ClusterMap(
     long checksum =
         Integer.toUnsignedLong(Checksums.computeCrc32c(key.getBytes(StandardCharsets.UTF_8)));
     return (int) (((checksum * 0x9e3779b97f4a7c15L) >>> 32) % shardCount);
+  }
+
+  public ClusterMap replaceNodes(UnaryOperator<NodeInfo> replacer) {
+    return new ClusterMap(version, nodes.stream().map(replacer).toList(), replicasA, replicasB);
   }
 
   public int getShardCount() {

@@ -17,4 +17,8 @@ public record NodeInfo(int id, Role role, Site site, String host, int port, int 
       return name().toLowerCase(Locale.ROOT);
     }
   }
+
+  public String formatAddress() {
+    return host + " ports " + port + " and " + httpPort;
+  }
 }

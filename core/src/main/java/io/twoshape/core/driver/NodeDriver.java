@@ -1,6 +1,7 @@
 package io.twoshape.core.driver;
 
 import io.twoshape.core.cluster.ClusterMap;
+import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import java.time.Duration;
 import java.util.List;
@@ -35,6 +36,13 @@ public interface NodeDriver {
 
   /** Publishes a committed map, on which the replicas converge. Every control node calls this. */
   void publishClusterMap(ClusterMap map);
+
+  /**
+   * Returns {@code node} at its current address, which differs after the cluster has been moved.
+   */
+  default NodeInfo applyConfiguredAddress(NodeInfo node) {
+    return node;
+  }
 
   /** Returns whether the store node has reported recently. */
   boolean isLive(int nodeId);

@@ -24,6 +24,11 @@ public interface Network {
   /** Adds or replaces the addresses of nodes. */
   void updateNodes(List<NodeInfo> nodes);
 
+  /** Returns {@code node} at the address that this process's configuration gives it, if any. */
+  default NodeInfo applyConfiguredAddress(NodeInfo node) {
+    return node;
+  }
+
   /**
    * Reports the id of a peer whose interactive connection closed or was refused. It is a hint for
    * faster failover only.

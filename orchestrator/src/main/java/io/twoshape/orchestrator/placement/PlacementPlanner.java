@@ -46,7 +46,7 @@ public final class PlacementPlanner {
   /** Returns the topology after one round of repair, drain and balance, if it differs. */
   public Optional<Topology> planTopology() {
     Topology topology = state.getTopology();
-    ClusterMap map = topology.map();
+    ClusterMap map = topology.map().replaceNodes(nodes::applyConfiguredAddress);
     List<Integer> departedIds =
         topology.drainingNodeIds().stream()
             .filter(id -> topology.removedNodeIds().contains(id) && countRemainingReplicas(id) == 0)
@@ -56,6 +56,7 @@ public final class PlacementPlanner {
     List<List<Integer>> replicasA = planSite(Site.A, weights);
     List<List<Integer>> replicasB = planSite(Site.B, weights);
     if (departedIds.isEmpty()
+        && map.equals(topology.map())
         && weights.equals(topology.shardWeights())
         && replicasA.equals(map.replicasA())
         && replicasB.equals(map.replicasB())) {
@@ -74,6 +75,9 @@ public final class PlacementPlanner {
   /** Describes for the history how {@code next} differs from the current map. */
   public String describeChange(ClusterMap next) {
     ClusterMap map = state.getMap();
+    if (!Set.copyOf(map.nodes()).containsAll(next.nodes())) {
+      return "change the addresses of nodes";
+    }
     List<Integer> removedIds =
         map.nodes().stream()
             .filter(node -> !next.nodes().contains(node))

@@ -21,7 +21,7 @@ final class Acceptor extends ChannelInitializer<Channel> {
   static final int CONNECTION_COUNT_MAX = 20_000;
 
   private final ConnectionGroup group;
-  private final int nodeId;
+  private final LocalIdentity identity;
   private final NodeCredentials credentials;
   private final @Nullable SslContext tlsContext;
 
@@ -30,9 +30,9 @@ final class Acceptor extends ChannelInitializer<Channel> {
 
   private int lastClientId;
 
-  Acceptor(ConnectionGroup group, int nodeId, NodeCredentials credentials) {
+  Acceptor(ConnectionGroup group, LocalIdentity identity, NodeCredentials credentials) {
     this.group = group;
-    this.nodeId = nodeId;
+    this.identity = identity;
     this.credentials = credentials;
     TlsIdentity tls = credentials.tls();
     tlsContext = tls == null ? null : tls.createServerContext();
@@ -42,7 +42,8 @@ final class Acceptor extends ChannelInitializer<Channel> {
    * Binds the address of {@code self}. The channel accepts connections once auto-read is enabled.
    */
   @SuppressWarnings("AddressSelection") // Peers connect to the first address of the host.
-  static Channel bind(ConnectionGroup group, NodeInfo self, NodeCredentials credentials) {
+  static Channel bind(
+      ConnectionGroup group, NodeInfo self, LocalIdentity identity, NodeCredentials credentials) {
     InetSocketAddress address = new InetSocketAddress(self.host(), self.port());
     String errorPrefix =
         "node " + self.id() + " cannot listen on " + self.host() + ":" + self.port() + ": ";
@@ -59,7 +60,7 @@ final class Acceptor extends ChannelInitializer<Channel> {
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.AUTO_READ, false)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
-            .childHandler(new Acceptor(group, self.id(), credentials))
+            .childHandler(new Acceptor(group, identity, credentials))
             .bind(address)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
@@ -83,6 +84,6 @@ final class Acceptor extends ChannelInitializer<Channel> {
         .pipeline()
         .addLast(
             new Connection(
-                group, channel, new AcceptorHandshake(credentials, nodeId, lastClientId)));
+                group, channel, new AcceptorHandshake(credentials, identity, lastClientId)));
   }
 }

@@ -15,15 +15,15 @@ final class AcceptorHandshake extends Handshake {
   private record Candidate(Claims claims, Peer.Role role) {}
 
   private final NodeCredentials credentials;
-  private final int localNodeId;
+  private final LocalIdentity self;
   private final int clientId;
   private final byte[] nonce = createNonce();
   private @Nullable Candidate candidate;
 
   /** Creates a handshake that assigns {@code clientId} to an initiator that is not a node. */
-  AcceptorHandshake(NodeCredentials credentials, int localNodeId, int clientId) {
+  AcceptorHandshake(NodeCredentials credentials, LocalIdentity self, int clientId) {
     this.credentials = credentials;
-    this.localNodeId = localNodeId;
+    this.self = self;
     this.clientId = clientId;
   }
 
@@ -37,14 +37,15 @@ final class AcceptorHandshake extends Handshake {
       candidate = new Candidate(claims, role);
       output.accept(
           new TransportMessage.Welcome(
+              self.processId(),
               nonce,
-              new Transcript(Step.WELCOME, claims, nonce)
+              new Transcript(Step.WELCOME, claims, self.processId(), nonce)
                   .computeProof(credentials.getToken(role))));
       return null;
     }
     if (candidate != null
         && message instanceof TransportMessage.Confirm confirm
-        && new Transcript(Step.CONFIRM, candidate.claims, nonce)
+        && new Transcript(Step.CONFIRM, candidate.claims, self.processId(), nonce)
             .isProofValid(credentials.getToken(candidate.role), confirm.proof())) {
       return createRemote(candidate.claims, candidate.role);
     }
@@ -57,10 +58,10 @@ final class AcceptorHandshake extends Handshake {
       throw new RefusalException(
           ErrorCode.UNAUTHENTICATED, "the nodes belong to different clusters");
     }
-    if (claims.targetNodeId() != NodeInfo.NO_NODE && claims.targetNodeId() != localNodeId) {
+    if (claims.targetNodeId() != NodeInfo.NO_NODE && claims.targetNodeId() != self.nodeId()) {
       throw new RefusalException(
           ErrorCode.UNAVAILABLE,
-          "the address belongs to node " + localNodeId + ", not node " + claims.targetNodeId());
+          "the address belongs to node " + self.nodeId() + ", not node " + claims.targetNodeId());
     }
   }
 
@@ -88,6 +89,10 @@ final class AcceptorHandshake extends Handshake {
     Peer peer = new Peer(claims.nodeId() > 0 ? claims.nodeId() : clientId, role, claims.name());
     // An operator must be able to remove an emulated cut.
     return new Remote(
-        peer, role == Peer.Role.OPERATOR ? null : claims.site(), claims.trafficClass());
+        peer,
+        role == Peer.Role.OPERATOR ? null : claims.site(),
+        claims.trafficClass(),
+        claims.processId(),
+        true);
   }
 }

@@ -200,7 +200,12 @@ final class Connection extends ByteToMessageDecoder {
     discardSomeReadBytes();
   }
 
-  private void resumeInput() {
+  /** Keeps further input unread until {@link #resumeInput}, which a later task must call. */
+  void suspendInput() {
+    inputSuspended = true;
+  }
+
+  void resumeInput() {
     inputSuspended = false;
     channel.config().setAutoRead(true);
     handleFrames(internalBuffer());
@@ -257,7 +262,7 @@ final class Connection extends ByteToMessageDecoder {
     channel.writeAndFlush(buffer);
   }
 
-  private void reject(ErrorCode code, String message) {
+  void reject(ErrorCode code, String message) {
     sendTransportMessage(new TransportMessage.Reject(code, message));
     closeWithReason(code, message);
   }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 abstract class Handshake {
   private static final String MAC_ALGORITHM = "HmacSHA256";
   private static final Codec<Transcript> TRANSCRIPT_CODEC = Codecs.derive(Transcript.class);
-  private static final SecureRandom RANDOM = new SecureRandom();
+  static final SecureRandom RANDOM = new SecureRandom();
 
   /** Keeps the proof of one message from being valid in another. */
   enum Step {
@@ -29,9 +29,9 @@ abstract class Handshake {
   }
 
   /** The input of a proof. */
-  record Transcript(Step step, Claims claims, byte[] acceptorNonce) {
+  record Transcript(Step step, Claims claims, long acceptorProcessId, byte[] acceptorNonce) {
     static Transcript ofHello(Claims claims) {
-      return new Transcript(Step.HELLO, claims, new byte[0]);
+      return new Transcript(Step.HELLO, claims, 0, new byte[0]);
     }
 
     byte[] computeProof(String token) {

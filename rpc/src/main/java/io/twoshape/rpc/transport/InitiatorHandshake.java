@@ -21,6 +21,7 @@ final class InitiatorHandshake extends Handshake {
         new Claims(
             self.clusterId(),
             self.nodeId(),
+            self.processId(),
             targetNodeId,
             self.name(),
             self.site(),
@@ -37,15 +38,20 @@ final class InitiatorHandshake extends Handshake {
   @Override
   Remote onMessage(TransportMessage message, Consumer<TransportMessage> output) {
     if (!(message instanceof TransportMessage.Welcome welcome)
-        || !new Transcript(Step.WELCOME, claims, welcome.nonce())
+        || !new Transcript(Step.WELCOME, claims, welcome.processId(), welcome.nonce())
             .isProofValid(token, welcome.proof())) {
       throw new RefusalException(
           ErrorCode.UNAUTHENTICATED, "the listener is not a node of this cluster");
     }
     output.accept(
         new TransportMessage.Confirm(
-            new Transcript(Step.CONFIRM, claims, welcome.nonce()).computeProof(token)));
+            new Transcript(Step.CONFIRM, claims, welcome.processId(), welcome.nonce())
+                .computeProof(token)));
     return new Remote(
-        NettyNetwork.createNodePeer(target.id()), target.site(), claims.trafficClass());
+        NettyNetwork.createNodePeer(target.id()),
+        target.site(),
+        claims.trafficClass(),
+        welcome.processId(),
+        false);
   }
 }

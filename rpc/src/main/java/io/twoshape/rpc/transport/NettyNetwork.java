@@ -1,8 +1,6 @@
 package io.twoshape.rpc.transport;
 
 import io.netty.channel.Channel;
-import io.netty.util.collection.IntObjectHashMap;
-import io.netty.util.collection.IntObjectMap;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
 import io.netty.util.internal.PlatformDependent;
@@ -55,7 +53,10 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private final Connector connector;
   private final ProtocolRegistry protocols = new ProtocolRegistry();
   private final List<ClientWorker> clientWorkers;
-  private final IntObjectMap<NodeInfo> nodes = new IntObjectHashMap<>();
+  private final AddressBook addresses = new AddressBook();
+
+  /** Null for a client, which accepts no connection. */
+  private final @Nullable PeerVerifier verifier;
 
   /** By node id and traffic class, in one map because every request looks one up. */
   private final LongObjectMap<Route> routes = new LongObjectHashMap<>();
@@ -70,6 +71,10 @@ public final class NettyNetwork implements Network, AutoCloseable {
     this.self = self;
     group = new ConnectionGroup(loop, self, OUTPUT_BYTES_MAX, new ConnectionListener());
     connector = new Connector(group, self);
+    verifier =
+        self.nodeId() == NodeInfo.NO_NODE
+            ? null
+            : new PeerVerifier(loop, self, addresses, this::addToRoute);
     ClientWorker.Owner owner =
         new ClientWorker.Owner(
             loop,
@@ -110,7 +115,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
                 createNodePeer(self.id()).name(),
                 self.site(),
                 credentials.toClientCredentials(Peer.Role.NODE)));
-    network.serverChannel = Acceptor.bind(network.group, self, credentials);
+    network.serverChannel = Acceptor.bind(network.group, self, network.self, credentials);
     return network;
   }
 
@@ -205,7 +210,17 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   @Override
   public void updateNodes(List<NodeInfo> updatedNodes) {
-    updatedNodes.forEach(node -> nodes.put(node.id(), node));
+    updatedNodes.forEach(addresses::learnNode);
+  }
+
+  /** Sets addresses that {@link #updateNodes} never replaces. */
+  public void configureNodes(List<NodeInfo> nodes) {
+    nodes.forEach(addresses::configureNode);
+  }
+
+  @Override
+  public NodeInfo applyConfiguredAddress(NodeInfo node) {
+    return addresses.applyConfiguredAddress(node);
   }
 
   /** Closes the sockets, from any thread. The loop stays open. */
@@ -216,6 +231,9 @@ public final class NettyNetwork implements Network, AutoCloseable {
         () -> {
           if (serverChannel != null) {
             serverChannel.close();
+          }
+          if (verifier != null) {
+            verifier.close();
           }
           group.close();
           forEachClientGroup(ConnectionGroup::close);
@@ -247,8 +265,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
     return route;
   }
 
+  private void addToRoute(Connection connection, Remote remote) {
+    getRoute(remote.peer().id(), remote.trafficClass()).onAuthenticated(connection);
+  }
+
   private void openConnection(int nodeId, TrafficClass trafficClass, Runnable onEnded) {
-    NodeInfo node = nodes.get(nodeId);
+    NodeInfo node = addresses.findNode(nodeId);
     if (node == null || group.isClosed()) {
       onEnded.run();
     } else {
@@ -274,8 +296,10 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private final class ConnectionListener implements Connection.Listener {
     @Override
     public void onAuthenticated(Connection connection, Remote remote) {
-      if (remote.isNode()) {
-        getRoute(remote.peer().id(), remote.trafficClass()).onAuthenticated(connection);
+      if (remote.isNode() && verifier != null) {
+        verifier.verifyConnection(connection, remote);
+      } else if (remote.isNode()) {
+        addToRoute(connection, remote);
       } else {
         connection.moveTo(getClientWorker(remote.peer().id()).getGroup());
       }
@@ -294,6 +318,9 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
     @Override
     public void onClosed(Connection connection, Remote remote) {
+      if (verifier != null) {
+        verifier.onClosed(connection, remote);
+      }
       getRoute(remote.peer().id(), remote.trafficClass()).onClosed(connection);
     }
   }

@@ -9,8 +9,14 @@ import org.jspecify.annotations.Nullable;
  * The authenticated other end of a connection.
  *
  * @param site null if link emulation does not apply to it
+ * @param inbound whether it opened the connection
  */
-record Remote(Peer peer, @Nullable Site site, Protocol.TrafficClass trafficClass) {
+record Remote(
+    Peer peer,
+    @Nullable Site site,
+    Protocol.TrafficClass trafficClass,
+    long processId,
+    boolean inbound) {
   boolean isNode() {
     return peer.id() > 0;
   }

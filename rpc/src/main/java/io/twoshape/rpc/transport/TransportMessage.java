@@ -36,6 +36,7 @@ sealed interface TransportMessage {
   record Claims(
       String clusterId,
       int nodeId,
+      long processId,
       int targetNodeId,
       String name,
       @Nullable Site site,
@@ -48,7 +49,7 @@ sealed interface TransportMessage {
 
   /** Proves that the acceptor has the same token. */
   @Tag(2)
-  record Welcome(byte[] nonce, byte[] proof) implements TransportMessage {}
+  record Welcome(long processId, byte[] nonce, byte[] proof) implements TransportMessage {}
 
   /** Proves that the Hello was not a replay. */
   @Tag(3)

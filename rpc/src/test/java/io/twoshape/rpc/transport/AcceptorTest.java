@@ -20,7 +20,7 @@ class AcceptorTest extends NetworkFixture {
     Acceptor acceptor =
         new Acceptor(
             new ConnectionGroup(loop, self, 1 << 20, new ConnectionTest.IdleListener()),
-            1,
+            self,
             CREDENTIALS);
     for (int round = 0; round < 4; round++) {
       List<EmbeddedChannel> channels =
@@ -35,8 +35,14 @@ class AcceptorTest extends NetworkFixture {
       int middleIndex = channels.size() / 2;
       CompletableFuture<Void> closed =
           CompletableFuture.runAsync(
-              () -> channels.subList(0, middleIndex).forEach(Channel::close), ioLoop::execute);
-      channels.subList(middleIndex, channels.size()).forEach(Channel::close);
+              () ->
+                  channels
+                      .subList(0, middleIndex)
+                      .forEach(channel -> channel.close().syncUninterruptibly()),
+              ioLoop::execute);
+      channels
+          .subList(middleIndex, channels.size())
+          .forEach(channel -> channel.close().syncUninterruptibly());
       closed.join();
     }
   }

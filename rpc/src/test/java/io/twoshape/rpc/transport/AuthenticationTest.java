@@ -94,7 +94,7 @@ class AuthenticationTest extends NetworkFixture {
       try (Socket socket = listener.accept()) {
         socket
             .getOutputStream()
-            .write(encodeFrame(new TransportMessage.Welcome(new byte[16], new byte[32])));
+            .write(encodeFrame(new TransportMessage.Welcome(1, new byte[16], new byte[32])));
         assertThat(readToEnd(socket)).contains("app-1").doesNotContain("app-token", "row data");
       }
       assertThat(takeNext(client.rejections)).hasMessageContaining("not a node of this cluster");
@@ -109,12 +109,15 @@ class AuthenticationTest extends NetworkFixture {
             new LocalIdentity("", 0, "app-1", null, new ClientCredentials("app-token", null)),
             address,
             APP.trafficClass());
-    Handshake acceptor = new AcceptorHandshake(CREDENTIALS, 1, -1);
+    LocalIdentity listener =
+        new LocalIdentity(
+            "cluster", 1, "node-1", Site.A, CREDENTIALS.toClientCredentials(Peer.Role.NODE));
+    Handshake acceptor = new AcceptorHandshake(CREDENTIALS, listener, -1);
     initiator.start(recorded::add);
     acceptor.onMessage(recorded.get(0), welcome -> initiator.onMessage(welcome, recorded::add));
     assertThat(acceptor.onMessage(recorded.get(1), message -> {})).isNotNull();
 
-    Handshake secondAcceptor = new AcceptorHandshake(CREDENTIALS, 1, -2);
+    Handshake secondAcceptor = new AcceptorHandshake(CREDENTIALS, listener, -2);
     assertThat(secondAcceptor.onMessage(recorded.get(0), message -> {})).isNull();
     assertThatThrownBy(() -> secondAcceptor.onMessage(recorded.get(1), message -> {}))
         .isInstanceOf(RefusalException.class);

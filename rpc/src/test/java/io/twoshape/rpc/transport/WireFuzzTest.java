@@ -38,7 +38,7 @@ class WireFuzzTest {
       List.of(
           new TransportMessage.Hello(
               new TransportMessage.Claims(
-                  "cluster", 1, 2, "node-1", Site.A, Protocol.TrafficClass.BULK, new byte[16]),
+                  "cluster", 1, 99, 2, "node-1", Site.A, Protocol.TrafficClass.BULK, new byte[16]),
               new byte[32]),
           new TransportMessage.Reject(ErrorCode.FORBIDDEN, "reason"),
           new TransportMessage.Heartbeat(),

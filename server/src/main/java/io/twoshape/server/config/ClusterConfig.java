@@ -81,6 +81,20 @@ public record ClusterConfig(
         removedNodes);
   }
 
+  ClusterConfig withAddresses(String newClusterId, List<NodeInfo> movedNodes) {
+    return new ClusterConfig(
+        formatVersion,
+        newClusterId,
+        local,
+        tls,
+        shardCount,
+        replicationFactor,
+        foundingNodeCount,
+        settings,
+        movedNodes.stream().map(node -> getNode(node.id()).withAddress(node, tls)).toList(),
+        removedNodes);
+  }
+
   ClusterConfig withSettings(NodeSettings newSettings) {
     return copyWith(newSettings, nodes, removedNodes);
   }

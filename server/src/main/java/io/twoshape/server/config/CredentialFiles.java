@@ -126,6 +126,7 @@ public final class CredentialFiles {
   }
 
   private static void writePrivateFile(Path file, String content) {
+    UncheckedIo.run(() -> Files.deleteIfExists(file));
     UncheckedIo.run(
         () ->
             Files.writeString(

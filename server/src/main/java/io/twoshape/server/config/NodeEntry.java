@@ -49,4 +49,17 @@ public record NodeEntry(
   NodeEntry withProcess(long newPid, String newDataDirectory) {
     return new NodeEntry(id, role, site, host, port, httpPort, newPid, httpUrl, newDataDirectory);
   }
+
+  NodeEntry withAddress(NodeInfo moved, boolean tls) {
+    return new NodeEntry(
+        id,
+        role,
+        site,
+        moved.host(),
+        moved.port(),
+        moved.httpPort(),
+        null,
+        formatHttpUrl(moved, tls),
+        dataDirectory);
+  }
 }

@@ -49,9 +49,7 @@ public record Topology(
    */
   public static NodeInfo assignPorts(
       int id, NodeInfo.Role role, Site site, String host, int firstPort, List<NodeInfo> others) {
-    if (!HOST_NAME.matcher(host).matches() && !NetUtil.isValidIpV6Address(host)) {
-      throw new ConfigurationException("'" + host + "' is neither a host name nor an IP address");
-    }
+    checkHost(host);
     Set<Integer> usedPorts =
         others.stream()
             .filter(node -> node.host().equals(host))
@@ -73,5 +71,11 @@ public record Topology(
 
   boolean requiresTls() {
     return tlsOnLoopback || !nodes.stream().allMatch(node -> isLoopback(node.host()));
+  }
+
+  static void checkHost(String host) {
+    if (!HOST_NAME.matcher(host).matches() && !NetUtil.isValidIpV6Address(host)) {
+      throw new ConfigurationException("'" + host + "' is neither a host name nor an IP address");
+    }
   }
 }

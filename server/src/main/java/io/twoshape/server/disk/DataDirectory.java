@@ -1,6 +1,8 @@
 package io.twoshape.server.disk;
 
+import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.server.ClusterException;
+import io.twoshape.server.ClusterIds;
 import io.twoshape.server.Json;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -8,11 +10,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** One node's files, locked against other processes and labelled with the node that owns them. */
 public final class DataDirectory implements AutoCloseable {
-  private record Identity(int formatVersion, String clusterId, int nodeId) {
+  /**
+   * {@code addresses} holds every node's configured address at the last start. Format 1 lacks it.
+   */
+  private record Identity(
+      int formatVersion, String clusterId, int nodeId, @Nullable Map<Integer, String> addresses) {
     @Override
     public String toString() {
       return "node %d of cluster %s in format %d".formatted(nodeId, clusterId, formatVersion);
@@ -42,7 +53,7 @@ public final class DataDirectory implements AutoCloseable {
     }
   }
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final String IDENTITY_FILE = "identity.json";
 
   // A killed process keeps its lock while the kernel frees its memory.
@@ -59,12 +70,17 @@ public final class DataDirectory implements AutoCloseable {
         FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
   }
 
-  /** Locks {@code path}, creating it if it is missing. Refuses another node's directory. */
-  public static DataDirectory open(Path path, String clusterId, int nodeId) {
+  /**
+   * Locks {@code path}, creating it if it is missing. Refuses another node's directory, and
+   * addresses of {@code nodes} that have changed under the same {@code clusterId}.
+   */
+  public static DataDirectory open(Path path, String clusterId, int nodeId, List<NodeInfo> nodes) {
+    Map<Integer, String> addresses =
+        nodes.stream().collect(Collectors.toMap(NodeInfo::id, NodeInfo::formatAddress));
     DataDirectory directory = UncheckedIo.call(() -> new DataDirectory(path));
     try {
       UncheckedIo.run(directory::acquireLock);
-      directory.checkIdentity(new Identity(FORMAT_VERSION, clusterId, nodeId));
+      directory.checkIdentity(new Identity(FORMAT_VERSION, clusterId, nodeId, addresses));
       return directory;
     } catch (RuntimeException e) {
       directory.close();
@@ -111,16 +127,39 @@ public final class DataDirectory implements AutoCloseable {
 
   private void checkIdentity(Identity expected) {
     if (!hasIdentity(path)) {
-      disk.replaceFile(
-          IDENTITY_FILE, UncheckedIo.call(() -> Json.MAPPER.writeValueAsBytes(expected)));
+      writeIdentity(expected);
       new FileDisk(path.resolve("..")).syncDirectory();
     }
     Identity found =
         UncheckedIo.call(
             () -> Json.MAPPER.readValue(path.resolve(IDENTITY_FILE).toFile(), Identity.class));
-    if (!found.equals(expected)) {
+    if (found.formatVersion > FORMAT_VERSION
+        || found.nodeId != expected.nodeId
+        || !ClusterIds.isSameOrSuccessor(expected.clusterId, found.clusterId)) {
       throw new ClusterException(
           "data directory %s holds %s; expected %s".formatted(path, found, expected));
     }
+    if (found.clusterId.equals(expected.clusterId) && found.addresses != null) {
+      requireSameAddresses(found.addresses, Objects.requireNonNull(expected.addresses));
+    }
+    if (!found.equals(expected)) {
+      writeIdentity(expected);
+    }
+  }
+
+  private void requireSameAddresses(Map<Integer, String> stored, Map<Integer, String> configured) {
+    stored.forEach(
+        (nodeId, address) -> {
+          if (!configured.getOrDefault(nodeId, address).equals(address)) {
+            throw new ClusterException(
+                "cluster.json has node %d at %s, but data directory %s has it at %s. Undo the edit or, to move or copy the cluster, run 'twoshape cluster readdress'."
+                    .formatted(nodeId, configured.get(nodeId), path, address));
+          }
+        });
+  }
+
+  private void writeIdentity(Identity identity) {
+    disk.replaceFile(
+        IDENTITY_FILE, UncheckedIo.call(() -> Json.MAPPER.writeValueAsBytes(identity)));
   }
 }

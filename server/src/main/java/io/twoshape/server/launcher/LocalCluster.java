@@ -6,6 +6,7 @@ import io.twoshape.plan.SchemaFile;
 import io.twoshape.rpc.transport.LinkConditions;
 import io.twoshape.server.ClusterException;
 import io.twoshape.server.Posix;
+import io.twoshape.server.config.AddressChange;
 import io.twoshape.server.config.ClusterConfig;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.ClusterInitializer;
@@ -189,6 +190,24 @@ public final class LocalCluster implements AutoCloseable {
     return new LinkConditionsSender(directory)
         .sendToNodes(
             config.nodes().stream().filter(node -> !frozenNodeIds.contains(node.id())).toList());
+  }
+
+  /**
+   * Adopts the addresses in cluster.json, or free ports if the cluster is local. No node may be
+   * running.
+   */
+  public void readdress(boolean keepTokens) {
+    ClusterConfig config = directory.getConfig();
+    PortAllocator ports = new PortAllocator(directory.getPath());
+    List<NodeInfo> nodes = new ArrayList<>();
+    for (NodeInfo node : config.getNodeInfos()) {
+      if (isRunning(node.id())) {
+        throw new ClusterException(
+            "node " + node.id() + " is running. Run 'twoshape cluster stop' first.");
+      }
+      nodes.add(config.local() ? ports.allocateNode(node.id(), node.role(), node.site()) : node);
+    }
+    AddressChange.applyAddresses(directory, nodes, keepTokens);
   }
 
   public void stop() {

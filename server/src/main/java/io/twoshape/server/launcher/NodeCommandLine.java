@@ -7,15 +7,20 @@ import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.MemoryBudget;
 import io.twoshape.server.config.NodeEntry;
 import io.twoshape.server.config.ProcessorBudget;
+import io.twoshape.server.disk.UncheckedIo;
 import io.twoshape.server.rehearsal.RehearsalTrigger;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /** The command line of a node process, and so the one place that chooses its JVM options. */
 final class NodeCommandLine {
+  private static final String DIRECTORY_KEY_OPTION = "-Dtwoshape.directory=";
+
   private NodeCommandLine() {}
 
   static List<String> build(
@@ -30,6 +35,7 @@ final class NodeCommandLine {
                 "MALLOC_ARENA_MAX=4",
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 formatIdentity(config, nodeId),
+                formatDirectoryKey(directory),
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-Xmx" + memory.getTotalHeapBytes(),
@@ -64,8 +70,27 @@ final class NodeCommandLine {
     return command;
   }
 
-  /** Returns the argument that distinguishes a node's process from one that reuses its pid. */
-  static String formatIdentity(ClusterConfig config, int nodeId) {
+  /**
+   * Distinguishes a node's process from one that reuses its pid, and from the original of a copied
+   * directory.
+   */
+  static boolean matchesNode(
+      String commandLine, ClusterDirectory directory, ClusterConfig config, int nodeId) {
+    // An upgrade stops processes of 0.1.0, which have no directory key.
+    return commandLine.contains(formatIdentity(config, nodeId))
+        && (!commandLine.contains(DIRECTORY_KEY_OPTION)
+            || commandLine.contains(formatDirectoryKey(directory)));
+  }
+
+  /** Unlike a path, the key survives a rename and ignores symbolic links. */
+  private static String formatDirectoryKey(ClusterDirectory directory) {
+    return DIRECTORY_KEY_OPTION
+        + UncheckedIo.call(
+                () -> Files.readAttributes(directory.getPath(), BasicFileAttributes.class))
+            .fileKey();
+  }
+
+  private static String formatIdentity(ClusterConfig config, int nodeId) {
     return "-Dtwoshape.node=" + nodeId + "@" + config.clusterId();
   }
 

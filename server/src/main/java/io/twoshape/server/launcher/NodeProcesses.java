@@ -8,6 +8,10 @@ import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.NodeEntry;
 import io.twoshape.server.disk.FileTrees;
 import io.twoshape.server.disk.UncheckedIo;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,6 +23,8 @@ import java.util.concurrent.ConcurrentHashMap;
 /** The processes of one cluster's nodes on this machine. It is thread-safe. */
 public final class NodeProcesses {
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration PORT_TIMEOUT = Duration.ofSeconds(10);
 
   private final ClusterDirectory directory;
   private final NodeMain.Lifetime lifetime;
@@ -55,10 +61,13 @@ public final class NodeProcesses {
       return Optional.of(child.toHandle());
     }
     ClusterConfig config = directory.getConfig();
-    String identity = NodeCommandLine.formatIdentity(config, nodeId);
+
     return Optional.ofNullable(config.getNode(nodeId).pid())
         .flatMap(ProcessHandle::of)
-        .filter(process -> process.info().commandLine().orElse("").contains(identity));
+        .filter(
+            process ->
+                NodeCommandLine.matchesNode(
+                    process.info().commandLine().orElse(""), directory, config, nodeId));
   }
 
   /** Starts the node unless it is running, without waiting for it to be ready. */
@@ -66,6 +75,7 @@ public final class NodeProcesses {
     if (findProcess(nodeId).isPresent()) {
       return;
     }
+    awaitFreePort(directory.getConfig().getNode(nodeId));
     Path logFile = directory.getLogFile(nodeId);
     FileTrees.createPrivateDirectory(logFile.resolveSibling(""));
     ProcessBuilder builder =
@@ -76,6 +86,25 @@ public final class NodeProcesses {
     Process process = UncheckedIo.call(builder::start);
     children.put(nodeId, process);
     directory.recordProcess(nodeId, process.pid());
+  }
+
+  /**
+   * Another process on the port would answer the readiness probe. A killed one releases it shortly.
+   */
+  private static void awaitFreePort(NodeEntry node) {
+    Deadline deadline = Deadline.after(PORT_TIMEOUT);
+    while (true) {
+      try (ServerSocket socket = new ServerSocket()) {
+        socket.bind(
+            new InetSocketAddress(InetAddress.getAllByName(node.host())[0], node.httpPort()));
+        return;
+      } catch (IOException e) {
+        deadline.sleepOrFail(
+            Duration.ofMillis(20),
+            "node %d cannot listen on %s (%s); if this directory is a copy or has moved, run 'twoshape cluster readdress'"
+                .formatted(node.id(), node.httpUrl(), e.getMessage()));
+      }
+    }
   }
 
   /** Sends SIGKILL to the nodes and waits until they have exited. */

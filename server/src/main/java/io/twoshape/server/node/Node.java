@@ -88,7 +88,11 @@ public final class Node {
     NodeCredentials credentials =
         directory.getCredentials().loadNodeCredentials(config, self.host());
     DataDirectory data =
-        DataDirectory.open(directory.resolveDataDirectory(nodeId), config.clusterId(), nodeId);
+        DataDirectory.open(
+            directory.resolveDataDirectory(nodeId),
+            config.clusterId(),
+            nodeId,
+            config.getNodeInfos());
     NettyEventLoop loop = new NettyEventLoop("node", FatalErrors::haltNode);
     NettyNetwork network =
         NettyNetwork.listen(loop, createIoLoops(self, loop), self.toNodeInfo(), credentials);
@@ -108,7 +112,7 @@ public final class Node {
     MultiRaft raft =
         loop.call(
             () -> {
-              network.updateNodes(config.getNodeInfos());
+              network.configureNodes(config.getNodeInfos());
               return MultiRaft.open(
                   nodeId,
                   raftSettings,

@@ -89,6 +89,11 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
   }
 
   @Override
+  public NodeInfo applyConfiguredAddress(NodeInfo node) {
+    return network.applyConfiguredAddress(node);
+  }
+
+  @Override
   public void assignWork(WorkOrder order) {
     getTerm().orders().setWork(order);
   }
