@@ -9,6 +9,7 @@ import io.twoshape.core.schema.Table;
 import io.twoshape.plan.input.Suggestions;
 import io.twoshape.plan.input.TextFiles;
 import io.twoshape.plan.input.YamlNode;
+import io.twoshape.plan.operation.CelVersions;
 import io.twoshape.plan.operation.Direction;
 import io.twoshape.plan.operation.PlanOperation;
 import io.twoshape.plan.spi.Translator;
@@ -51,10 +52,15 @@ public record Plan(
    * the plan does not pin has its newest version.
    */
   public static Plan parse(String fileName, String text) {
-    return parse(fileName, text, translator -> Translators.resolveName(translator).lastKey());
+    return parse(
+        fileName,
+        text,
+        translator -> Translators.resolveName(translator).lastKey(),
+        CelVersions.ALL.getLast());
   }
 
-  private static Plan parse(String fileName, String text, ToIntFunction<YamlNode> defaultVersion) {
+  private static Plan parse(
+      String fileName, String text, ToIntFunction<YamlNode> defaultVersion, int defaultCelVersion) {
     YamlNode root =
         YamlNode.parse(fileName, text)
             .allowKeys(
@@ -68,13 +74,12 @@ public record Plan(
         translator ->
             Translators.resolveVersion(
                 translator,
-                pinnedVersions
-                    .flatMap(versions -> versions.find(translator.asText()))
-                    .map(version -> version.asInt(Integer.MIN_VALUE, Integer.MAX_VALUE))
+                findPinnedVersion(pinnedVersions, translator.asText())
                     .orElseGet(() -> defaultVersion.applyAsInt(translator)));
+    int celVersion = findPinnedVersion(pinnedVersions, CelVersions.NAME).orElse(defaultCelVersion);
     List<PlanOperation> operations =
         root.getList("operations").stream()
-            .map(item -> PlanOperation.parse(item, translatorResolver))
+            .map(item -> PlanOperation.parse(item, translatorResolver, celVersion))
             .toList();
     if (operations.isEmpty() && targetSite == null) {
       throw root.createError("a plan requires 'operations', 'target_site' or both");
@@ -103,11 +108,7 @@ public record Plan(
   /** Returns the version of each translator that the plan uses, sorted by name. */
   public Map<String, Integer> getTranslatorVersions() {
     Map<String, Integer> versions = new TreeMap<>();
-    for (PlanOperation operation : operations) {
-      operation
-          .getTranslator()
-          .ifPresent(translator -> versions.put(translator.getName(), translator.getVersion()));
-    }
+    operations.forEach(operation -> versions.putAll(operation.getTranslatorVersions()));
     return versions;
   }
 
@@ -185,7 +186,10 @@ public record Plan(
             migration
                 .translatorVersions()
                 .getOrDefault(translator.asText(), Translators.resolveName(translator).firstKey());
-    return parse(migration.planName(), migration.planText(), storedVersion).bindTable(table);
+    int celVersion =
+        migration.translatorVersions().getOrDefault(CelVersions.NAME, CelVersions.ALL.getFirst());
+    return parse(migration.planName(), migration.planText(), storedVersion, celVersion)
+        .bindTable(table);
   }
 
   static Column resolveColumn(Table table, YamlNode name) {
@@ -198,6 +202,13 @@ public record Plan(
           Suggestions.describeUnknown("column", name.asText(), table.shape().getColumnNames()));
     }
     return column;
+  }
+
+  private static Optional<Integer> findPinnedVersion(
+      Optional<YamlNode> pinnedVersions, String name) {
+    return pinnedVersions
+        .flatMap(versions -> versions.find(name))
+        .map(version -> version.asInt(Integer.MIN_VALUE, Integer.MAX_VALUE));
   }
 
   private static void requireDisjointColumns(List<PlanOperation> operations) {

@@ -2,6 +2,7 @@ package io.twoshape.plan;
 
 import io.twoshape.plan.input.Suggestions;
 import io.twoshape.plan.input.YamlNode;
+import io.twoshape.plan.operation.CelVersions;
 import io.twoshape.plan.spi.Translator;
 import java.util.List;
 import java.util.Map;
@@ -23,9 +24,12 @@ public final class Translators {
     return BY_NAME.values().stream().map(versions -> versions.lastEntry().getValue()).toList();
   }
 
-  /** Returns each translator's versions in ascending order, sorted by name. */
+  /**
+   * Returns the versions of each translator and of {@link CelVersions}, ascending and sorted by
+   * name.
+   */
   public static Map<String, List<Integer>> getVersions() {
-    Map<String, List<Integer>> versions = new TreeMap<>();
+    Map<String, List<Integer>> versions = new TreeMap<>(CelVersions.listAvailableVersions());
     BY_NAME.forEach((name, byVersion) -> versions.put(name, List.copyOf(byVersion.keySet())));
     return versions;
   }

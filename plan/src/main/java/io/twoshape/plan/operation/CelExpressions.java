@@ -1,8 +1,11 @@
 package io.twoshape.plan.operation;
 
+import com.google.common.base.Utf8;
 import dev.cel.common.CelAbstractSyntaxTree;
-import dev.cel.common.CelOptions;
 import dev.cel.common.CelValidationException;
+import dev.cel.common.ast.CelConstant;
+import dev.cel.common.ast.CelExpr;
+import dev.cel.common.navigation.CelNavigableAst;
 import dev.cel.common.types.CelType;
 import dev.cel.common.types.NullableType;
 import dev.cel.common.types.SimpleType;
@@ -14,9 +17,9 @@ import dev.cel.extensions.CelExtensions;
 import dev.cel.parser.CelStandardMacro;
 import dev.cel.runtime.CelEvaluationException;
 import dev.cel.runtime.CelRuntime;
-import dev.cel.runtime.CelRuntimeFactory;
 import io.twoshape.core.row.Bytes;
 import io.twoshape.core.row.ErrorCode;
+import io.twoshape.core.row.Limits;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.schema.Column;
 import io.twoshape.plan.input.InvalidInputException;
@@ -28,31 +31,21 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The expressions of one direction of a transform. No other class refers to CEL, so a plan without
- * a transform does not pay for loading it.
+ * The expressions of one direction of a transform. CEL is reachable only through this class, so a
+ * plan without a transform does not pay for loading it.
  */
 final class CelExpressions {
-  /** Expressions run on a shard leader's event loop, so their work is bounded. */
-  private static final CelOptions OPTIONS =
-      CelOptions.current()
-          .enableHeterogeneousNumericComparisons(true)
-          .maxExpressionCodePointSize(4096)
-          .comprehensionMaxIterations(10_000)
-          .maxRegexProgramSize(1000)
-          .build();
-
-  private static final CelRuntime RUNTIME =
-      CelRuntimeFactory.plannerRuntimeBuilder()
-          .setOptions(OPTIONS)
-          .addLibraries(CelExtensions.strings(), CelExtensions.math())
-          .build();
+  /** What a record can hold in addition to the largest row of the other shape. */
+  private static final int OUTPUT_BYTES_MAX = 2 * Limits.ROW_BYTES_MAX;
 
   private final YamlNode expressions;
   private final List<String> inputNames;
   private final List<String> outputNames;
   private final List<CelRuntime.Program> programs = new ArrayList<>();
+  private boolean usesNamedTimeZone;
 
-  CelExpressions(YamlNode expressions, List<String> inputNames, List<String> outputNames) {
+  CelExpressions(
+      YamlNode expressions, List<String> inputNames, List<String> outputNames, int version) {
     this.expressions = expressions.allowKeys(outputNames.toArray(String[]::new));
     this.inputNames = inputNames;
     this.outputNames = outputNames;
@@ -60,11 +53,21 @@ final class CelExpressions {
     inputNames.forEach(name -> compiler.addVar(name, SimpleType.DYN));
     for (String name : outputNames) {
       try {
-        programs.add(RUNTIME.createProgram(compileExpression(compiler, name)));
+        CelAbstractSyntaxTree tree = compileExpression(compiler, name);
+        programs.add(CelPrograms.createProgram(tree, version));
+        usesNamedTimeZone |=
+            CelNavigableAst.fromAst(tree)
+                .getRoot()
+                .allNodes()
+                .anyMatch(node -> mayUseNamedTimeZone(node.expr().callOrDefault()));
       } catch (CelEvaluationException e) {
         throw createError(name, e.getMessage());
       }
     }
+  }
+
+  boolean usesNamedTimeZone() {
+    return usesNamedTimeZone;
   }
 
   /**
@@ -92,22 +95,50 @@ final class CelExpressions {
       hasValue |= inputs[i] != null;
       variables.put(inputNames.get(i), toCelValue(inputs[i]));
     }
+    long outputBytes = 0;
     for (int i = 0; hasValue && i < outputs.length; i++) {
+      Object result;
       try {
-        outputs[i] = toColumnValue(programs.get(i).eval(variables));
-      } catch (CelEvaluationException e) {
-        // CEL's message may quote a column value.
-        throw new RefusalException(
-            ErrorCode.TRANSLATION_FAILED,
-            "the expression for '" + outputNames.get(i) + "' failed with " + e.getErrorCode());
+        result = CelPrograms.runProgram(programs.get(i), variables);
+      } catch (RefusalException e) {
+        throw createFailure(i, e.getMessage());
       }
+      outputBytes += measureBytes(result);
+      if (outputBytes > OUTPUT_BYTES_MAX) {
+        throw createFailure(i, "the outputs exceed the limit of " + OUTPUT_BYTES_MAX + " bytes");
+      }
+      outputs[i] = toColumnValue(result);
     }
     return outputs;
   }
 
+  private RefusalException createFailure(int outputIndex, @Nullable String reason) {
+    return new RefusalException(
+        ErrorCode.TRANSLATION_FAILED,
+        "the expression for '" + outputNames.get(outputIndex) + "' failed: " + reason);
+  }
+
+  private static int measureBytes(Object value) {
+    return switch (value) {
+      case String text -> Utf8.encodedLength(text);
+      case CelByteString bytes -> bytes.size();
+      default -> 0;
+    };
+  }
+
+  /** Only the literal UTC and literal offsets are independent of the time zone database. */
+  private static boolean mayUseNamedTimeZone(CelExpr.CelCall call) {
+    if (!CelCorrections.isTimeAccessor(call.function()) || call.args().isEmpty()) {
+      return false;
+    }
+    CelConstant zone = call.args().getFirst().constantOrDefault();
+    return zone.getKind() != CelConstant.Kind.STRING_VALUE
+        || !zone.stringValue().matches("UTC|[+-]?\\d+:\\d+");
+  }
+
   private static CelCompilerBuilder createCompiler() {
     return CelCompilerFactory.standardCelCompilerBuilder()
-        .setOptions(OPTIONS)
+        .setOptions(CelPrograms.OPTIONS)
         .setStandardMacros(CelStandardMacro.STANDARD_MACROS)
         .addLibraries(CelExtensions.strings(), CelExtensions.math(), CelExtensions.bindings());
   }

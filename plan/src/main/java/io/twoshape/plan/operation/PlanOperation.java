@@ -8,6 +8,7 @@ import io.twoshape.core.schema.UnparsedConstraint;
 import io.twoshape.plan.input.YamlNode;
 import io.twoshape.plan.spi.Translator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +34,7 @@ public abstract class PlanOperation {
 
   /** Parses one item of a plan's {@code operations}. */
   public static PlanOperation parse(
-      YamlNode item, Function<YamlNode, Translator> translatorResolver) {
+      YamlNode item, Function<YamlNode, Translator> translatorResolver, int celVersion) {
     List<String> kinds =
         item.allowKeys(
                 "split_column",
@@ -53,7 +54,7 @@ public abstract class PlanOperation {
       case "rename_column" -> new RenameColumn(node.allowKeys("from", "to"));
       case "add_column" -> new AddColumn(node.allowKeys("column", "type", "nullable", "default"));
       case "drop_column" -> new DropColumn(node.allowKeys("column", "default", "discard_unparsed"));
-      default -> new Transform(node.allowKeys("columns", "into", "up", "down"));
+      default -> new Transform(node.allowKeys("columns", "into", "up", "down"), celVersion);
     };
   }
 
@@ -93,6 +94,13 @@ public abstract class PlanOperation {
 
   public Optional<Translator> getTranslator() {
     return Optional.empty();
+  }
+
+  /** Returns the versions, by name, that a node needs to compute this operation's results. */
+  public Map<String, Integer> getTranslatorVersions() {
+    return getTranslator()
+        .map(translator -> Map.of(translator.getName(), translator.getVersion()))
+        .orElse(Map.of());
   }
 
   /** Returns the constraint on the target columns, whose ids are {@code targetIds}. */

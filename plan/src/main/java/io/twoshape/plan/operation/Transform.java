@@ -3,14 +3,16 @@ package io.twoshape.plan.operation;
 import io.twoshape.core.schema.Column;
 import io.twoshape.plan.input.YamlNode;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** {@code transform}: one CEL expression for each column of either shape. */
 final class Transform extends PlanOperation {
   private final CelExpressions up;
   private final CelExpressions down;
+  private final int version;
 
-  Transform(YamlNode node) {
+  Transform(YamlNode node, int version) {
     super(
         node,
         node.get("columns").asList(),
@@ -18,12 +20,27 @@ final class Transform extends PlanOperation {
     if (getSources().isEmpty() || getTargets().isEmpty()) {
       throw node.createError("transform requires at least one column in 'columns' and in 'into'");
     }
+    if (!CelVersions.ALL.contains(version)) {
+      throw node.createError(
+          "version %d of '%s' is required, and this release has only versions %s"
+              .formatted(version, CelVersions.NAME, CelVersions.ALL));
+    }
+    this.version = version;
     up =
         new CelExpressions(
-            node.get("up"), getInputNames(Direction.UP), getOutputNames(Direction.UP));
+            node.get("up"), getInputNames(Direction.UP), getOutputNames(Direction.UP), version);
     down =
         new CelExpressions(
-            node.get("down"), getInputNames(Direction.DOWN), getOutputNames(Direction.DOWN));
+            node.get("down"),
+            getInputNames(Direction.DOWN),
+            getOutputNames(Direction.DOWN),
+            version);
+  }
+
+  @Override
+  public Map<String, Integer> getTranslatorVersions() {
+    return CelVersions.listRequiredVersions(
+        version, up.usesNamedTimeZone() || down.usesNamedTimeZone());
   }
 
   @Override
