@@ -1,4 +1,5 @@
 package io.twoshape.plan;
+import io.twoshape.core.row.Row;
 
 import static io.twoshape.plan.Examples.createMapper;
 import static io.twoshape.plan.Examples.createPlan;
@@ -27,14 +28,15 @@ class LossyRowsTest {
           "divide",
               "transform: {columns: [a], into: [{name: a, type: integer}], up: {a: int(a)}, down: {a: string(a * a / a)}}",
           "merge", "merge_columns: {columns: [a, b], into: c, separator: ' '}",
-          "split", "split_column: {column: a, into: [c, d], separator: ' '}",
+          "required", "merge_columns: {columns: [r, b], into: c, separator: ' '}",
+"split", "split_column: {column: a, into: [c, d], separator: ' '}",
           "range", "split_column: {column: a, into: [low, high], unparsed: c, translator: range}",
           "drop", "drop_column: {column: a}",
           "add", "add_column: {column: c, type: text, default: added}");
   private static final Table TABLE =
       SchemaFile.parse(
               "schema",
-              "{table: t, shape: v1, key: {name: id, type: text}, columns: [{name: a, type: text}, {name: b, type: text}, {name: x, type: double}]}")
+              "{table: t, shape: v1, key: {name: id, type: text}, columns: [{name: a, type: text}, {name: b, type: text}, {name: x, type: double}, {name: r, type: text, nullable: false}]}")
           .getFirst();
 
   @ParameterizedTest
@@ -55,7 +57,9 @@ class LossyRowsTest {
       merge    | {'a':'Ann','b':'de la Rue'} |
       merge    | {'a':'Mary Ann','b':'Lee'} | {'a':'Mary Ann'} is recovered as {'a':'Mary'}
       merge    | {'b':'Lee'}                | {'a':null} is recovered as {'a':'Lee'}
-      split    | {'a':' two  spaces '}      |
+      required | {'r':'Amara'}              |
+          required | {'r':'Amara','b':''}       |
+          split    | {'a':' two  spaces '}      |
       range    | {'a':'1..2'}               |
       range    | {'a':'unparsed'}           |
       range    | {'a':' 1..2 '}             |
@@ -65,9 +69,9 @@ class LossyRowsTest {
       """)
   void findsTheSameLossBeforeAndAfterConversion(String operation, String row, String expectedLoss) {
     RecordMapper dual = createDualMapper(operation);
-    byte[] unconverted = RecordMappers.create(TABLE).put(null, "v1", parseRow(row), 1);
+    byte[] unconverted = RecordMappers.create(TABLE).put(null, "v1", createRow(row), 1);
 
-    String loss = dual.findLoss(ByteSlice.of(dual.put(null, "v1", parseRow(row), 1)));
+    String loss = dual.findLoss(ByteSlice.of(dual.put(null, "v1", createRow(row), 1)));
 
     assertThat(dual.findProblem(unconverted, RowProblem.LOSSY)).isEqualTo(loss);
     if (expectedLoss == null) {
@@ -80,13 +84,19 @@ class LossyRowsTest {
   @Test
   void onlyAChangeOfTheNewValueEndsTheLoss() {
     RecordMapper dual = createDualMapper("integer");
-    byte[] lossy = dual.put(null, "v1", parseRow("{'a':'00420'}"), 1);
+    byte[] lossy = dual.put(null, "v1", createRow("{'a':'00420'}"), 1);
 
-    byte[] saved = dual.put(lossy, "v2", parseRow("{'a':420,'b':'other'}"), 2);
-    byte[] changed = dual.patch(lossy, "v2", parseRow("{'a':421}"), 2);
+    byte[] saved = dual.put(lossy, "v2", createRow("{'a':420,'b':'other'}"), 2);
+    byte[] changed = dual.patch(lossy, "v2", createRow("{'a':421}"), 2);
 
     assertThat(dual.findLoss(ByteSlice.of(saved))).contains("00420");
     assertThat(dual.findLoss(ByteSlice.of(changed))).isNull();
+  }
+
+  /** Parses a row, and supplies the required column if it is missing. */
+  private static Row createRow(String json) {
+    Row row = Examples.parseRow(json);
+    return row.contains("r") ? row : row.toBuilder().set("r", "").build();
   }
 
   private static RecordMapper createDualMapper(String operation) {

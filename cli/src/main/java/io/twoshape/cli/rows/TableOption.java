@@ -8,7 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The {@code --table} option of import and export. */
+/** The {@code --table} option of the commands that read or write rows. */
 final class TableOption {
   @Option(
       names = "--table",

@@ -29,6 +29,12 @@ final class MergeColumns extends PlanOperation {
   }
 
   @Override
+  public @Nullable Object[] recoverSourceValues(@Nullable Object[] targetValues) {
+    // An empty part would have left its separator, so a missing part was null.
+    return separator.split(targetValues[0], null);
+  }
+
+  @Override
   @Nullable Object[] translateUp(@Nullable Object[] sourceValues) {
     return separator.join(sourceValues);
   }

@@ -132,6 +132,11 @@ public abstract class PlanOperation {
     }
   }
 
+  /** Returns the source values that {@code targetValues} imply, for the test of lossy rows. */
+  public @Nullable Object[] recoverSourceValues(@Nullable Object[] targetValues) {
+    return translate(Direction.DOWN, targetValues);
+  }
+
   /** A user's translator must not stop the node, and its message may quote the value. */
   final RefusalException createFailure(Direction direction, Throwable cause) {
     return createFailure(
