@@ -15,7 +15,6 @@ import io.twoshape.orchestrator.log.WorkState;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,11 +101,7 @@ final class LosslessGate {
     if (fenceNeeded != (work.lossFenceId() != 0)) {
       return List.of(fenceNeeded ? work.startLossFence() : work.removeLossFence());
     }
-    return isVerifiedWithoutCount()
-        ? List.of(
-            work.startVerification(),
-            context.createAutomaticEvent("verifying again to count the lossy rows"))
-        : List.of();
+    return List.of();
   }
 
   private boolean isCheckRequested() {
@@ -132,21 +127,6 @@ final class LosslessGate {
             == context.getShardCount();
   }
 
-  /** Release 0.1.0 verified without counting. */
-  private boolean isVerifiedWithoutCount() {
-    WorkState.Verdict verdict = state.getWork().verdict();
-    return verdict != null
-        && verdict.isClean()
-        && state.getWork().verificationId() == 0
-        && retiresShape()
-        && streamShardWork()
-            .anyMatch(
-                work ->
-                    work.verification().done()
-                        && work.verification().id() >= verdict.id()
-                        && work.loss().verificationId() < verdict.id());
-  }
-
   /**
    * Returns the reported counts that are based on the last verdict's verification or a later one.
    */
@@ -154,14 +134,10 @@ final class LosslessGate {
     WorkState.Verdict verdict = state.getWork().verdict();
     return verdict == null
         ? List.of()
-        : streamShardWork()
-            .map(ShardStatus.Work::loss)
+        : context.listStatuses(context.getEpoch().primarySite()).stream()
+            .map(status -> status.work().loss())
             .filter(loss -> loss.verificationId() >= verdict.id())
             .toList();
-  }
-
-  private Stream<ShardStatus.Work> streamShardWork() {
-    return context.listStatuses(context.getEpoch().primarySite()).stream().map(ShardStatus::work);
   }
 
   private static long sumCounts(List<ShardStatus.Loss> counts) {

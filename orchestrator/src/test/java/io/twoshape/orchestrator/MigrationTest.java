@@ -202,16 +202,11 @@ class MigrationTest {
   }
 
   @Test
-  void verificationWithoutACountOfLossyRowsIsRepeated() {
+  void contractWaitsForAShardThatHasNotCountedItsLossyRows() {
     cluster.migrateTo(Phase.SITE_CUTOVER);
-    store.workHeld = true;
     store.getShard(Site.B, 1).countedVerificationId = 0;
-    cluster.assertBlocked(FORCED_ADVANCE, "verification");
 
-    store.getShard(Site.B, 1).lossyCount = 1;
-    store.workHeld = false;
-
-    cluster.assertRefused(FORCED_ADVANCE, "lossless: 1 row");
+    cluster.assertBlocked(FORCED_ADVANCE, "lossless: 7 of 8 shards");
   }
 
   @Test

@@ -1,12 +1,11 @@
 package io.twoshape.plan;
-import io.twoshape.core.row.Row;
 
 import static io.twoshape.plan.Examples.createMapper;
 import static io.twoshape.plan.Examples.createPlan;
-import static io.twoshape.plan.Examples.parseRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.codec.ByteSlice;
+import io.twoshape.core.row.Row;
 import io.twoshape.core.row.RowProblem;
 import io.twoshape.core.schema.Migration.Stage;
 import io.twoshape.core.schema.RecordMapper;
@@ -20,19 +19,25 @@ class LossyRowsTest {
   private static final Map<String, String> OPERATIONS =
       Map.of(
           "integer",
-              "transform: {columns: [a], into: [{name: a, type: integer}], up: {a: int(a)}, down: {a: string(a)}}",
+          "transform: {columns: [a], into: [{name: a, type: integer}], up: {a: int(a)}, down: {a: string(a)}}",
           "truncate",
-              "transform: {columns: [x], into: [{name: x, type: integer}], up: {x: int(x * 100.0)}, down: {x: double(x) / 100.0}}",
+          "transform: {columns: [x], into: [{name: x, type: integer}], up: {x: int(x * 100.0)}, down: {x: double(x) / 100.0}}",
           "round",
-              "transform: {columns: [x], into: [{name: x, type: integer}], up: {x: int(math.round(x * 100.0))}, down: {x: double(x) / 100.0}}",
+          "transform: {columns: [x], into: [{name: x, type: integer}], up: {x: int(math.round(x * 100.0))}, down: {x: double(x) / 100.0}}",
           "divide",
-              "transform: {columns: [a], into: [{name: a, type: integer}], up: {a: int(a)}, down: {a: string(a * a / a)}}",
-          "merge", "merge_columns: {columns: [a, b], into: c, separator: ' '}",
-          "required", "merge_columns: {columns: [r, b], into: c, separator: ' '}",
-"split", "split_column: {column: a, into: [c, d], separator: ' '}",
-          "range", "split_column: {column: a, into: [low, high], unparsed: c, translator: range}",
-          "drop", "drop_column: {column: a}",
-          "add", "add_column: {column: c, type: text, default: added}");
+          "transform: {columns: [a], into: [{name: a, type: integer}], up: {a: int(a)}, down: {a: string(a * a / a)}}",
+          "merge",
+          "merge_columns: {columns: [a, b], into: c, separator: ' '}",
+          "required",
+          "merge_columns: {columns: [r, b], into: c, separator: ' '}",
+          "split",
+          "split_column: {column: a, into: [c, d], separator: ' '}",
+          "range",
+          "split_column: {column: a, into: [low, high], unparsed: c, translator: range}",
+          "drop",
+          "drop_column: {column: a}",
+          "add",
+          "add_column: {column: c, type: text, default: added}");
   private static final Table TABLE =
       SchemaFile.parse(
               "schema",

@@ -68,7 +68,7 @@ final class RoundTripCheck {
 
   private @Nullable String compareValues(Cells cells) {
     @Nullable Object[] recovered =
-        operation.recoverSourceValues( Arrays.stream(targetSlots).mapToObj(cells::get).toArray());
+        operation.recoverSourceValues(Arrays.stream(targetSlots).mapToObj(cells::get).toArray());
     for (int i = 0; i < sourceSlots.length; i++) {
       Object stored = cells.get(sourceSlots[i]);
       if (!isEquivalent(stored, recovered[i])) {
