@@ -67,15 +67,18 @@ def repeat_in_subprocess(actions):
 
 
 class Audit:
-    def __init__(self, cluster, recorder, switch_seconds):
+    def __init__(self, cluster, recorder, switch_seconds, decide_at):
         self.cluster = cluster
         self.recorder = recorder
         self.switch_seconds = switch_seconds
+        self.decide_at = decide_at
         self.faults = FaultInjector(cluster, recorder)
         self.bulk_clients = [Client(f"bulk{index}", cluster, recorder) for index in range(32)]
 
     def run_command(self, command_type, delay_seconds=1.5, is_switch=False, **fields):
         start = time.monotonic()
+        if command_type in ("advance", "rollback"):
+            fields["decide_at"] = self.decide_at
         epoch = self.cluster.run_command({"type": command_type, **fields})
         self.recorder.append_record("command", start, name=command_type, epoch=epoch,
                                     is_switch=is_switch)
@@ -229,6 +232,8 @@ def main():
                         help="duration of each of the three series of site switches")
     parser.add_argument("--switch-interval-ms", type=int,
                         help="the nodes' switch_interval_ms; 0 gives back-to-back switches")
+    parser.add_argument("--decide-at", choices=["source", "target"],
+                        help="where cutovers are decided (default: the cluster chooses)")
     parser.add_argument("--jvm-options", default="-XX:ActiveProcessorCount=4",
                         help="for the nodes; the default enables I/O threads on any machine")
     parser.add_argument("--executable", type=Path, default=ROOT / "twoshape")
@@ -245,7 +250,7 @@ def main():
         with history_path.open("ab", buffering=0) as file:
             recorder = Recorder(file)
             recorder.append_record("settings", time.monotonic(), **settings)
-            Audit(cluster, recorder, options.switch_seconds).record_history()
+            Audit(cluster, recorder, options.switch_seconds, options.decide_at).record_history()
     finally:
         cluster.run_cli("cluster", "stop")
     return report_history(history_path)

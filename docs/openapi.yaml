@@ -157,6 +157,7 @@ paths:
                     time_millis: {type: integer, format: int64}
                     operator: {type: string}
                     action: {type: string}
+                    cutover: {type: [object, "null"], description: The timeline of the cutover that this entry decides.}
                     epoch: {$ref: "#/components/schemas/EpochSummary"}
         default: {$ref: "#/components/responses/Error"}
   /v1/commands:
@@ -326,6 +327,7 @@ components:
         force: {type: boolean, description: "advance, rollback, discard"}
         allow_saturated: {type: boolean, description: "advance, rollback"}
         accept_loss: {type: boolean, description: advance}
+        decide_at: {enum: [source, target], description: "advance, rollback"}
         table: {type: string, description: discard}
         request_id: {type: string, description: cancel}
         rows_per_second_max: {type: integer, description: throttle}

@@ -155,7 +155,9 @@ final class CommandHandler {
                 false,
                 0,
                 false,
-                deadlineMillis)));
+                deadlineMillis,
+                null,
+                0)));
     changes.add(
         context.createEvent(request.operator(), command.formatCommandLine(), state.getEpoch()));
     return changes;

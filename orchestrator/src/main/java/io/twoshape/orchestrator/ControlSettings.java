@@ -25,7 +25,7 @@ public record ControlSettings(
       new ControlSettings(
           Duration.ofSeconds(10),
           Duration.ofMillis(250),
-          Duration.ofMillis(800),
+          Duration.ofMillis(500),
           Duration.ofSeconds(2),
           Duration.ofMinutes(1));
 }

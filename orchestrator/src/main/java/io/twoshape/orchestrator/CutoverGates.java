@@ -4,6 +4,8 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.NodeDriver;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.driver.ShardStatus.Replication;
+import io.twoshape.orchestrator.api.Command;
+import io.twoshape.orchestrator.api.DecisionSite;
 import io.twoshape.orchestrator.api.Gate;
 import java.time.Duration;
 import java.util.List;
@@ -38,22 +40,31 @@ final class CutoverGates {
     writesPaused = context.getEpoch().sealed() || (writesPaused && !active);
   }
 
-  List<Gate> evaluateGates(boolean allowSaturated) {
+  List<Gate> evaluateGates(Command.PhaseChange command) {
     blockingShard = NO_SHARD;
     long lagMillisMax = context.settings().cutoverLagMax().toMillis();
+    boolean rollback = command instanceof Command.Rollback;
+    // Overload also makes the source's followers and its stream fall behind. The seal ends that
+    // load, and the drain timeout bounds an attempt that fails.
+    boolean leavesOverload =
+        rollback
+            && context.listStatuses(context.getEpoch().primarySite()).stream()
+                .anyMatch(status -> findSaturation(List.of(status)) != null);
     return List.of(
         checkShards(
             "quorum",
-            "every shard has a leader and a quorum at both sites",
+            leavesOverload
+                ? "every shard has a leader at both sites, and a quorum at the target"
+                : "every shard has a leader and a quorum at both sites",
             (source, target) ->
-                hasQuorum(source) && hasQuorum(target)
-                    ? null
-                    : "has no healthy quorum at site "
-                        + (hasQuorum(source) ? target : source).site()),
+                findMissingQuorum(leavesOverload ? List.of(target) : List.of(source, target))),
         checkShards(
             "replication-lag",
-            "every shard streams with a lag of at most " + lagMillisMax + " ms",
-            this::findLagProblem),
+            leavesOverload
+                ? "every shard streams; a rollback from a saturated site accepts any lag"
+                : "every shard streams with a lag of at most " + lagMillisMax + " ms",
+            (source, target) ->
+                findLagProblem(source, target, leavesOverload ? Long.MAX_VALUE : lagMillisMax)),
         checkShards(
             "reverse-path",
             "the target site reaches the source site on every shard",
@@ -61,12 +72,17 @@ final class CutoverGates {
                 target.replication().peerReachable()
                     ? null
                     : "at site " + target.site() + " cannot reach the other site"),
-        allowSaturated
+        command.allowSaturated()
             ? new Gate("saturation", true, "--allow-saturated skips this gate")
             : checkShards(
                 "saturation",
-                "no shard leader delays requests by more than " + lagMillisMax + " ms",
-                this::findSaturation),
+                "no shard leader "
+                    + (rollback ? "at the target " : "")
+                    + "delays requests by more than "
+                    + lagMillisMax
+                    + " ms",
+                (source, target) ->
+                    findSaturation(rollback ? List.of(target) : List.of(source, target))),
         createIntervalGate());
   }
 
@@ -88,7 +104,11 @@ final class CutoverGates {
   /** Otherwise each retry of a delayed write could meet the next seal, without bound. */
   private Gate createIntervalGate() {
     Duration interval = context.settings().switchInterval();
-    boolean elapsed = context.loop().nanoTime() - openedNanos >= interval.toNanos();
+    // The interval had passed when the voters began to move to the target, which changed the
+    // leader.
+    boolean elapsed =
+        context.getDecisionSite() == DecisionSite.TARGET
+            || context.loop().nanoTime() - openedNanos >= interval.toNanos();
     return new Gate(
         "switch-interval",
         elapsed,
@@ -125,15 +145,20 @@ final class CutoverGates {
     return check.findProblem(source, target);
   }
 
-  private boolean hasQuorum(ShardStatus status) {
-    NodeDriver.ReplicaSet replicas = context.nodes().getReplicaSet(status.site(), status.shard());
-    return replicas != null && 2 * replicas.countHealthyVoters() > replicas.voters().size();
+  private @Nullable String findMissingQuorum(List<ShardStatus> statuses) {
+    for (ShardStatus status : statuses) {
+      NodeDriver.ReplicaSet replicas = context.nodes().getReplicaSet(status.site(), status.shard());
+      if (replicas == null || 2 * replicas.countHealthyVoters() <= replicas.voters().size()) {
+        return "has no healthy quorum at site " + status.site();
+      }
+    }
+    return null;
   }
 
   /** A pause adds to a backlog, and a saturated node has no capacity to process either. */
-  private @Nullable String findSaturation(ShardStatus source, ShardStatus target) {
+  private @Nullable String findSaturation(List<ShardStatus> statuses) {
     long delayMillisMax = context.settings().cutoverLagMax().toMillis();
-    for (ShardStatus status : List.of(source, target)) {
+    for (ShardStatus status : statuses) {
       long delayMillis = context.nodes().getRequestDelay(status.leaderId()).toMillis();
       if (delayMillis > delayMillisMax) {
         return "is led by node "
@@ -148,9 +173,9 @@ final class CutoverGates {
     return null;
   }
 
-  private @Nullable String findLagProblem(ShardStatus source, ShardStatus target) {
+  private @Nullable String findLagProblem(
+      ShardStatus source, ShardStatus target, long lagMillisMax) {
     Replication stream = source.replication();
-    long lagMillisMax = context.settings().cutoverLagMax().toMillis();
     if (stream.state() == Replication.State.COPYING) {
       return "is being copied to site " + target.site();
     }

@@ -10,7 +10,6 @@ import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.Gate;
 import io.twoshape.orchestrator.api.GatedStep;
 import io.twoshape.orchestrator.log.WorkState;
-import io.twoshape.orchestrator.placement.ControlVoters;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -23,20 +22,25 @@ final class Gates {
   private final LeaderContext context;
   private final EpochTracker epochs;
   private final WorkScheduler work;
-  private final ControlVoters voters;
+
   private final CutoverGates cutoverGates;
+  private final ControlQuorums quorums;
+  private final VoterMovePlanner voterMoves;
 
   Gates(
       LeaderContext context,
       EpochTracker epochs,
       WorkScheduler work,
-      ControlVoters voters,
-      CutoverGates cutoverGates) {
+      CutoverGates cutoverGates,
+      ControlQuorums quorums,
+      VoterMovePlanner voterMoves) {
     this.context = context;
     this.epochs = epochs;
     this.work = work;
-    this.voters = voters;
+
     this.cutoverGates = cutoverGates;
+    this.quorums = quorums;
+    this.voterMoves = voterMoves;
   }
 
   GatedStep evaluateGates(Step step, Command.Goal command) {
@@ -51,11 +55,12 @@ final class Gates {
     if (requiresVerification(step)) {
       gates.add(work.createVerificationGate(command instanceof Command.Rollback));
     }
-    if (step.to().sealed()) {
-      gates.addAll(
-          cutoverGates.evaluateGates(
-              command instanceof Command.PhaseChange change && change.allowSaturated()));
-      gates.add(createVotersGate());
+    if (step.to().sealed() && command instanceof Command.PhaseChange change) {
+      gates.addAll(cutoverGates.evaluateGates(change));
+      if (change instanceof Command.Advance) {
+        gates.add(quorums.createGate());
+      }
+      gates.add(voterMoves.createVotersGate(command));
     }
     gates.addAll(
         switch (command) {
@@ -67,7 +72,8 @@ final class Gates {
               List.of(createQuietGate(step, step.getMigration().target(), rollback.force()));
           case Command.Discard discard ->
               List.of(createQuietGate(step, step.getMigration().target(), discard.force()));
-          case Command.Detach _ -> List.of(createVotersGate(), createStandbyPurgeGate());
+          case Command.Detach _ ->
+              List.of(voterMoves.createVotersGate(command), createStandbyPurgeGate());
           default -> List.<Gate>of();
         });
     if (command instanceof Command.Advance advance && phase == Phase.CONTRACT) {
@@ -106,17 +112,6 @@ final class Gates {
           "the rollback supersedes the pending epoch " + context.getEpoch().number());
     }
     return active;
-  }
-
-  private Gate createVotersGate() {
-    boolean settled = voters.areVotersSettled();
-    return new Gate(
-        "control-voters",
-        settled,
-        "the control voters "
-            + (settled ? "are at" : "have not finished moving to")
-            + " site "
-            + context.getEpoch().primarySite());
   }
 
   private Gate createTranslatorGate(Step step) {

@@ -8,6 +8,7 @@ import io.twoshape.core.epoch.Transition;
 import io.twoshape.core.epoch.Transitions;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandResult;
+import io.twoshape.orchestrator.api.CutoverTimeline;
 import io.twoshape.orchestrator.api.Gate;
 import io.twoshape.orchestrator.api.GatedStep;
 import io.twoshape.orchestrator.log.Change;
@@ -38,6 +39,8 @@ final class GoalRunner {
   private final EpochTracker epochs;
   private final Gates gates;
   private final CutoverGates cutoverGates;
+  private final VoterMovePlanner voterMoves;
+  private final CutoverTracer tracer;
   private final Runnable onProgress;
   private final Consumer<String> requestPoll;
   private final CommandAttachment attachment;
@@ -53,12 +56,16 @@ final class GoalRunner {
       EpochTracker epochs,
       Gates gates,
       CutoverGates cutoverGates,
+      VoterMovePlanner voterMoves,
+      CutoverTracer tracer,
       Runnable onProgress,
       Consumer<String> requestPoll) {
     this.context = context;
     this.epochs = epochs;
     this.gates = gates;
     this.cutoverGates = cutoverGates;
+    this.voterMoves = voterMoves;
+    this.tracer = tracer;
     this.onProgress = onProgress;
     this.requestPoll = requestPoll;
     state = context.state();
@@ -172,6 +179,10 @@ final class GoalRunner {
     if (fault.isPresent()) {
       return goal.finishWith(new CommandResult.Refused(fault.get(), false));
     }
+    List<Change> voterReturn = voterMoves.planReturn(goal);
+    if (!voterReturn.isEmpty()) {
+      return voterReturn;
+    }
     if (Objects.requireNonNull(evaluateNextStep()).findBlocker().isPresent()) {
       boolean newlyHeld = step.to().sealed() && !goal.heldByLag() && cutoverGates.isLagging();
       return newlyHeld ? recordHeldByLag(goal) : List.of();
@@ -184,6 +195,13 @@ final class GoalRunner {
     if ((step.to().sealed() || step.startsAttempt()) && preflight != Preflight.COMPLETE) {
       requestPreflight(step);
       return List.of();
+    }
+    if (step.to().sealed()) {
+      List<Change> voterMove = voterMoves.planMove(goal);
+      if (!voterMove.isEmpty()) {
+        return voterMove;
+      }
+      tracer.recordEvent(CutoverTimeline.Event.SEAL_PROPOSED);
     }
     return takeStep(goal, step);
   }
@@ -198,6 +216,7 @@ final class GoalRunner {
     }
     preflight = Preflight.REQUESTED;
     if (step.to().sealed()) {
+      tracer.startTimeline(CutoverTimeline.Event.PREFLIGHT_STARTED);
       context.shards().refreshStatuses(() -> onPreflightComplete(step));
     } else {
       context.shards().prepareTable(step.getTable(), () -> onPreflightComplete(step));

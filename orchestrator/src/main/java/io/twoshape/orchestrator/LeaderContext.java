@@ -6,6 +6,7 @@ import io.twoshape.core.driver.ShardDriver;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.orchestrator.api.DecisionSite;
 import io.twoshape.orchestrator.api.HistoryEntry;
 import io.twoshape.orchestrator.log.Change;
 import io.twoshape.orchestrator.log.ControlState;
@@ -34,6 +35,12 @@ record LeaderContext(
     return "in phase " + getEpoch().phase() + " with primary site " + getEpoch().primarySite();
   }
 
+  DecisionSite getDecisionSite() {
+    return state.getVoterSite() == getEpoch().primarySite()
+        ? DecisionSite.SOURCE
+        : DecisionSite.TARGET;
+  }
+
   int getShardCount() {
     return state.getMap().getShardCount();
   }
@@ -46,9 +53,9 @@ record LeaderContext(
         .toList();
   }
 
-  Change createEvent(String operator, String action, Epoch epoch) {
+  Change.Event createEvent(String operator, String action, Epoch epoch) {
     return new Change.Event(
-        new HistoryEntry(loop.currentTimeMillis(), operator, action, epoch.summarize()));
+        new HistoryEntry(loop.currentTimeMillis(), operator, action, epoch.summarize(), null));
   }
 
   Change createAutomaticEvent(String action) {

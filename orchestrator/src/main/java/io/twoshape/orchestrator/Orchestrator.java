@@ -7,6 +7,7 @@ import io.twoshape.core.schema.Table;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandRequest;
 import io.twoshape.orchestrator.api.CommandResult;
+import io.twoshape.orchestrator.api.DecisionSite;
 import io.twoshape.orchestrator.api.HistoryEntry;
 import io.twoshape.orchestrator.api.Status;
 import io.twoshape.orchestrator.log.Change;
@@ -45,6 +46,8 @@ final class Orchestrator {
   private final ControlVoters voters;
   private final PlacementPlanner placement;
   private final CutoverGates cutoverGates;
+  private final ControlQuorums quorums;
+  private final CutoverTracer tracer;
   private final Gates gates;
   private final GoalRunner goals;
   private final SealDecider seals;
@@ -70,10 +73,21 @@ final class Orchestrator {
             context.loop(),
             context.settings().deadNodeTimeout());
     cutoverGates = new CutoverGates(context);
-    gates = new Gates(context, epochs, work, voters, cutoverGates);
+    quorums = new ControlQuorums(context);
+    tracer = new CutoverTracer(context);
+    VoterMovePlanner voterMoves = new VoterMovePlanner(context, voters, quorums);
+    gates = new Gates(context, epochs, work, cutoverGates, quorums, voterMoves);
     goals =
-        new GoalRunner(context, epochs, gates, cutoverGates, this::makeProgress, this::requestPoll);
-    seals = new SealDecider(context, epochs, this::proposeChanges);
+        new GoalRunner(
+            context,
+            epochs,
+            gates,
+            cutoverGates,
+            voterMoves,
+            tracer,
+            this::makeProgress,
+            this::requestPoll);
+    seals = new SealDecider(context, epochs, tracer, this::proposeChanges);
     commands =
         new CommandQueue(context.loop(), new CommandHandler(context, goals, work, placement));
     statusBuilder = new StatusBuilder(context, epochs, goals, gates, work);
@@ -123,6 +137,7 @@ final class Orchestrator {
   }
 
   private void onStateChanged() {
+    tracer.onStateChanged();
     epochs.onStateChanged();
     work.onStateChanged();
     seals.onStateChanged();
@@ -132,6 +147,7 @@ final class Orchestrator {
   }
 
   private void onStatus(ShardStatus status) {
+    tracer.observeStatus(status);
     boolean due = epochs.observeStatus(status);
     due |= work.observeStatus(status);
     if (due || goals.isBlockedBy(status)) {
@@ -145,10 +161,11 @@ final class Orchestrator {
 
   private void onTick() {
     makeProgress();
+    boolean votersMoving = voters.isMoving() || context.getDecisionSite() == DecisionSite.TARGET;
     tickTimer =
         context
             .loop()
-            .schedule(voters.isMoving() ? VOTER_MOVE_TICK_INTERVAL : TICK_INTERVAL, this::onTick);
+            .schedule(votersMoving ? VOTER_MOVE_TICK_INTERVAL : TICK_INTERVAL, this::onTick);
   }
 
   private void makeProgress() {
@@ -159,6 +176,7 @@ final class Orchestrator {
     } else if (outstandingProposalCount == 0) {
       Stream.<Supplier<List<Change>>>of(
               this::planFirstEpoch,
+              tracer::findChanges,
               commands::acceptNextRequest,
               () -> work.findChanges(epochs.isActive()),
               goals::findChanges,
@@ -204,6 +222,7 @@ final class Orchestrator {
   private void moveVotersOutsidePause() {
     if (!isOpeningSite()) {
       voters.moveVoters();
+      quorums.probeNodesIfDue();
     }
   }
 

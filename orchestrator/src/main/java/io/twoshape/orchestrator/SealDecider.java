@@ -3,6 +3,8 @@ package io.twoshape.orchestrator;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Transition;
 import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.orchestrator.api.CutoverTimeline;
+import io.twoshape.orchestrator.api.HistoryEntry;
 import io.twoshape.orchestrator.api.Status;
 import io.twoshape.orchestrator.log.Change;
 import io.twoshape.orchestrator.log.Goal;
@@ -18,14 +20,20 @@ import java.util.function.Consumer;
 final class SealDecider {
   private final LeaderContext context;
   private final EpochTracker epochs;
+  private final CutoverTracer tracer;
   private final Consumer<List<Change>> proposer;
   private EventLoop.Timer deadline = () -> {};
   private long observedEpoch;
   private boolean handoverProposed;
 
-  SealDecider(LeaderContext context, EpochTracker epochs, Consumer<List<Change>> proposer) {
+  SealDecider(
+      LeaderContext context,
+      EpochTracker epochs,
+      CutoverTracer tracer,
+      Consumer<List<Change>> proposer) {
     this.context = context;
     this.epochs = epochs;
+    this.tracer = tracer;
     this.proposer = proposer;
     observedEpoch = context.getEpoch().number();
   }
@@ -79,7 +87,7 @@ final class SealDecider {
             new Transition.Abort(), ": " + reason, context.state().getSwitches().add(0, 1, 0));
     Goal goal = context.state().getGoal();
     if (goal != null) {
-      changes.add(new Change.GoalChange(goal.countAbort()));
+      changes.add(new Change.GoalChange(goal.countAbort().endVoterMove()));
     }
     proposer.accept(changes);
   }
@@ -87,11 +95,16 @@ final class SealDecider {
   private List<Change> createDecision(
       Transition transition, String detail, Status.Switches switches) {
     Step step = new Step(transition, context.getEpoch());
+    tracer.recordEvent(CutoverTimeline.Event.DECISION_PROPOSED);
+    HistoryEntry entry =
+        context
+            .createEvent(
+                LeaderContext.AUTOMATIC_OPERATOR, step.getDescription() + detail, step.to())
+            .entry();
     return new ArrayList<>(
         List.of(
             new Change.EpochChange(step.to(), false),
             new Change.SwitchCounts(switches),
-            context.createEvent(
-                LeaderContext.AUTOMATIC_OPERATOR, step.getDescription() + detail, step.to())));
+            new Change.Event(entry.withCutover(tracer.createTimeline()))));
   }
 }

@@ -68,14 +68,9 @@ final class StepPlanner {
     Epoch epoch = state.getEpoch();
     return switch (command) {
       case Command.Advance advance when advance.to() == null ->
-          new Command.Advance(
-              Transitions.getNextPhase(epoch),
-              advance.force(),
-              advance.allowSaturated(),
-              advance.acceptLoss());
+          advance.withTarget(Transitions.getNextPhase(epoch));
       case Command.Rollback rollback when rollback.to() == null ->
-          new Command.Rollback(
-              Transitions.getPreviousPhase(epoch), rollback.force(), rollback.allowSaturated());
+          rollback.withTarget(Transitions.getPreviousPhase(epoch));
       default -> command;
     };
   }

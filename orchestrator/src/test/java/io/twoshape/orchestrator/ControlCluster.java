@@ -239,6 +239,11 @@ final class ControlCluster {
     }
   }
 
+  void setLinkCut(boolean cut) {
+    world.getNetwork().setSiteLinkCut(cut);
+    store.linkCut = cut;
+  }
+
   void awaitPurge() {
     waitUntil(() -> !Transitions.isPurging(getEpoch()));
   }

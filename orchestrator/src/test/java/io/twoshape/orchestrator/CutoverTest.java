@@ -9,6 +9,7 @@ import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandRequest;
+import io.twoshape.orchestrator.api.DecisionSite;
 import io.twoshape.orchestrator.api.Status;
 import io.twoshape.simruntime.MessageFilter;
 import java.time.Duration;
@@ -16,13 +17,20 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.NullSource;
 
-/** The scripted store fails any test in which both sites are writable. */
+/**
+ * The scripted store fails any test in which both sites are writable. Each test runs with the
+ * default decision site, which is the target here, and with the source.
+ */
+@ParameterizedClass
+@NullSource
+@EnumSource(value = DecisionSite.class, names = "SOURCE")
 class CutoverTest {
-  private static final Command.Advance SWITCH = new Command.Advance(Phase.SITE_CUTOVER, true);
-  private static final Command.Rollback SWITCH_BACK = new Command.Rollback(Phase.READ_FLIP, true);
+
   private static final Duration PAUSE_MAX = Duration.ofSeconds(2);
 
   enum CrashPoint {
@@ -37,7 +45,16 @@ class CutoverTest {
 
   private final ControlCluster cluster = new ControlCluster(2);
   private final ScriptedStore store = cluster.store;
+  private final boolean decidesAtSource;
+  private final Command.Advance cutoverCommand;
+  private final Command.Rollback rollbackCommand;
   private long sealNumber;
+
+  CutoverTest(DecisionSite decideAt) {
+    decidesAtSource = decideAt == DecisionSite.SOURCE;
+    cutoverCommand = new Command.Advance(Phase.SITE_CUTOVER, true).withDecisionSite(decideAt);
+    rollbackCommand = new Command.Rollback(Phase.READ_FLIP, true).withDecisionSite(decideAt);
+  }
 
   @BeforeEach
   void enterReadFlip() {
@@ -49,7 +66,7 @@ class CutoverTest {
   void switchesRepeatedlyWithOneVerification() {
 
     for (int index = 0; index < 21; index++) {
-      cluster.runCommand(index % 2 == 0 ? SWITCH : SWITCH_BACK);
+      cluster.runCommand(index % 2 == 0 ? cutoverCommand : rollbackCommand);
     }
 
     assertThat(cluster.getStatus().switches()).isEqualTo(new Status.Switches(21, 0, 0));
@@ -65,13 +82,13 @@ class CutoverTest {
   @ParameterizedTest
   @EnumSource(names = {"PARTLY_OPENED", "PARTLY_REOPENED"})
   void nextSealWaitsForThePauseBoundAfterALateOpening(CrashPoint point) {
-    cluster.startCommand(SWITCH);
+    cluster.startCommand(cutoverCommand);
     runToCrashPoint(point);
     cluster.world.runFor(Duration.ofSeconds(3));
     store.releaseShards();
     if (point == CrashPoint.PARTLY_OPENED) {
-      cluster.runCommand(SWITCH);
-      cluster.startCommand(SWITCH_BACK);
+      cluster.runCommand(cutoverCommand);
+      cluster.startCommand(rollbackCommand);
     }
 
     cluster.world.runFor(PAUSE_MAX.minusMillis(200));
@@ -84,9 +101,9 @@ class CutoverTest {
   @ParameterizedTest
   @EnumSource
   void leaderCrashLeavesOneWritableSiteAndTheGoalResumes(CrashPoint point) {
-    ControlCluster.Member leader = cluster.getLeader();
-    CommandRequest request = cluster.startCommand(SWITCH);
+    CommandRequest request = cluster.startCommand(cutoverCommand);
     runToCrashPoint(point);
+    ControlCluster.Member leader = cluster.getLeader();
 
     leader.process.crashSilently();
     store.releaseShards();
@@ -100,9 +117,9 @@ class CutoverTest {
 
   @Test
   void frozenLeaderCannotDecideAfterItsSuccessorHasAborted() {
-    ControlCluster.Member leader = cluster.getLeader();
-    CommandRequest request = cluster.startCommand(SWITCH);
+    CommandRequest request = cluster.startCommand(cutoverCommand);
     runToCrashPoint(CrashPoint.SEAL_COMMITTED);
+    ControlCluster.Member leader = cluster.getLeader();
     leader.process.pause();
     cluster.waitUntil(() -> store.shards.stream().allMatch(shard -> shard.epoch.sealed()));
     store.shards.forEach(shard -> leader.driver.deliverStatus(store.createStatus(shard)));
@@ -116,7 +133,7 @@ class CutoverTest {
 
   @Test
   void abortLosesToAHandoverThatCommitsAfterTheDeadline() {
-    CommandRequest request = cluster.startCommand(SWITCH);
+    CommandRequest request = cluster.startCommand(cutoverCommand);
     store.getShard(Site.B, 1).stallsAt = Epoch::sealed;
     runToCrashPoint(CrashPoint.SEAL_COMMITTED);
     cluster.world.runFor(ControlCluster.SETTINGS.drainTimeout().minusMillis(50));
@@ -133,7 +150,7 @@ class CutoverTest {
 
   @Test
   void proofFromAnEarlierSealIsIgnored() {
-    cluster.startCommand(SWITCH);
+    cluster.startCommand(cutoverCommand);
     runToCrashPoint(CrashPoint.PARTLY_DRAINED);
     ShardStatus oldProof = store.createStatus(store.getShard(Site.B, 0));
     awaitOpenSite(Site.A);
@@ -150,7 +167,7 @@ class CutoverTest {
   @Test
   void pauseAndThrottleDoNotDelayTheDrain() {
     cluster.runCommand(new Command.Pause());
-    cluster.startCommand(SWITCH);
+    cluster.startCommand(cutoverCommand);
     runToCrashPoint(CrashPoint.SEAL_COMMITTED);
 
     cluster.runCommand(new Command.Throttle(1));
@@ -162,7 +179,7 @@ class CutoverTest {
   void lagHoldsTheSwitchBackWithNoBackgroundWork() {
     store.getShard(Site.A, 6).lagMillis = 20_000;
     CommandRequest request =
-        cluster.assertBlocked(SWITCH, "replication-lag: shard 6 lags by 20000 ms");
+        cluster.assertBlocked(cutoverCommand, "replication-lag: shard 6 lags by 20000 ms");
     assertThat(cluster.getStatus().lagMillis()).isEqualTo(20_000);
     assertThat(store.workOrders.getLast())
         .extracting(WorkOrder::rewriteId, WorkOrder::verificationId)
@@ -177,7 +194,8 @@ class CutoverTest {
   @Test
   void saturationBlocksAForcedSwitchUntilItEnds() {
     store.requestDelay = Duration.ofSeconds(3);
-    CommandRequest request = cluster.assertBlocked(SWITCH, "saturation: shard 0 is led by node");
+    CommandRequest request =
+        cluster.assertBlocked(cutoverCommand, "saturation: shard 0 is led by node");
     assertThat(cluster.getEpoch().number()).isLessThan(sealNumber);
 
     store.requestDelay = Duration.ofMillis(20);
@@ -187,10 +205,10 @@ class CutoverTest {
 
   @Test
   void operatorCanSwitchAwayFromASaturatedSite() {
-    cluster.runCommand(SWITCH);
+    cluster.runCommand(cutoverCommand);
     store.requestDelay = Duration.ofSeconds(3);
 
-    cluster.runCommand(new Command.Rollback(null, false, true));
+    cluster.runCommand(new Command.Rollback(null, false, true, rollbackCommand.decideAt()));
 
     assertThat(cluster.getEpoch().primarySite()).isEqualTo(Site.A);
   }
@@ -200,7 +218,7 @@ class CutoverTest {
     store.linkCut = true;
 
     CommandRequest request =
-        cluster.assertBlocked(SWITCH, "quorum: shard 0 has no reporting leader at site b");
+        cluster.assertBlocked(cutoverCommand, "quorum: shard 0 has no reporting leader at site b");
 
     assertThat(cluster.getStatus().lagMillis()).isEqualTo(Status.UNKNOWN);
     cluster.runCommand(new Command.Cancel());
@@ -212,7 +230,7 @@ class CutoverTest {
 
   @Test
   void blockedReversePathAndAbortsDelaySwitchesInBothDirections() {
-    for (Command.Goal command : List.of(SWITCH, SWITCH_BACK, SWITCH)) {
+    for (Command.Goal command : List.of(cutoverCommand, rollbackCommand, cutoverCommand)) {
       store.reversePathBlocked = true;
       CommandRequest request = cluster.assertBlocked(command, "reverse-path");
       store.getShard(cluster.getEpoch().primarySite().getOther(), 0).stallsAt = Epoch::sealed;
@@ -228,13 +246,13 @@ class CutoverTest {
 
   @Test
   void rollbackCannotSupersedeAPendingDecision() {
-    cluster.startCommand(SWITCH);
+    cluster.startCommand(cutoverCommand);
     runToCrashPoint(CrashPoint.PARTLY_OPENED);
 
-    CommandRequest rollback = cluster.assertBlocked(SWITCH_BACK, "epoch-active");
+    CommandRequest rollback = cluster.assertBlocked(rollbackCommand, "epoch-active");
 
     assertThat(cluster.getLeader().node.getGroupStatus().membership().voters())
-        .containsExactlyInAnyOrder(1, 2, 3);
+        .containsExactlyInAnyOrderElementsOf(decidesAtSource ? List.of(1, 2, 3) : List.of(4, 5, 6));
     store.releaseShards();
     cluster.assertDone(rollback);
     assertThat(store.committedEpochs.get(sealNumber + 2).sealed()).isTrue();
@@ -242,16 +260,22 @@ class CutoverTest {
 
   @Test
   void switchBackWaitsForTheVotersAndThenAbortsAcrossACutLink() {
+    CommandRequest request = cluster.startCommand(cutoverCommand);
+    runToCrashPoint(CrashPoint.SEAL_COMMITTED);
     cluster.world.getNetwork().setSiteLinkCut(true);
-    cluster.runCommand(SWITCH);
-    cluster.assertBlocked(SWITCH_BACK, "control-voters");
+    cluster.assertDone(request);
+    if (decidesAtSource) {
+      cluster.assertBlocked(rollbackCommand, "control-voters");
+    } else {
+      cluster.awaitVoters(4, 5, 6);
+      cluster.startCommand(rollbackCommand);
+    }
+
     cluster.world.getNetwork().setSiteLinkCut(false);
     cluster.waitUntil(() -> cluster.getEpoch().sealed());
-
-    cluster.world.getNetwork().setSiteLinkCut(true);
-    store.linkCut = true;
-
+    cluster.setLinkCut(true);
     sealNumber = cluster.getEpoch().number();
+
     awaitOpenSite(Site.B);
   }
 
@@ -261,7 +285,7 @@ class CutoverTest {
     cluster.members.get(2).process.crash();
     cluster.members.get(5).process.crash();
 
-    for (Command.Goal command : List.of(SWITCH, SWITCH_BACK, SWITCH)) {
+    for (Command.Goal command : List.of(cutoverCommand, rollbackCommand, cutoverCommand)) {
       cluster.runCommand(command);
     }
 

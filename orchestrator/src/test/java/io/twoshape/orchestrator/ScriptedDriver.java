@@ -1,6 +1,7 @@
 package io.twoshape.orchestrator;
 
 import io.twoshape.core.cluster.ClusterMap;
+import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.NodeDriver;
 import io.twoshape.core.driver.ShapeUsage;
@@ -80,6 +81,18 @@ final class ScriptedDriver implements ShardDriver, NodeDriver {
   }
 
   @Override
+  public Duration getLinkRoundTrip() {
+    return Duration.ofMillis(30);
+  }
+
+  @Override
+  public void probeConnection(int nodeId, Runnable onConnected) {
+    if (!store.expiredCertificateNodeIds.contains(nodeId)) {
+      process.getNetwork().probeConnection(nodeId, onConnected);
+    }
+  }
+
+  @Override
   public void prepareTable(Table table, Runnable onPrepared) {
     long requestTerm = term;
     process
@@ -143,7 +156,10 @@ final class ScriptedDriver implements ShardDriver, NodeDriver {
 
   @Override
   public Duration getRequestDelay(int nodeId) {
-    return store.requestDelay;
+    return store.saturatedSites.stream()
+            .anyMatch(site -> store.map.getNodeIds(NodeInfo.Role.STORE, site).contains(nodeId))
+        ? store.requestDelay
+        : Duration.ZERO;
   }
 
   @Override

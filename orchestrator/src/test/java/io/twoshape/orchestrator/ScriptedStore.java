@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
@@ -71,6 +72,8 @@ final class ScriptedStore {
   boolean movesHeld;
   boolean fencesHeld;
   Duration requestDelay = Duration.ZERO;
+  Set<Site> saturatedSites = Set.of(Site.values());
+  Set<Integer> expiredCertificateNodeIds = Set.of();
   Duration quietTime = Duration.ofDays(1);
   List<String> translatorConflicts = List.of();
   List<ShapeUsage> shapeUsage = List.of();

@@ -71,6 +71,13 @@ final class SimEndpoint implements Network {
   }
 
   @Override
+  public void probeConnection(int nodeId, Runnable onConnected) {
+    if (network.canConnect(process, nodeId)) {
+      process.getLoop().execute(onConnected);
+    }
+  }
+
+  @Override
   public void updateNodes(List<NodeInfo> nodes) {
     // Simulated processes are addressed by id.
   }

@@ -188,6 +188,15 @@ public final class SimNetwork {
         });
   }
 
+  boolean canConnect(SimProcess initiator, int nodeId) {
+    SimProcess listener = processes.get(nodeId);
+    return listener != null
+        && listener.isAlive()
+        && !listener.isPaused()
+        && isReachable(initiator, listener)
+        && isReachable(listener, initiator);
+  }
+
   private boolean isReachable(SimProcess from, SimProcess to) {
     if (siteLinkCut && from.getSite() != to.getSite()) {
       return false;

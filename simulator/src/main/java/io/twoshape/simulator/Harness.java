@@ -18,6 +18,7 @@ import io.twoshape.simulator.invariant.EpochInvariants;
 import io.twoshape.simulator.invariant.Invariant;
 import io.twoshape.simulator.invariant.RaftInvariants;
 import io.twoshape.simulator.invariant.StoredRowChecks;
+import io.twoshape.simulator.invariant.VoterInvariants;
 import io.twoshape.simulator.workload.AppClient;
 import io.twoshape.simulator.workload.RecordedHistory;
 import io.twoshape.simulator.workload.Shipments;
@@ -57,7 +58,7 @@ final class Harness {
     epochs = new EpochInvariants(settings.shardCount());
     changes = new ChangeInvariants(epochs, coverage);
     history = new RecordedHistory(world, epochs, plans);
-    List.of(raft, epochs, changes).forEach(cluster::addObserver);
+    List.of(raft, epochs, changes, new VoterInvariants(coverage)).forEach(cluster::addObserver);
     epochs.addCommitListener(epoch -> world.trace(() -> "epoch commits: " + epoch.summarize()));
     world.trace(settings::toString);
   }

@@ -12,6 +12,7 @@ import io.twoshape.simulator.cluster.SimCluster;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.fault.FaultInjector;
 import io.twoshape.simulator.invariant.Invariant;
+import io.twoshape.simulator.invariant.VoterInvariants;
 import io.twoshape.simulator.workload.AppClient;
 import io.twoshape.simulator.workload.MigrationOperator;
 import io.twoshape.simulator.workload.NodeReplacer;
@@ -124,6 +125,8 @@ public final class Simulation {
     harness.waitUntil(cancellation::isFinished, cancellation::toString);
     harness.runCommand(new Command.Resume());
     harness.runCommand(new Command.Throttle(0));
+    harness.pollUntilEmpty(
+        Invariant.SETTLED_VOTERS, () -> VoterInvariants.findMisplacedVoters(cluster));
     harness.pollUntilEmpty(Invariant.PROGRESS, replacer::findRunningCommand);
   }
 

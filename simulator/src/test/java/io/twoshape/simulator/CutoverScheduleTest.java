@@ -8,6 +8,7 @@ import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.orchestrator.api.Command;
+import io.twoshape.orchestrator.api.DecisionSite;
 import io.twoshape.rpc.message.Result;
 import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simulator.cluster.Group;
@@ -23,12 +24,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+/** Each test runs with the default decision site, which is the target here, and with the source. */
+@ParameterizedClass
+@NullSource
+@EnumSource(value = DecisionSite.class, names = "SOURCE")
 class CutoverScheduleTest extends ScriptedCluster {
   private static final String KEY = findKey(0);
 
@@ -53,6 +60,10 @@ class CutoverScheduleTest extends ScriptedCluster {
   }
 
   private long sealNumber;
+
+  CutoverScheduleTest(DecisionSite decideAt) {
+    this.decideAt = decideAt;
+  }
 
   @BeforeEach
   void reachReadFlip() {
@@ -91,9 +102,9 @@ class CutoverScheduleTest extends ScriptedCluster {
   void noWritePausesOverTwoSecondsWithAMinorityOfEveryGroupFrozen(Step step) {
     startLoad();
     runMillis(300);
+    Submission cutover = runCutoverTo(step);
     List<SimNode> leaders =
         List.of(waitForLeader(Group.CONTROL), waitForLeader(Site.A, 0), waitForLeader(Site.B, 0));
-    Submission cutover = runCutoverTo(step);
     leaders.forEach(node -> node.getProcess().pause());
     harness.awaitSuccess(cutover);
     assertWritesCompleteWithin(2000);
@@ -109,8 +120,8 @@ class CutoverScheduleTest extends ScriptedCluster {
   void noWritePausesOverOneSecondWhenOneLeaderFails(Group group, NodeFault fault) {
     startLoad();
     runMillis(300);
-    SimNode leader = waitForLeader(group);
     Submission cutover = runCutoverTo(Step.SEAL_COMMITTED);
+    SimNode leader = waitForLeader(group);
 
     switch (fault) {
       case KILL -> leader.getProcess().crash();
@@ -183,7 +194,9 @@ class CutoverScheduleTest extends ScriptedCluster {
     runCutoverTo(Step.ONE_TARGET_DRAINED);
     MessageFilter decision = holdMessagesTo(waitForLeader(Site.B, 1), ControlMessage.PROTOCOL);
     waitUntil(() -> getShardEpoch(Site.B, 0).number() > sealNumber);
-    Submission rollback = harness.submitCommand(new Command.Rollback(Phase.READ_FLIP, true));
+    Submission rollback =
+        harness.submitCommand(
+            new Command.Rollback(Phase.READ_FLIP, true).withDecisionSite(decideAt));
     runMillis(3000);
     assertThat(getShardEpoch(Site.B, 1).sealed()).isTrue();
     assertThat(getEpoch().number()).isEqualTo(sealNumber + 1);
@@ -197,7 +210,7 @@ class CutoverScheduleTest extends ScriptedCluster {
   void firstWriteAtTheTargetReachesTheSourceThroughTheReverseStream() {
     ShardState source = waitForLeader(Site.A, 0).findReplica(0).state();
     advanceTo(Phase.SITE_CUTOVER);
-    assertThat(source.getEpoch().number()).isEqualTo(sealNumber + 1);
+    waitUntil(() -> source.getEpoch().number() == sealNumber + 1);
     long sourcePosition = source.getPosition();
     Result.Written first = writeRow(createPut(KEY, "status", "first at b"));
     assertThat(first.version()).isEqualTo(sourcePosition + 1);
@@ -209,10 +222,18 @@ class CutoverScheduleTest extends ScriptedCluster {
   @Test
   void immediateSwitchBackAbortsAcrossACutLink() {
     advanceTo(Phase.SITE_CUTOVER);
-    harness.submitCommand(new Command.Rollback(Phase.READ_FLIP, true));
+    harness.submitCommand(new Command.Rollback(Phase.READ_FLIP, true).withDecisionSite(decideAt));
     waitUntil(() -> getShardEpoch(Site.B, 0).sealed());
     network.setSiteLinkCut(true);
     runMillis(1000);
+    if (decideAt != DecisionSite.SOURCE) {
+      // The target has aborted within the same bound, but the abort must cross the link.
+      assertThat(getEpoch().summarize())
+          .isEqualTo(new EpochSummary(sealNumber + 3, Phase.SITE_CUTOVER, Site.B, false));
+      assertThat(getShardEpoch(Site.B, 0).sealed()).isTrue();
+      network.setSiteLinkCut(false);
+      runMillis(300);
+    }
     assertThat(getShardEpoch(Site.B, 0).summarize())
         .isEqualTo(new EpochSummary(sealNumber + 3, Phase.SITE_CUTOVER, Site.B, false));
   }
@@ -233,6 +254,8 @@ class CutoverScheduleTest extends ScriptedCluster {
   private Submission runCutoverTo(Step step) {
     Submission cutover = submitAdvance(Phase.SITE_CUTOVER);
     waitUntil(() -> getEpoch().sealed());
+    assertThat(waitForLeader(Group.CONTROL).getInfo().site())
+        .isEqualTo(decideAt == DecisionSite.SOURCE ? Site.A : Site.B);
     boolean aborting = step == Step.ABORT_COMMITTED || step == Step.ONE_SOURCE_REOPENED;
     int stalledTargetId = waitForLeader(Site.B, 1).getId();
     MessageFilter stream =

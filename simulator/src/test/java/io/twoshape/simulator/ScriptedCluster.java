@@ -14,6 +14,7 @@ import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Protocol;
 import io.twoshape.orchestrator.ControlSettings;
 import io.twoshape.orchestrator.api.Command;
+import io.twoshape.orchestrator.api.DecisionSite;
 import io.twoshape.orchestrator.api.Status;
 import io.twoshape.raft.RaftSettings;
 import io.twoshape.rpc.message.Result;
@@ -58,6 +59,9 @@ abstract class ScriptedCluster {
   final RandomLoad load =
       new RandomLoad(cluster, harness.epochs, harness.coverage, harness.plans.getLast(), ROW_COUNT);
   final AppClient client = harness.startClient(Site.A);
+
+  /** Where cutovers are decided; null for the default. */
+  DecisionSite decideAt;
 
   @BeforeEach
   void loadRows() {
@@ -109,11 +113,11 @@ abstract class ScriptedCluster {
     if (getEpoch().phase() == Phase.BASELINE) {
       harness.runCommand(Shipments.createStart(0));
     }
-    return harness.submitCommand(new Command.Advance(phase, true));
+    return harness.submitCommand(new Command.Advance(phase, true).withDecisionSite(decideAt));
   }
 
   void rollBackTo(Phase phase) {
-    harness.runCommand(new Command.Rollback(phase, true));
+    harness.runCommand(new Command.Rollback(phase, true).withDecisionSite(decideAt));
   }
 
   /**

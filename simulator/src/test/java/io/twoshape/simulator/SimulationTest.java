@@ -37,6 +37,8 @@ class SimulationTest {
             "store: sessions evicted",
             "switch: aborted",
             "switch: to site a",
+            "switch: voters at the source",
+            "switch: voters at the target",
             "write: OUTCOME_UNKNOWN");
   }
 

@@ -80,7 +80,7 @@ public final class MigrateCommand {
           boolean acceptLoss,
       @Mixin StepOptions step) {
     runGoal(
-        new Advance(to, force.force, siteSwitch.allowSaturated, acceptLoss),
+        new Advance(to, force.force, siteSwitch.allowSaturated, acceptLoss, siteSwitch.decideAt),
         step,
         force.isConfirmed());
   }
@@ -97,7 +97,10 @@ public final class MigrateCommand {
       @Mixin ForceOptions force,
       @Mixin SwitchOptions siteSwitch,
       @Mixin StepOptions step) {
-    runGoal(new Rollback(to, force.force, siteSwitch.allowSaturated), step, force.isConfirmed());
+    runGoal(
+        new Rollback(to, force.force, siteSwitch.allowSaturated, siteSwitch.decideAt),
+        step,
+        force.isConfirmed());
   }
 
   @Command(

@@ -4,6 +4,7 @@ import io.twoshape.cli.ProgressBar;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.orchestrator.api.CutoverTimeline;
 import io.twoshape.orchestrator.api.GatedStep;
 import io.twoshape.orchestrator.api.HistoryEntry;
 import io.twoshape.orchestrator.api.Status;
@@ -109,9 +110,22 @@ final class StatusText {
           entry.epoch().number(),
           entry.epoch().phase(),
           entry.epoch().primarySite(),
-          entry.action());
+          entry.action() + describeCutover(entry.cutover()));
     }
     return table.toString();
+  }
+
+  private static String describeCutover(@Nullable CutoverTimeline timeline) {
+    return timeline == null
+        ? ""
+        : " (decided at the "
+            + timeline.decidedAt()
+            + timeline
+                .computeMillisBetween(
+                    CutoverTimeline.Event.SEAL_COMMITTED, CutoverTimeline.Event.LAST_SHARD_OPENED)
+                .map("; every shard open %.0f ms after the seal"::formatted)
+                .orElse("")
+            + ")";
   }
 
   static String formatNodes(Status status, boolean tls) {

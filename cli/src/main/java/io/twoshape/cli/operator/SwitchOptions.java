@@ -1,5 +1,7 @@
 package io.twoshape.cli.operator;
 
+import io.twoshape.orchestrator.api.DecisionSite;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of every command that can switch sites. */
@@ -9,4 +11,11 @@ final class SwitchOptions {
       description =
           "Switch sites although a store node is saturated. Writes may pause for over 2 s.")
   boolean allowSaturated;
+
+  @Option(
+      names = "--decide-at",
+      paramLabel = "SITE",
+      description =
+          "Where the control voters are during a cutover: source, or target for a shorter pause (default: target, unless replication lags).")
+  @Nullable DecisionSite decideAt;
 }

@@ -71,8 +71,16 @@ class MigrationIT {
     }
     assertThat(cluster.runCommand(0, "migrate status").output()).contains("Rolled back");
     cluster.runCommand(0, START);
-    cluster.runCommand(0, "migrate advance --to site-cutover");
+    cluster.runCommand(0, "migrate advance --to site-cutover --decide-at source");
     checkPhase(Phase.SITE_CUTOVER);
+    cluster.runCommand(0, "migrate rollback --decide-at target");
+    assertThat(cluster.runCommand(0, "migrate history --json").output())
+        .containsSubsequence(
+            "--decide-at source",
+            "\"decided_at\" : \"source\"",
+            "--decide-at target",
+            "\"decided_at\" : \"target\"",
+            "last-shard-opened");
   }
 
   @Test

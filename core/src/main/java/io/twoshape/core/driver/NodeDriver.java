@@ -65,4 +65,7 @@ public interface NodeDriver {
   long getRequestsPerSecond(Site site, int shard);
 
   List<Recovery> getRecoveries(int nodeId);
+
+  /** Opens and closes a new connection to a node, and calls back only if that succeeds. */
+  void probeConnection(int nodeId, Runnable onConnected);
 }

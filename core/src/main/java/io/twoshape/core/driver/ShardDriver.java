@@ -46,6 +46,12 @@ public interface ShardDriver {
   void refreshStatuses(Runnable onRefreshed);
 
   /**
+   * Returns the round trip between the sites, as the last complete refresh measured it; zero before
+   * the first.
+   */
+  Duration getLinkRoundTrip();
+
+  /**
    * Calls back once every live node is ready to serve {@code table} with its migration. It changes
    * no shard. A later call replaces the callback.
    */

@@ -21,6 +21,12 @@ public interface Network {
   /** Opens the connection that {@link #send} would use, so the first message pays no handshake. */
   void connect(int nodeId, Protocol<?> protocol);
 
+  /**
+   * Opens a new connection beside any existing one, calls back if it is authenticated, and closes
+   * it. A later call for the same node may replace the callback.
+   */
+  void probeConnection(int nodeId, Runnable onConnected);
+
   /** Adds or replaces the addresses of nodes. */
   void updateNodes(List<NodeInfo> nodes);
 

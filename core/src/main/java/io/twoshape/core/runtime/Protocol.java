@@ -16,6 +16,8 @@ public record Protocol<M>(
     INTERACTIVE,
     REPLICATION,
     BULK,
-    RELAY
+    RELAY,
+    /** Carries only a handshake; see {@link Network#probeConnection}. */
+    PROBE
   }
 }

@@ -44,7 +44,8 @@ public sealed interface Command {
   private static String formatOptions(PhaseChange change) {
     return (change.to() == null ? "" : " --to " + change.to())
         + (change.force() ? " --force" : "")
-        + (change.allowSaturated() ? " --allow-saturated" : "");
+        + (change.allowSaturated() ? " --allow-saturated" : "")
+        + (change.decideAt() == null ? "" : " --decide-at " + change.decideAt());
   }
 
   /** A command that may wait at gates. The control log holds at most one. */
@@ -60,6 +61,13 @@ public sealed interface Command {
 
     /** Returns whether to switch sites although a store node is saturated. */
     boolean allowSaturated();
+
+    /** Returns where a cutover is decided, or null to choose by the replication lag. */
+    @Nullable DecisionSite decideAt();
+
+    PhaseChange withTarget(Phase target);
+
+    PhaseChange withDecisionSite(@Nullable DecisionSite site);
   }
 
   /** A goal that starts an attempt. */
@@ -88,19 +96,51 @@ public sealed interface Command {
    */
   @Tag(2)
   record Advance(
-      @Nullable Phase to, boolean force, boolean allowSaturated, @Since(2) boolean acceptLoss)
+      @Nullable Phase to,
+      boolean force,
+      boolean allowSaturated,
+      @Since(2) boolean acceptLoss,
+      @Since(2) @Nullable DecisionSite decideAt)
       implements PhaseChange {
     public Advance(@Nullable Phase to, boolean force) {
       this(to, force, false, false);
+    }
+
+    public Advance(@Nullable Phase to, boolean force, boolean allowSaturated, boolean acceptLoss) {
+      this(to, force, allowSaturated, acceptLoss, null);
+    }
+
+    @Override
+    public Advance withTarget(Phase target) {
+      return new Advance(target, force, allowSaturated, acceptLoss, decideAt);
+    }
+
+    @Override
+    public Advance withDecisionSite(@Nullable DecisionSite site) {
+      return new Advance(to, force, allowSaturated, acceptLoss, site);
     }
   }
 
   /** Moves backward. */
   @Tag(3)
-  record Rollback(@Nullable Phase to, boolean force, boolean allowSaturated)
+  record Rollback(
+      @Nullable Phase to,
+      boolean force,
+      boolean allowSaturated,
+      @Since(2) @Nullable DecisionSite decideAt)
       implements PhaseChange {
     public Rollback(@Nullable Phase to, boolean force) {
-      this(to, force, false);
+      this(to, force, false, null);
+    }
+
+    @Override
+    public Rollback withTarget(Phase target) {
+      return new Rollback(target, force, allowSaturated, decideAt);
+    }
+
+    @Override
+    public Rollback withDecisionSite(@Nullable DecisionSite site) {
+      return new Rollback(to, force, allowSaturated, site);
     }
   }
 

@@ -6,6 +6,7 @@ import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.schema.Table;
 import io.twoshape.orchestrator.api.CommandResult;
+import io.twoshape.orchestrator.api.CutoverTimeline;
 import io.twoshape.orchestrator.api.HistoryEntry;
 import io.twoshape.orchestrator.api.Status;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ public sealed interface Change
         Change.Receipt,
         Change.Event,
         Change.Usage,
+        Change.Timeline,
         Topology,
         WorkState {
   /**
@@ -70,4 +72,8 @@ public sealed interface Change
   /** One app server's use of one shape, as of the wall-clock time {@code timeMillis}. */
   @Tag(10)
   record Usage(ShapeUsage usage, long timeMillis) implements Change {}
+
+  /** The complete timeline, for the history entry of the decision {@code epochNumber}. */
+  @Tag(11)
+  record Timeline(long epochNumber, CutoverTimeline timeline) implements Change {}
 }

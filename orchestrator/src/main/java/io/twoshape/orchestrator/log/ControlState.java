@@ -1,13 +1,12 @@
 package io.twoshape.orchestrator.log;
 
 import io.twoshape.core.cluster.ClusterMap;
+import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.orchestrator.api.HistoryEntry;
 import io.twoshape.orchestrator.api.Status;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +18,7 @@ public final class ControlState {
   private static final int HISTORY_LENGTH_MAX = 4096;
 
   private final LinkedHashMap<String, Change.Receipt> receipts = new LinkedHashMap<>();
-  private final Deque<HistoryEntry> history = new ArrayDeque<>();
+  private final List<HistoryEntry> history = new ArrayList<>();
   private final LinkedHashMap<ShapeUsage.Key, Change.Usage> usages = new LinkedHashMap<>();
   private Change.EpochChange epoch = new Change.EpochChange(Epoch.INITIAL, false);
   private Change.Pacing pacing = new Change.Pacing(false, 0);
@@ -63,6 +62,11 @@ public final class ControlState {
 
   public @Nullable Goal getGoal() {
     return goal;
+  }
+
+  /** Returns where the control voters belong. Only a goal can keep them from the primary site. */
+  public Site getVoterSite() {
+    return goal == null || goal.voterSite() == null ? getEpoch().primarySite() : goal.voterSite();
   }
 
   public Change.@Nullable Scope getScope() {
@@ -120,6 +124,12 @@ public final class ControlState {
           usages.pollFirstEntry();
         }
       }
+      case Change.Timeline value ->
+          history.replaceAll(
+              entry ->
+                  entry.cutover() != null && entry.epoch().number() == value.epochNumber()
+                      ? entry.withCutover(value.timeline())
+                      : entry);
       case Change.Event event -> {
         history.add(event.entry());
         if (history.size() > HISTORY_LENGTH_MAX) {

@@ -1,9 +1,11 @@
 package io.twoshape.orchestrator.log;
 
+import io.twoshape.core.cluster.Site;
 import io.twoshape.core.codec.Since;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandResult;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The command that each control leader pursues.
@@ -13,6 +15,8 @@ import java.util.List;
  * @param heldByLag whether replication lag has held its cutover back
  * @param paused whether {@code migrate pause} has stopped it
  * @param deadlineMillis the wall-clock time from which it takes no step; or {@link #NO_DEADLINE}
+ * @param voterSite the cutover's target while the control voters belong there; otherwise null
+ * @param voterMoveStartMillis the wall-clock time at which that move began; 0 if there was none
  */
 public record Goal(
     String requestId,
@@ -22,27 +26,83 @@ public record Goal(
     boolean heldByLag,
     int abortCount,
     @Since(2) boolean paused,
-    @Since(2) long deadlineMillis) {
+    @Since(2) long deadlineMillis,
+    @Since(2) @Nullable Site voterSite,
+    @Since(2) long voterMoveStartMillis) {
   public static final long NO_DEADLINE = 0;
 
   public Goal markStepTaken() {
     return new Goal(
-        requestId, operator, command, true, heldByLag, abortCount, paused, deadlineMillis);
+        requestId,
+        operator,
+        command,
+        true,
+        heldByLag,
+        abortCount,
+        paused,
+        deadlineMillis,
+        voterSite,
+        voterMoveStartMillis);
   }
 
   public Goal markHeldByLag() {
     return new Goal(
-        requestId, operator, command, stepTaken, true, abortCount, paused, deadlineMillis);
+        requestId,
+        operator,
+        command,
+        stepTaken,
+        true,
+        abortCount,
+        paused,
+        deadlineMillis,
+        voterSite,
+        voterMoveStartMillis);
   }
 
   public Goal countAbort() {
     return new Goal(
-        requestId, operator, command, stepTaken, heldByLag, abortCount + 1, paused, deadlineMillis);
+        requestId,
+        operator,
+        command,
+        stepTaken,
+        heldByLag,
+        abortCount + 1,
+        paused,
+        deadlineMillis,
+        voterSite,
+        voterMoveStartMillis);
   }
 
   public Goal withPaused(boolean newPaused) {
     return new Goal(
-        requestId, operator, command, stepTaken, heldByLag, abortCount, newPaused, deadlineMillis);
+        requestId,
+        operator,
+        command,
+        stepTaken,
+        heldByLag,
+        abortCount,
+        newPaused,
+        deadlineMillis,
+        voterSite,
+        voterMoveStartMillis);
+  }
+
+  public Goal withVoterMove(@Nullable Site site, long startMillis) {
+    return new Goal(
+        requestId,
+        operator,
+        command,
+        stepTaken,
+        heldByLag,
+        abortCount,
+        paused,
+        deadlineMillis,
+        site,
+        startMillis);
+  }
+
+  public Goal endVoterMove() {
+    return withVoterMove(null, voterMoveStartMillis);
   }
 
   public boolean isExpired(long nowMillis) {

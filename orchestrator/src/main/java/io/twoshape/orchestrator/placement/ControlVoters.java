@@ -11,7 +11,10 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Keeps the control group's voters in the primary site, and its other nodes as learners. */
+/**
+ * Keeps the control group's voters at {@link ControlState#getVoterSite}, and its other nodes as
+ * learners.
+ */
 public final class ControlVoters {
   private final ControlState state;
   private final RaftGroup group;
@@ -36,9 +39,7 @@ public final class ControlVoters {
     }
   }
 
-  /**
-   * Returns whether every voter is in the primary site, and no membership change is running or due.
-   */
+  /** Returns whether every voter is at that site, and no membership change is running or due. */
   public boolean areVotersSettled() {
     GroupStatus status = group.getStatus();
     List<Integer> voters = status.membership().voters();
@@ -77,8 +78,6 @@ public final class ControlVoters {
   }
 
   private List<Integer> listCandidates() {
-    return state
-        .getTopology()
-        .getServingNodeIds(NodeInfo.Role.CONTROL, state.getEpoch().primarySite());
+    return state.getTopology().getServingNodeIds(NodeInfo.Role.CONTROL, state.getVoterSite());
   }
 }

@@ -23,6 +23,11 @@ record MembershipPlanner(
     List<Integer> voters = current.getVoters();
     int changingId = current.changingVoterId();
     if (changingId != 0) {
+      // Health outlasts a failure by an election timeout, which is enough to promote a whole site
+      // that is already gone, and so to lose the quorum.
+      if (isHealthy.test(changingId) && !holdsCurrent.test(changingId)) {
+        return null;
+      }
       return createConfiguration(canPromote(changingId) ? addVoter(changingId) : voters, 0);
     }
     if (!Set.copyOf(current.membership().learners()).equals(Set.copyOf(goal.listLearners(voters)))

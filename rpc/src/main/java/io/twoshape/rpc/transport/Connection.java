@@ -147,6 +147,10 @@ final class Connection extends ByteToMessageDecoder {
     Objects.requireNonNull(writer, "connection is not authenticated").write(frame);
   }
 
+  boolean isOutbound() {
+    return handshake instanceof InitiatorHandshake;
+  }
+
   boolean isCongested() {
     return writer != null && writer.isCongested();
   }

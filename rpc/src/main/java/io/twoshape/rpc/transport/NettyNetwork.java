@@ -1,6 +1,8 @@
 package io.twoshape.rpc.transport;
 
 import io.netty.channel.Channel;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
 import io.netty.util.internal.PlatformDependent;
@@ -61,6 +63,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   /** By node id and traffic class, in one map because every request looks one up. */
   private final LongObjectMap<Route> routes = new LongObjectHashMap<>();
 
+  private final IntObjectMap<Runnable> probeCallbacks = new IntObjectHashMap<>();
   private final List<IntConsumer> disconnectListeners = new ArrayList<>();
   private final List<Consumer<RefusalException>> rejectionListeners = new ArrayList<>();
   private @Nullable Channel serverChannel;
@@ -209,6 +212,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
   }
 
   @Override
+  public void probeConnection(int nodeId, Runnable onConnected) {
+    probeCallbacks.put(nodeId, onConnected);
+    openConnection(nodeId, TrafficClass.PROBE, () -> {});
+  }
+
+  @Override
   public void updateNodes(List<NodeInfo> updatedNodes) {
     updatedNodes.forEach(addresses::learnNode);
   }
@@ -296,7 +305,15 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private final class ConnectionListener implements Connection.Listener {
     @Override
     public void onAuthenticated(Connection connection, Remote remote) {
-      if (remote.isNode() && verifier != null) {
+
+      if (remote.trafficClass() == TrafficClass.PROBE) {
+        Runnable onConnected =
+            connection.isOutbound() ? probeCallbacks.remove(remote.peer().id()) : null;
+        if (onConnected != null) {
+          loop.execute(onConnected);
+        }
+        connection.close();
+      } else if (remote.isNode() && verifier != null) {
         verifier.verifyConnection(connection, remote);
       } else if (remote.isNode()) {
         addToRoute(connection, remote);
@@ -318,6 +335,9 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
     @Override
     public void onClosed(Connection connection, Remote remote) {
+      if (remote.trafficClass() == TrafficClass.PROBE) {
+        return;
+      }
       if (verifier != null) {
         verifier.onClosed(connection, remote);
       }

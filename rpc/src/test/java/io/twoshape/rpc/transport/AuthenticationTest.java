@@ -26,6 +26,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -162,6 +164,43 @@ class AuthenticationTest extends NetworkFixture {
     String reply = "x".repeat(3 << 20);
     server.send(server.takeMessage().sender().id(), APP, reply);
     assertThat(client.takeMessage().text()).isEqualTo(reply);
+  }
+
+  @Test
+  void probeNeedsAValidCertificateAlthoughAConnectionIsEstablished() throws Exception {
+    // Both nodes present this certificate, which is valid for the first node's host name only.
+    NodeCredentials credentials = createCredentials("cluster", createIdentity("127.0.0.1"));
+    NodeInfo invalidAddress =
+        new NodeInfo(
+            address.id() + 1,
+            NodeInfo.Role.CONTROL,
+            Site.B,
+            "localhost",
+            allocateNode(0, Site.B).port(),
+            0);
+    Endpoint valid = startNode(address, credentials);
+    Endpoint invalid = startNode(invalidAddress, credentials);
+    invalid.send(address, NODE, "request");
+    valid.takeMessage();
+    valid.send(invalidAddress, NODE, "reply");
+    invalid.takeMessage();
+    BlockingQueue<Integer> connectedNodeIds = new LinkedBlockingQueue<>();
+
+    loop.execute(
+        () ->
+            valid.network.probeConnection(
+                invalidAddress.id(), () -> connectedNodeIds.add(invalidAddress.id())));
+    assertThat(takeNext(valid.rejections)).hasMessageContaining("TLS failed");
+    loop.execute(
+        () ->
+            invalid.network.probeConnection(
+                address.id(), () -> connectedNodeIds.add(address.id())));
+
+    assertThat(takeNext(connectedNodeIds)).isEqualTo(address.id());
+    valid.send(invalidAddress, NODE, "after the probes");
+    assertThat(invalid.takeMessage().text()).isEqualTo("after the probes");
+    assertThat(connectedNodeIds).isEmpty();
+    assertThat(valid.disconnects).isEmpty();
   }
 
   @Test

@@ -12,6 +12,10 @@ public enum Invariant {
   UNIQUE_EPOCH,
   /** The shards that are open for writes are all at one site. */
   SINGLE_WRITABLE_SITE,
+  /**
+   * The control voters are all at one site when a seal commits, and at the primary site once idle.
+   */
+  SETTLED_VOTERS,
   /** A position holds the same change at both sites. */
   IDENTICAL_STREAMS,
   /** Only an open primary assigns a position, and a write carries the epoch of its position. */

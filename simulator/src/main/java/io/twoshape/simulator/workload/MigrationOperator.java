@@ -7,6 +7,7 @@ import io.twoshape.core.schema.Migration;
 import io.twoshape.core.schema.Table;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandResult;
+import io.twoshape.orchestrator.api.DecisionSite;
 import io.twoshape.simulator.cluster.Coverage;
 import io.twoshape.simulator.cluster.Draws;
 import io.twoshape.simulator.cluster.SimCluster;
@@ -69,7 +70,7 @@ public final class MigrationOperator {
             () -> {
               if (commandCount == expectedCount) {
                 stop();
-                submitCommand(drawCommand());
+                submitCommand(drawDecisionSite(drawCommand()));
               }
             });
   }
@@ -90,6 +91,12 @@ public final class MigrationOperator {
             });
     scheduleCommand(
         random.nextInt(4) == 0 ? Draws.drawDuration(random, 1, 500) : Duration.ofSeconds(3));
+  }
+
+  private Command drawDecisionSite(Command command) {
+    return command instanceof Command.PhaseChange change && random.nextInt(3) > 0
+        ? change.withDecisionSite(Draws.pickOne(random, List.of(DecisionSite.values())))
+        : command;
   }
 
   private Command drawCommand() {

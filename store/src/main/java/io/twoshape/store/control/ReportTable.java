@@ -9,9 +9,11 @@ import io.twoshape.store.control.ControlMessage.ShardReport;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +28,12 @@ final class ReportTable {
 
   private record NodeEntry(Heartbeat heartbeat, long arrivalNanos) {}
 
-  private record Refresh(long id, BitSet missingShards, Runnable onRefreshed) {}
+  private record Refresh(
+      long id,
+      long startNanos,
+      Set<Site> answeredSites,
+      BitSet missingShards,
+      Runnable onRefreshed) {}
 
   private final EventLoop loop;
   private final Consumer<ShardStatus> onStatus;
@@ -35,6 +42,7 @@ final class ReportTable {
   private final Map<Integer, NodeEntry> nodes = new HashMap<>();
   private final Map<Site, Long> leaderChangeNanos = new EnumMap<>(Site.class);
   private @Nullable Refresh refresh;
+  private long linkRoundTripNanos;
 
   ReportTable(EventLoop loop, Consumer<ShardStatus> onStatus) {
     this.loop = loop;
@@ -59,7 +67,14 @@ final class ReportTable {
   void awaitRefresh(long refreshId, int shardCount, Runnable onRefreshed) {
     BitSet missingShards = new BitSet();
     missingShards.set(0, 2 * shardCount);
-    refresh = new Refresh(refreshId, missingShards, onRefreshed);
+    refresh =
+        new Refresh(
+            refreshId, loop.nanoTime(), EnumSet.noneOf(Site.class), missingShards, onRefreshed);
+  }
+
+  /** Returns how long the last refresh took until both sites had sent a first answer. */
+  Duration getLinkRoundTrip() {
+    return Duration.ofNanos(linkRoundTripNanos);
   }
 
   Optional<ShardReport> findRecentReport(Site site, int shard) {
@@ -102,6 +117,9 @@ final class ReportTable {
     shards.put(index, new ShardEntry(shard, report.sequence(), loop.nanoTime()));
     if (refresh != null && report.refreshId() == refresh.id()) {
       refresh.missingShards().clear(index);
+      if (refresh.answeredSites().add(status.site())) {
+        linkRoundTripNanos = loop.nanoTime() - refresh.startNanos();
+      }
     }
     onStatus.accept(status);
   }

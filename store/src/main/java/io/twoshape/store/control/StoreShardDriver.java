@@ -124,6 +124,16 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
   }
 
   @Override
+  public Duration getLinkRoundTrip() {
+    return getReports().getLinkRoundTrip();
+  }
+
+  @Override
+  public void probeConnection(int nodeId, Runnable onConnected) {
+    network.probeConnection(nodeId, onConnected);
+  }
+
+  @Override
   public void prepareTable(Table table, Runnable onPrepared) {
     var request = new ControlMessage.Prepare(loop.getRandom().nextLong(), table);
     preparation = new TablePreparation(request, storeNodes, network, getReports(), onPrepared);

@@ -16,13 +16,16 @@ import io.twoshape.testkit.task.TaskGroup;
 import io.twoshape.testkit.workload.ClusterClient;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 
 /** Runs a step together with its faults, and then waits until the cluster has fully recovered. */
 public final class FaultInjector {
   private record ChosenFault(
-      String stepName, Fault fault, Fault.Kind kind, String targetName, int nodeId) {}
+      String stepName, Fault fault, Fault.Kind kind, String targetName, IntSupplier nodeFinder) {}
 
   private final LocalCluster cluster;
   private final OperatorClient operator;
@@ -52,10 +55,19 @@ public final class FaultInjector {
       return;
     }
     Status status = operator.getStatus();
+    // A cutover can move the control leader before its seal. Faults of one trigger share the
+    // lookup.
+    Map<Fault.Trigger, Integer> controlLeaderIds = new ConcurrentHashMap<>();
     try (TaskGroup faultTasks = new TaskGroup();
         EpochWatch watch = new EpochWatch(probeClient, status)) {
       for (Fault fault : step.faults()) {
-        ChosenFault chosen = chooseFault(step.name(), fault, status);
+        ChosenFault chosen =
+            chooseFault(
+                step.name(),
+                fault,
+                status,
+                () ->
+                    controlLeaderIds.computeIfAbsent(fault.trigger(), _ -> operator.getLeaderId()));
         faultTasks.startTask(() -> runFault(chosen, watch));
       }
       if (step.action() instanceof Action.Wait) {
@@ -68,10 +80,11 @@ public final class FaultInjector {
     cluster.awaitReady(FaultActions.REPAIR_TIMEOUT);
   }
 
-  private ChosenFault chooseFault(String stepName, Fault fault, Status status) {
+  private ChosenFault chooseFault(
+      String stepName, Fault fault, Status status, IntSupplier controlLeaderId) {
     Fault.Kind kind = fault.kinds().get(random.nextInt(fault.kinds().size()));
     if (!kind.needsTarget()) {
-      return new ChosenFault(stepName, fault, kind, "link", NodeInfo.NO_NODE);
+      return new ChosenFault(stepName, fault, kind, "link", () -> NodeInfo.NO_NODE);
     }
     Fault.Target target = fault.targets().get(random.nextInt(fault.targets().size()));
     int shardCount = cluster.getDirectory().getConfig().shardCount();
@@ -81,7 +94,7 @@ public final class FaultInjector {
         fault,
         kind,
         formatConstant(target),
-        FaultTargets.findNodeId(target, shard, status));
+        () -> FaultTargets.findNodeId(target, shard, status, controlLeaderId));
   }
 
   private void runFault(ChosenFault chosen, EpochWatch watch) {
@@ -95,8 +108,9 @@ public final class FaultInjector {
                   formatConstant(fault.trigger())));
       return;
     }
+    int nodeId = chosen.nodeFinder().getAsInt();
     RunClock.sleepFor(fault.delay());
-    Runnable undo = actions.injectFault(chosen.kind(), chosen.nodeId(), fault.slowLink());
+    Runnable undo = actions.injectFault(chosen.kind(), nodeId, fault.slowLink());
     long injectedMicros = RunClock.readMicros();
     try (var _ = new ExitGuard(undo)) {
       RunClock.sleepFor(chosen.kind() == Fault.Kind.RESTART ? Duration.ZERO : fault.duration());
@@ -106,7 +120,7 @@ public final class FaultInjector {
             chosen.stepName(),
             formatConstant(chosen.kind()),
             chosen.targetName(),
-            chosen.nodeId(),
+            nodeId,
             recorder.measureInterval(injectedMicros),
             watch.wasSealedAt(injectedMicros)));
   }

@@ -6,16 +6,18 @@ import io.twoshape.orchestrator.api.Status;
 import io.twoshape.testkit.probe.ShardLeaders;
 import io.twoshape.testkit.scenario.Fault;
 import java.util.Comparator;
+import java.util.function.IntSupplier;
 
 /** Finds the node that has a role. */
 final class FaultTargets {
   private FaultTargets() {}
 
-  static int findNodeId(Fault.Target target, int shard, Status status) {
+  static int findNodeId(
+      Fault.Target target, int shard, Status status, IntSupplier controlLeaderId) {
     Site source = status.primarySite();
     return switch (target) {
-      case CONTROL_LEADER -> status.controlLeaderId();
-      case CONTROL_FOLLOWER -> findControlFollowerId(status);
+      case CONTROL_LEADER -> controlLeaderId.getAsInt();
+      case CONTROL_FOLLOWER -> findControlFollowerId(status, controlLeaderId.getAsInt());
       case SOURCE_LEADER -> ShardLeaders.findLeaderIds(status, source)[shard];
       case SOURCE_FOLLOWER -> findShardFollowerId(status, source, shard);
       case TARGET_LEADER -> ShardLeaders.findLeaderIds(status, source.getOther())[shard];
@@ -23,13 +25,19 @@ final class FaultTargets {
     };
   }
 
-  // The voters are at the primary site. With one control node per site, only a learner remains.
-  private static int findControlFollowerId(Status status) {
+  // The voters are at the leader's site. With one control node per site, only a learner remains.
+  private static int findControlFollowerId(Status status, int leaderId) {
+    Site voterSite =
+        status.nodes().stream()
+            .map(Status.NodeHealth::node)
+            .filter(node -> node.id() == leaderId)
+            .findFirst()
+            .orElseThrow()
+            .site();
     return status.nodes().stream()
         .map(Status.NodeHealth::node)
-        .filter(
-            node -> node.role() == NodeInfo.Role.CONTROL && node.id() != status.controlLeaderId())
-        .max(Comparator.comparing(node -> node.site() == status.primarySite()))
+        .filter(node -> node.role() == NodeInfo.Role.CONTROL && node.id() != leaderId)
+        .max(Comparator.comparing(node -> node.site() == voterSite))
         .orElseThrow()
         .id();
   }

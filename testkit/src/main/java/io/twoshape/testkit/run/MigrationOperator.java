@@ -5,6 +5,7 @@ import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandResult;
+import io.twoshape.orchestrator.api.DecisionSite;
 import io.twoshape.orchestrator.api.Status;
 import io.twoshape.server.operator.OperatorClient;
 import io.twoshape.testkit.measure.RunClock;
@@ -20,6 +21,7 @@ import io.twoshape.testkit.workload.Workload;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Gives the operator's commands, and records each in the history. */
 final class MigrationOperator {
@@ -27,6 +29,7 @@ final class MigrationOperator {
 
   private final OperatorClient operator;
   private final Command.Start startCommand;
+  private final @Nullable DecisionSite decideAt;
   private final Workload workload;
   private final ClusterClient probeClient;
   private final FenceProber prober;
@@ -43,12 +46,14 @@ final class MigrationOperator {
   MigrationOperator(
       OperatorClient operator,
       Command.Start startCommand,
+      @Nullable DecisionSite decideAt,
       Workload workload,
       ClusterClient probeClient,
       RunRecorder recorder,
       RunListener listener) {
     this.operator = operator;
     this.startCommand = startCommand;
+    this.decideAt = decideAt;
     this.workload = workload;
     this.probeClient = probeClient;
     this.recorder = recorder;
@@ -62,7 +67,9 @@ final class MigrationOperator {
   void advanceTo(Phase target, boolean force, boolean acceptLoss) {
     for (Phase next : EnumSet.range(epoch.phase(), target).stream().skip(1).toList()) {
       runCommand(
-          next == Phase.EXPAND ? startCommand : new Command.Advance(next, force, false, acceptLoss),
+          next == Phase.EXPAND
+              ? startCommand
+              : new Command.Advance(next, force, false, acceptLoss, decideAt),
           next == Phase.EXPAND && hasEarlierAttempt
               ? Event.Step.Kind.AMEND
               : Event.Step.Kind.ADVANCE,
@@ -74,7 +81,7 @@ final class MigrationOperator {
     for (Phase previous :
         List.copyOf(EnumSet.range(target, epoch.phase())).reversed().stream().skip(1).toList()) {
       runCommand(
-          new Command.Rollback(previous, force),
+          new Command.Rollback(previous, force, false, decideAt),
           Event.Step.Kind.ROLLBACK,
           epoch.phase() == Phase.SITE_CUTOVER);
     }

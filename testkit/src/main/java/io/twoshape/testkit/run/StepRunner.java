@@ -57,6 +57,7 @@ final class StepRunner {
         new MigrationOperator(
             operatorClient,
             startCommand,
+            context.workload().scenario().decideAt(),
             context.workload(),
             context.probeClient(),
             recorder,

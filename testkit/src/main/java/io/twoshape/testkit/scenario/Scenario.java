@@ -2,10 +2,12 @@ package io.twoshape.testkit.scenario;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.row.ErrorCode;
+import io.twoshape.orchestrator.api.DecisionSite;
 import io.twoshape.server.config.NodeSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One benchmark: a cluster, a load, and the steps that run under that load.
@@ -13,6 +15,7 @@ import java.util.function.Predicate;
  * @param pauseLimit the longest write pause that the checker accepts
  * @param expectedFailures the codes with which requests may fail without failing the run
  * @param heapSampleInterval how often each node's live heap is read; 0 for never
+ * @param decideAt where each cutover is decided; null for the default
  */
 public record Scenario(
     String name,
@@ -25,6 +28,7 @@ public record Scenario(
     Duration pauseLimit,
     List<ErrorCode> expectedFailures,
     Duration heapSampleInterval,
+    @Nullable DecisionSite decideAt,
     List<Step> steps) {
 
   /** The size of a new local cluster. */
@@ -90,6 +94,7 @@ public record Scenario(
         pauseLimit,
         expectedFailures,
         heapSampleInterval,
+        decideAt,
         steps);
   }
 

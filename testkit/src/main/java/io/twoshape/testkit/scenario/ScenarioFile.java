@@ -2,6 +2,7 @@ package io.twoshape.testkit.scenario;
 
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.row.ErrorCode;
+import io.twoshape.orchestrator.api.DecisionSite;
 import io.twoshape.plan.input.InvalidInputException;
 import io.twoshape.plan.input.TextFiles;
 import io.twoshape.plan.input.YamlNode;
@@ -66,6 +67,7 @@ public final class ScenarioFile {
                 "pause_limit",
                 "expected_failures",
                 "heap_sample_interval",
+                "decide_at",
                 "steps");
     Scenario.ClusterSize cluster = parseCluster(getSection(root, "cluster"));
     Scenario.Link link =
@@ -85,6 +87,7 @@ public final class ScenarioFile {
             .map(code -> code.asEnum(ErrorCode.class))
             .toList(),
         root.getDuration("heap_sample_interval", Duration.ZERO),
+        root.find("decide_at").map(site -> site.asEnum(DecisionSite.class)).orElse(null),
         new StepParser(new FaultParser(cluster.shardCount(), link)).parseSteps(root.get("steps")));
   }
 

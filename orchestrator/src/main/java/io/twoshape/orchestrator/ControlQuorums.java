@@ -1,0 +1,101 @@
+package io.twoshape.orchestrator;
+
+import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.epoch.Transitions;
+import io.twoshape.orchestrator.api.Gate;
+import io.twoshape.raft.GroupStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Finds whether a site's control nodes could hold the voters. A node counts if it follows the
+ * control log and accepts new connections: an established one survives the expiry of its
+ * certificate.
+ */
+final class ControlQuorums {
+  private static final Duration PROBE_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
+  private static final Duration PROBE_AGE_MAX = Duration.ofSeconds(4);
+
+  private final LeaderContext context;
+  private final Map<Integer, Long> connectedNanosByNode = new HashMap<>();
+  private long nextProbeNanos;
+
+  ControlQuorums(LeaderContext context) {
+    this.context = context;
+    nextProbeNanos = context.loop().nanoTime();
+  }
+
+  /** Probes for as long as a cutover may follow, so that a dry run has the results too. */
+  void probeNodesIfDue() {
+    Epoch epoch = context.getEpoch();
+    if (!epoch.replicating()
+        || !Transitions.isMigrating(epoch)
+        || context.loop().nanoTime() - nextProbeNanos < 0) {
+      return;
+    }
+    nextProbeNanos = context.loop().nanoTime() + RETRY_INTERVAL.toNanos();
+    for (Site site : Site.values()) {
+      for (int nodeId : listNodeIds(site)) {
+        if (!hasConnectedWithin(PROBE_INTERVAL, nodeId)) {
+          context
+              .nodes()
+              .probeConnection(
+                  nodeId, () -> connectedNanosByNode.put(nodeId, context.loop().nanoTime()));
+        }
+      }
+    }
+  }
+
+  boolean hasQuorum(Site site) {
+    return 2 * listProblems(site).size() < listNodeIds(site).size();
+  }
+
+  /**
+   * A cutover needs both quorums, so that its rollback can be decided. A rollback needs only the
+   * voters.
+   */
+  Gate createGate() {
+    String name = "control-quorum";
+    for (Site site : Site.values()) {
+      if (!hasQuorum(site)) {
+        return new Gate(
+            name,
+            false,
+            "site " + site + " has no control quorum: " + String.join("; ", listProblems(site)));
+      }
+    }
+    return new Gate(name, true, "both sites have a control quorum that accepts new connections");
+  }
+
+  private List<String> listProblems(Site site) {
+    GroupStatus group = context.group().getStatus();
+    List<String> problems = new ArrayList<>();
+    for (int nodeId : listNodeIds(site)) {
+      if (nodeId != group.leaderId() && !group.healthyMembers().contains(nodeId)) {
+        problems.add("node " + nodeId + " is down or behind the control log");
+      } else if (!hasConnectedWithin(PROBE_AGE_MAX, nodeId)) {
+        problems.add(
+            "node "
+                + nodeId
+                + " has accepted no new connection (check its certificate and firewall)");
+      }
+    }
+    return problems;
+  }
+
+  private boolean hasConnectedWithin(Duration age, int nodeId) {
+    Long connectedNanos = connectedNanosByNode.get(nodeId);
+    return nodeId == context.group().getLeaderId()
+        || (connectedNanos != null && context.loop().nanoTime() - connectedNanos < age.toNanos());
+  }
+
+  private List<Integer> listNodeIds(Site site) {
+    return context.state().getTopology().getServingNodeIds(NodeInfo.Role.CONTROL, site);
+  }
+}

@@ -1,0 +1,207 @@
+package io.twoshape.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.orchestrator.api.Command;
+import io.twoshape.orchestrator.api.CutoverTimeline;
+import io.twoshape.orchestrator.api.CutoverTimeline.Event;
+import io.twoshape.orchestrator.api.DecisionSite;
+import io.twoshape.orchestrator.api.HistoryEntry;
+import io.twoshape.rpc.message.Result;
+import io.twoshape.simulator.cluster.Group;
+import io.twoshape.simulator.cluster.SimNode;
+import io.twoshape.simulator.invariant.VoterInvariants;
+import io.twoshape.simulator.workload.Submission;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Link cuts and site outages around the move of the control voters, and the timeline of a cutover.
+ */
+class VoterMoveScheduleTest extends ScriptedCluster {
+  private static final String KEY = findKey(0);
+
+  enum Step {
+    FOUR_VOTERS,
+    SIX_VOTERS,
+    LEADER_AT_TARGET,
+    VOTERS_AT_TARGET,
+    SEAL_COMMITTED,
+    SOURCE_SEALED,
+    HANDOVER_COMMITTED
+  }
+
+  enum Outage {
+    LINK_CUT,
+    TARGET_POWER_LOSS
+  }
+
+  @BeforeEach
+  void reachReadFlip() {
+    advanceTo(Phase.READ_FLIP);
+    writeRow(createPut(KEY, "status", "old"));
+    runMillis(500);
+  }
+
+  static Stream<Arguments> listOutages() {
+    return Stream.of(Step.values())
+        .flatMap(step -> Stream.of(Outage.values()).map(outage -> Arguments.of(step, outage)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listOutages")
+  void sourceServesThroughAnOutageUnlessItIsSealed(Step step, Outage outage) {
+    Submission cutover = submitAdvance(Phase.SITE_CUTOVER);
+    waitUntil(() -> hasReached(step));
+    switch (outage) {
+      case LINK_CUT -> network.setSiteLinkCut(true);
+      case TARGET_POWER_LOSS -> cluster.getNodes(Site.B).forEach(SimNode::losePower);
+    }
+    runMillis(3000);
+
+    if (step.compareTo(Step.SOURCE_SEALED) < 0) {
+      assertWritable(Site.A);
+    } else if (step == Step.HANDOVER_COMMITTED && outage == Outage.LINK_CUT) {
+      assertWritable(Site.B);
+    } else {
+      assertThat(getShardEpoch(Site.A, 0).sealed()).isTrue();
+    }
+
+    network.heal();
+    cluster.getNodes().forEach(cluster::restartNode);
+    harness.awaitSuccess(cutover);
+    assertWritable(Site.B);
+  }
+
+  @ParameterizedTest
+  @EnumSource(to = "VOTERS_AT_TARGET")
+  void votersReturnAfterACancellationWhoseLeaderLosesPower(Step step) {
+    submitAdvance(Phase.SITE_CUTOVER);
+    waitUntil(() -> hasReached(step));
+    harness.runCommand(new Command.Cancel());
+    waitForLeader(Group.CONTROL).losePower();
+    runMillis(3000);
+
+    assertThat(VoterInvariants.findMisplacedVoters(cluster)).isEmpty();
+    assertWritable(Site.A);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void timelineShowsWhichHopsCrossTheLink(DecisionSite site) {
+    decideAt = site;
+    advanceTo(Phase.SITE_CUTOVER);
+
+    CutoverTimeline timeline = listTimelines().getFirst();
+    double roundTripMillis = (double) SETTINGS.siteRoundTrip().toMillis();
+    assertThat(timeline.decidedAt()).isEqualTo(site);
+    assertThat(timeline.voterMoveMillis() > 0).isEqualTo(site == DecisionSite.TARGET);
+    assertThat(timeline.linkRoundTripMillis())
+        .isBetween(0.9 * roundTripMillis, 1.5 * roundTripMillis);
+    assertThat(timeline.hops()).extracting(CutoverTimeline.Hop::elapsedMillis).isSorted();
+    assertThat(timeline.hops())
+        .extracting(CutoverTimeline.Hop::event)
+        .containsExactlyInAnyOrderElementsOf(
+            EnumSet.complementOf(EnumSet.of(Event.SEAL_INHERITED)));
+    assertThat(
+            timeline
+                .computeMillisBetween(Event.SEAL_COMMITTED, Event.LAST_SHARD_DRAINED)
+                .orElseThrow())
+        .isBetween(0.9 * roundTripMillis, 2 * roundTripMillis);
+    assertThat(
+            timeline
+                    .computeMillisBetween(Event.LAST_SHARD_DRAINED, Event.LAST_SHARD_OPENED)
+                    .orElseThrow()
+                < roundTripMillis / 2)
+        .isEqualTo(site == DecisionSite.TARGET);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void linkCutLeavesNoWritableSiteOnlyWithinOneRoundTrip(DecisionSite site) {
+    int stepMillis = 2;
+    List<Integer> delaysMillis =
+        IntStream.iterate(0, delay -> delay <= 60, delay -> delay + stepMillis)
+            .filter(delay -> !hasOpenSiteAfterLinkCut(site, delay))
+            .boxed()
+            .toList();
+
+    System.out.printf(
+        "decided at the %s, cuts at %s ms after the seal leave no writable site%n",
+        site, delaysMillis);
+    assertThat(delaysMillis).doesNotContain(0, 60);
+    assertThat((long) delaysMillis.size() * stepMillis)
+        .isLessThan(SETTINGS.siteRoundTrip().toMillis());
+  }
+
+  @Test
+  void everyAttemptHasATimelineAfterAChangeOfLeader() {
+    Submission cutover = submitAdvance(Phase.SITE_CUTOVER);
+    waitUntil(() -> hasReached(Step.SOURCE_SEALED));
+    waitForLeader(Group.CONTROL).losePower();
+    harness.awaitSuccess(cutover);
+
+    assertThat(listTimelines())
+        .extracting(timeline -> timeline.hops().getFirst().event())
+        .containsExactly(Event.SEAL_INHERITED, Event.PREFLIGHT_STARTED);
+  }
+
+  private static boolean hasOpenSiteAfterLinkCut(DecisionSite decisionSite, int delayMillis) {
+    VoterMoveScheduleTest fixture = new VoterMoveScheduleTest();
+    fixture.decideAt = decisionSite;
+    fixture.submitAdvance(Phase.SITE_CUTOVER);
+    fixture.waitUntil(() -> fixture.getEpoch().sealed());
+    fixture.runMillis(delayMillis);
+    fixture.network.setSiteLinkCut(true);
+    fixture.runMillis(1000);
+    return Stream.of(Site.values())
+        .anyMatch(
+            site ->
+                IntStream.range(0, SETTINGS.shardCount())
+                    .mapToObj(shard -> fixture.getShardEpoch(site, shard))
+                    .allMatch(epoch -> epoch.primarySite() == site && !epoch.sealed()));
+  }
+
+  private List<CutoverTimeline> listTimelines() {
+    return waitForLeader(Group.CONTROL).findControl().getHistory().stream()
+        .map(HistoryEntry::cutover)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  private void assertWritable(Site site) {
+    CompletableFuture<Result> write =
+        startWrite(harness.startClient(site), createPut(KEY, "status", "at " + site));
+    assertThat(awaitResult(write, Result.Written.class).site()).isEqualTo(site);
+  }
+
+  private boolean hasReached(Step step) {
+    SimNode leader = cluster.findLeader(Group.CONTROL);
+    if (leader == null) {
+      return false;
+    }
+    int voterCount = leader.findControl().getGroupStatus().membership().voters().size();
+    boolean leaderAtTarget = leader.getInfo().site() == Site.B;
+    return switch (step) {
+      case FOUR_VOTERS -> voterCount == 4;
+      case SIX_VOTERS -> voterCount == 6;
+      case LEADER_AT_TARGET -> leaderAtTarget;
+      case VOTERS_AT_TARGET -> leaderAtTarget && voterCount == 3;
+      case SEAL_COMMITTED -> getEpoch().sealed();
+      case SOURCE_SEALED -> getShardEpoch(Site.A, 0).sealed();
+      case HANDOVER_COMMITTED -> getEpoch().primarySite() == Site.B;
+    };
+  }
+}
