@@ -1,0 +1,108 @@
+package io.twoshape.cli.operator;
+
+import com.google.common.collect.Maps;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.twoshape.server.Json;
+import io.twoshape.server.launcher.LocalCluster;
+import io.twoshape.cli.Installation;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.twoshape.cli.support.HttpCaller;
+import io.twoshape.cli.support.TestCluster;
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Phase;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Opens a cluster that release 0.1.0 stopped in mid-backfill. create_fixture.py describes it. */
+class UpgradeIT {
+  private static final Path ARCHIVE = Path.of("src/test/resources/upgrade/cluster-0.1.0.zip");
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  @Test
+  void migrationKeepsItsTranslatorUntilItIsAmended() throws IOException {
+    extractArchive();
+    Map<String, JsonNode> releasedV1 = readReleasedRows("v1");
+    Map<String, JsonNode> releasedV2 = readReleasedRows("v2");
+    assertThat(releasedV1).hasSize(244);
+    assertThat(releasedV2.get("k000").at("/row/unit").asText()).isEqualTo("#35");
+    LocalCluster.attach(directory).readdress(false);
+
+    try (TestCluster cluster = TestCluster.start(directory)) {
+      HttpCaller app = cluster.createAppCaller(Site.A);
+      assertThat(cluster.getStatus().phase()).isEqualTo(Phase.BACKFILL);
+      assertThat(scanRows(app, "v1")).isEqualTo(releasedV1);
+      assertThat(scanRows(app, "v2")).isEqualTo(releasedV2);
+
+      cluster.runCommand(0, "migrate amend " + Installation.resolvePath("examples/split-address.yaml"));
+      assertThat(cluster.runCommand(0, "migrate status").output()).contains("postal-address, version 3");
+      Map<String, JsonNode> amendedV1 = scanRows(app, "v1");
+      Map<String, JsonNode> amendedV2 = scanRows(app, "v2");
+      releasedV1.forEach(
+          (key, released) -> {
+            assertThat(amendedV1.get(key).get("row")).isEqualTo(released.get("row"));
+            assertCorrected(releasedV2.get(key), amendedV2.get(key));
+          });
+      app.writeRow("PATCH", "k000", "v2", "{'unit':null}", "If-Match", releasedV2.get("k000").get("version").asText())
+          .assertError(412, "VERSION_MISMATCH");
+
+      cluster.runCommand(0, "migrate throttle 0");
+      cluster.runCommand(0, "migrate resume");
+      assertThat(cluster.runCommand(0, "migrate verify").output()).contains("clean", "244 rows");
+      cluster.runCommand(0, "migrate advance --to contract --force");
+      cluster.waitUntil(status -> status.migration().finished());
+      assertThat(scanRows(cluster.createAppCaller(Site.B), "v2")).isEqualTo(amendedV2);
+    }
+  }
+
+  private static void assertCorrected(JsonNode released, JsonNode amended) {
+    ObjectNode expected = released.get("row").deepCopy();
+    if (expected.path("unit").asText().equals("#35")) {
+      expected.put("street", expected.get("street").asText() + " #35").putNull("unit");
+    }
+    assertThat(amended.get("row")).isEqualTo(expected);
+    assertThat(amended.get("version").asLong()).isGreaterThan(released.get("version").asLong());
+  }
+
+  private static Map<String, JsonNode> scanRows(HttpCaller app, String shape) {
+    Map<String, JsonNode> rows = new TreeMap<>();
+    String path = HttpCaller.ROWS_PATH + "?shape=" + shape;
+    for (String cursor = ""; cursor != null; ) {
+      JsonNode page = app.sendGet(cursor.isEmpty() ? path : path + "&cursor=" + cursor).assertOk();
+      rows.putAll(indexByKey(page.get("rows")));
+      cursor = page.get("next_cursor").textValue();
+    }
+    return rows;
+  }
+
+  private Map<String, JsonNode> readReleasedRows(String shape) throws IOException {
+    return indexByKey(Json.MAPPER.readTree(directory.resolve("rows-" + shape + ".json").toFile()));
+  }
+
+  private static Map<String, JsonNode> indexByKey(JsonNode rows) {
+    return Maps.uniqueIndex(rows, row -> row.get("key").asText());
+  }
+
+  private void extractArchive() throws IOException {
+    try (FileSystem archive = FileSystems.newFileSystem(ARCHIVE);
+        Stream<Path> entries = Files.walk(archive.getPath("/"))) {
+      for (Path entry : entries.filter(Files::isRegularFile).toList()) {
+        Path file = directory.resolve(entry.toString().substring(1));
+        Files.createDirectories(file.getParent());
+        Files.copy(entry, file);
+      }
+    }
+  }
+}

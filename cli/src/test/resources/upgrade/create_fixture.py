@@ -1,0 +1,99 @@
+#!/usr/bin/env python3
+"""Writes cluster-0.1.0.zip for UpgradeIT. Usage: create_fixture.py LAUNCHER_OF_RELEASE_0.1.0
+
+The archive holds a local cluster that was stopped in the middle of a backfill, without its tokens.
+rows-v1.json and rows-v2.json hold every row, with its version, as that release served it.
+"""
+
+import json
+import pathlib
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.request
+import zipfile
+
+ARCHIVE = pathlib.Path(__file__).with_name("cluster-0.1.0.zip")
+LAUNCHER = pathlib.Path(sys.argv[1]).resolve()
+PLAN = LAUNCHER.parent / "examples/split-address.yaml"
+ROW_COUNT = 240
+ADDRESSES = ("{} State Highway #35, Wall, NJ 07719",  # Release 0.1.0 takes "#35" for a unit.
+             "{} Main St Apt 4, Springfield, IL 62704",
+             "ask at gate {}")
+# No translator derives this unit from the joined text, so only keeping the write preserves it.
+WRITTEN_FIELDS = {"street": "7 Oak Ave", "unit": "rear, left", "city": "Salem", "region": "OR",
+                  "postal_code": "97301"}
+OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def run_command(*arguments, stdin=None):
+    return subprocess.run([LAUNCHER, *arguments, "--dir", directory], input=stdin, text=True,
+                          check=True, stdout=subprocess.PIPE, cwd=PLAN.parent).stdout
+
+
+def get_status():
+    return json.loads(run_command("migrate", "status", "--json"))
+
+
+def send_request(method, path, body=None):
+    nodes = json.loads((directory / "cluster.json").read_text())["nodes"]
+    url = next(node["http_url"] for node in nodes if node["role"] == "store")
+    request = urllib.request.Request(
+        f"{url}/v1/tables/shipments/rows{path}", body and json.dumps(body).encode(),
+        {"Authorization": "Bearer " + (directory / "app.token").read_text()}, method=method)
+    return json.load(OPENER.open(request))
+
+
+def write_new_shape_rows(keys):
+    epoch = get_status()["epoch"]
+    for key in keys:
+        send_request("PUT", f"/{key}?shape=v2&epoch={epoch}", WRITTEN_FIELDS)
+
+
+def scan_rows(shape):
+    page = send_request("GET", f"?shape={shape}")
+    yield from page["rows"]
+    while page["next_cursor"]:
+        page = send_request("GET", f"?shape={shape}&cursor={page['next_cursor']}")
+        yield from page["rows"]
+
+
+def run_half_of_backfill():
+    rows = ({"id": f"k{index:03}", "address": ADDRESSES[index % 3].format(index + 1)}
+            for index in range(ROW_COUNT))
+    run_command("import", "-", stdin="\n".join(map(json.dumps, rows)))
+    # A second attempt of release 0.1.0 raised no version, so replaying it must not either.
+    run_command("migrate", "start", PLAN.name)
+    run_command("migrate", "rollback")
+    run_command("migrate", "start", PLAN.name)
+    run_command("migrate", "advance")
+    write_new_shape_rows(["a-before", "z-before"])
+    run_command("migrate", "throttle", "10")
+    run_command("migrate", "advance")
+    # Replicas checkpoint their cursors every 5 s.
+    while get_status()["work"]["backfill"]["completed_count"] < ROW_COUNT // 2:
+        time.sleep(0.2)
+    run_command("migrate", "pause")
+    write_new_shape_rows(["a-during", "z-during"])
+    assert get_status()["work"]["backfill"]["completed_count"] < ROW_COUNT * 0.8
+
+
+with tempfile.TemporaryDirectory() as parent, zipfile.ZipFile(
+        ARCHIVE, "w", zipfile.ZIP_DEFLATED) as archive:
+    directory = pathlib.Path(parent, "cluster")
+    run_command("cluster", "start", "--shards", "2", "--set", "memory_mib=1024",
+                "--set", "jvm_options=-Dtwoshape.rehearsal=false")
+    try:
+        run_half_of_backfill()
+        for shape_name in ("v1", "v2"):
+            archive.writestr(f"rows-{shape_name}.json", json.dumps(list(scan_rows(shape_name))))
+    finally:
+        run_command("cluster", "stop")
+    config = json.loads((directory / "cluster.json").read_text())
+    for node in config["nodes"]:
+        node.update(pid=None, data_directory=f"data/node-{node['id']}")
+    (directory / "cluster.json").write_text(json.dumps(config, indent=2))
+    for file in sorted(directory.rglob("*")):
+        if file.is_file() and file.suffix != ".token" and file.parent.name != "logs":
+            archive.write(file, file.relative_to(directory))
