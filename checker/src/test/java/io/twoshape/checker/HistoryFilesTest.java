@@ -91,6 +91,14 @@ class HistoryFilesTest {
   }
 
   @Test
+  void readsTheStepsOfFormatVersion1() throws IOException {
+    // A load, an expand, its rollback and a read, as release 0.1.0 recorded them.
+    CheckReport report = checkFiles(Path.of("src/test/resources/release-0.1.0.history"));
+
+    assertThat(report.getVerdict(Promise.P6)).as(report::formatText).isEqualTo(Verdict.PASS);
+  }
+
+  @Test
   void refusesTruncatedCorruptAndNewerFiles() throws IOException {
     Path file = recordFile(generateEvents(1, 100), 0);
     byte[] bytes = Files.readAllBytes(file);
