@@ -151,7 +151,7 @@ class Client:
                    "delete": 4, "stale": 4, "replay": 4, "unretried": 8, "scan": 0.3}
         match random.choices(list(weights), weights.values())[0]:
             case "read":
-                self.read_row(key, random.choice(["v1", "v2", None]))
+                self.read_row(key, random.choice(["v1", "v2", "default"]))
             case "put":
                 self.write_row("PUT", key, shape, generate_address(shape))
             case "patch":

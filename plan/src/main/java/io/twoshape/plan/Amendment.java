@@ -27,11 +27,12 @@ final class Amendment {
     // As a second attempt after a rollback, which keeps the ids of the target columns.
     Table amended = plan.attach(current.withStage(Migration.Stage.RETAINED), attempt);
     // The constraints may differ, because release 0.1.0 did not carry all of them to a later shape.
-    if (!Objects.requireNonNull(amended.migration()).target().columns().equals(migration.target().columns())) {
+    if (!Objects.requireNonNull(amended.migration())
+        .target()
+        .columns()
+        .equals(migration.target().columns())) {
       throw plan.document()
-          .createError(
-              "an amendment cannot change the column order of shape "
-                  + plan.to());
+          .createError("an amendment cannot change the column order of shape " + plan.to());
     }
     return amended.withStage(migration.stage());
   }

@@ -1,17 +1,17 @@
 package io.twoshape.cli.operator;
 
-import com.google.common.collect.Maps;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.twoshape.server.Json;
-import io.twoshape.server.launcher.LocalCluster;
-import io.twoshape.cli.Installation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Maps;
+import io.twoshape.cli.Installation;
 import io.twoshape.cli.support.HttpCaller;
 import io.twoshape.cli.support.TestCluster;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.server.Json;
+import io.twoshape.server.launcher.LocalCluster;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -46,8 +46,10 @@ class UpgradeIT {
       assertThat(scanRows(app, "v1")).isEqualTo(releasedV1);
       assertThat(scanRows(app, "v2")).isEqualTo(releasedV2);
 
-      cluster.runCommand(0, "migrate amend " + Installation.resolvePath("examples/split-address.yaml"));
-      assertThat(cluster.runCommand(0, "migrate status").output()).contains("postal-address, version 3");
+      cluster.runCommand(
+          0, "migrate amend " + Installation.resolvePath("examples/split-address.yaml"));
+      assertThat(cluster.runCommand(0, "migrate status").output())
+          .contains("postal-address, version 3");
       Map<String, JsonNode> amendedV1 = scanRows(app, "v1");
       Map<String, JsonNode> amendedV2 = scanRows(app, "v2");
       releasedV1.forEach(
@@ -55,7 +57,13 @@ class UpgradeIT {
             assertThat(amendedV1.get(key).get("row")).isEqualTo(released.get("row"));
             assertCorrected(releasedV2.get(key), amendedV2.get(key));
           });
-      app.writeRow("PATCH", "k000", "v2", "{'unit':null}", "If-Match", releasedV2.get("k000").get("version").asText())
+      app.writeRow(
+              "PATCH",
+              "k000",
+              "v2",
+              "{'unit':null}",
+              "If-Match",
+              releasedV2.get("k000").get("version").asText())
           .assertError(412, "VERSION_MISMATCH");
 
       cluster.runCommand(0, "migrate throttle 0");
