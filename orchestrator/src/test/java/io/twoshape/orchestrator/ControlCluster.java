@@ -283,7 +283,7 @@ final class ControlCluster {
               RaftHost raft =
                   MultiRaft.open(
                       member.info.id(),
-                      RaftSettings.DEFAULTS.withLogSize(2048, 2),
+                      RaftSettings.DEFAULTS.withLogSize(2048, 2).withArchiveBytesMax(0),
                       process.getLoop(),
                       process.getNetwork(),
                       member.logDisk);

@@ -1,10 +1,13 @@
 package io.twoshape.raft;
 
+import io.twoshape.core.driver.DiskStatus;
 import io.twoshape.core.runtime.ChunkSink;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
 import io.twoshape.core.runtime.Peer;
+import io.twoshape.raft.consensus.FetchMessage;
+import io.twoshape.raft.consensus.LogFetcher;
 import io.twoshape.raft.consensus.NodeContext;
 import io.twoshape.raft.consensus.RaftMessage;
 import io.twoshape.raft.consensus.RemovalChecks;
@@ -33,6 +36,7 @@ public final class MultiRaft implements RaftHost {
   private final FileTransfer fileTransfer;
   private final NodeContext node;
   private final RemovalChecks removalChecks;
+  private final LogFetcher logFetcher;
   private final Map<Integer, Replica> replicas = new LinkedHashMap<>();
   private final Set<Integer> deletedGroupIds = new HashSet<>();
   private Consumer<Runnable> bootstrapScheduler = Runnable::run;
@@ -46,6 +50,7 @@ public final class MultiRaft implements RaftHost {
     fileTransfer = new WindowedFileTransfer(loop, network);
     node = new NodeContext(nodeId, settings, loop, network, disk, fileTransfer);
     removalChecks = new RemovalChecks(node);
+    logFetcher = new LogFetcher(node, network, replicas.values());
   }
 
   /** Replays the log on {@code disk}, which blocks, and starts serving. Call it on the loop. */
@@ -54,6 +59,9 @@ public final class MultiRaft implements RaftHost {
     MultiRaft host = new MultiRaft(nodeId, settings, loop, network, disk);
     host.fileTransfer.register(SnapshotHeader.TRANSFER_KIND, host::acceptSnapshot);
     network.register(RaftMessage.Frame.PROTOCOL, host::onFrame);
+    network.register(
+        FetchMessage.PROTOCOL,
+        (sender, message) -> host.logFetcher.onMessage(sender.id(), message));
     // Deferred, because the network may report a refused connection from inside send.
     network.addDisconnectListener(
         peerId -> {
@@ -136,6 +144,11 @@ public final class MultiRaft implements RaftHost {
   }
 
   @Override
+  public DiskStatus getDiskStatus() {
+    return node.getLog().getDiskStatus();
+  }
+
+  @Override
   public FileTransfer getFileTransfer() {
     return fileTransfer;
   }
@@ -159,6 +172,7 @@ public final class MultiRaft implements RaftHost {
     forEachReplica(replica -> replica.onTick(heartbeatDue));
     uncommittedBytes = replicas.values().stream().mapToLong(Replica::getUncommittedBytes).sum();
     node.getLog().truncateLog(replicas);
+    logFetcher.onTick();
   }
 
   /** Tolerates state machine callbacks that open or delete groups. */

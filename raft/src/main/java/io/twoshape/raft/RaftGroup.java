@@ -80,4 +80,6 @@ public interface RaftGroup {
   }
 
   GroupStatus getStatus();
+
+  CommittedLog getCommittedLog();
 }

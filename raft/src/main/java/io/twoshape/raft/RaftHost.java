@@ -1,5 +1,6 @@
 package io.twoshape.raft;
 
+import io.twoshape.core.driver.DiskStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,10 +32,13 @@ public interface RaftHost {
   boolean isOverloaded();
 
   /**
-   * Erases the log files written so far, as soon as every group has checkpointed past them. The
-   * request is durable before any later checkpoint or snapshot, and a restart continues it.
+   * Erases the log files written so far, as soon as every group has checkpointed past them and no
+   * reader needs them. The request is durable before any later checkpoint or snapshot, and a
+   * restart continues it.
    */
   void eraseLogHistory();
+
+  DiskStatus getDiskStatus();
 
   FileTransfer getFileTransfer();
 }

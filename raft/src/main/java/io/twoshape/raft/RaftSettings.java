@@ -7,8 +7,9 @@ import java.time.Duration;
  *
  * @param electionTimeout how long the first-ranked follower waits for a silent leader
  * @param segmentBytes the size at which the log moves to a new file
- * @param retainedSegmentCount how many segments are kept for lagging followers. A group is asked to
- *     checkpoint once in every half to whole of this count.
+ * @param segmentCount how many full segments are kept, indexed in memory and replayed at start-up.
+ *     A group is asked to checkpoint once in every half to whole of this count.
+ * @param archiveBytesMax the disk budget for older entries that a follower or a state machine needs
  * @param backlogBytesMax the unsynced or uncommitted bytes above which the node is overloaded
  * @param trustDisk skips restart recovery, so a group with a dead member can resume. It is off
  *     because an old disk can then lose acknowledged writes; turn it on for one start, when the
@@ -18,12 +19,13 @@ public record RaftSettings(
     Duration heartbeatInterval,
     Duration electionTimeout,
     int segmentBytes,
-    int retainedSegmentCount,
+    int segmentCount,
+    long archiveBytesMax,
     int backlogBytesMax,
     boolean trustDisk) {
   public static final RaftSettings DEFAULTS =
       new RaftSettings(
-          Duration.ofMillis(40), Duration.ofMillis(260), 16 << 20, 24, 32 << 20, false);
+          Duration.ofMillis(40), Duration.ofMillis(260), 16 << 20, 24, 32L << 30, 32 << 20, false);
 
   public RaftSettings {
     if (heartbeatInterval.toMillis() < 1
@@ -32,19 +34,31 @@ public record RaftSettings(
           "heartbeatInterval %s must be between 1 ms and a third of electionTimeout %s"
               .formatted(heartbeatInterval, electionTimeout));
     }
-    if (segmentBytes < 1 || segmentBytes > 1 << 30 || retainedSegmentCount < 2) {
+    if (segmentBytes < 1 || segmentBytes > 1 << 30 || segmentCount < 2) {
       throw new IllegalArgumentException(
-          "segmentBytes %d must be between 1 and 2^30, and retainedSegmentCount %d at least 2"
-              .formatted(segmentBytes, retainedSegmentCount));
+          "segmentBytes %d must be between 1 and 2^30, and segmentCount %d at least 2"
+              .formatted(segmentBytes, segmentCount));
     }
   }
 
-  public RaftSettings withLogSize(int segmentBytes, int retainedSegmentCount) {
+  public RaftSettings withLogSize(int segmentBytes, int segmentCount) {
     return new RaftSettings(
         heartbeatInterval,
         electionTimeout,
         segmentBytes,
-        retainedSegmentCount,
+        segmentCount,
+        archiveBytesMax,
+        backlogBytesMax,
+        trustDisk);
+  }
+
+  public RaftSettings withArchiveBytesMax(long archiveBytesMax) {
+    return new RaftSettings(
+        heartbeatInterval,
+        electionTimeout,
+        segmentBytes,
+        segmentCount,
+        archiveBytesMax,
         backlogBytesMax,
         trustDisk);
   }

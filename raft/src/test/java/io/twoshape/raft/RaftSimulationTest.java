@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class RaftSimulationTest {
   private static final int FAULT_COUNT = 60;
+  private static final long[] ARCHIVE_BUDGETS = {0, 4 << 10, 1 << 30};
 
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("raft.firstSeed", 0);
@@ -40,7 +41,9 @@ class RaftSimulationTest {
     SplittableRandom random = new SplittableRandom(seed);
     int voterCount = random.nextBoolean() ? 3 : 5;
     RaftSettings settings =
-        RaftSettings.DEFAULTS.withLogSize(256 << random.nextInt(6), random.nextInt(2, 8));
+        RaftSettings.DEFAULTS
+            .withLogSize(256 << random.nextInt(6), random.nextInt(2, 8))
+            .withArchiveBytesMax(ARCHIVE_BUDGETS[(int) (seed % ARCHIVE_BUDGETS.length)]);
     TestCluster cluster =
         new TestCluster(seed, settings, voterCount + random.nextInt(4), random.nextInt(1, 4));
     if (Boolean.getBoolean("raft.trace")) {

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class ReplicationTest {
   private static final int RETAINED_SEGMENT_COUNT = 4;
   private static final RaftSettings SMALL_LOG =
-      RaftSettings.DEFAULTS.withLogSize(1024, RETAINED_SEGMENT_COUNT);
+      RaftSettings.DEFAULTS.withLogSize(1024, RETAINED_SEGMENT_COUNT).withArchiveBytesMax(0);
 
   @Test
   void commandCommitsOnlyAfterFsyncOnAMajority() {
@@ -141,6 +141,7 @@ class ReplicationTest {
             SMALL_LOG.electionTimeout(),
             1024,
             RETAINED_SEGMENT_COUNT,
+            0,
             1024,
             false);
     TestCluster cluster = new TestCluster(1, settings, 3, 2).bootstrap(3);

@@ -35,6 +35,9 @@ final class TestCluster {
   private final Map<Integer, GroupHistory> histories = new HashMap<>();
   boolean deletesRemovedReplicas = true;
 
+  /** What each state machine retains when it is opened. */
+  long retainedAfterIndex = Long.MAX_VALUE;
+
   record Target(Membership membership, int preferredLeaderId) {}
 
   TestCluster(long seed, RaftSettings settings, int nodeCount, int groupCount) {

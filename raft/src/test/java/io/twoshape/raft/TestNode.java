@@ -63,7 +63,8 @@ final class TestNode {
             shared.heartbeatInterval(),
             shared.electionTimeout(),
             shared.segmentBytes(),
-            shared.retainedSegmentCount(),
+            shared.segmentCount(),
+            shared.archiveBytesMax(),
             shared.backlogBytesMax(),
             trustDisk),
         null);
@@ -104,6 +105,10 @@ final class TestNode {
                         .isPresent());
   }
 
+  List<String> listArchiveFiles() {
+    return disk.listFiles().stream().filter(name -> name.startsWith("raft-archive")).toList();
+  }
+
   List<String> listSegmentFiles() {
     return disk.listFiles().stream().filter(name -> name.startsWith("raft-log-")).toList();
   }
@@ -111,6 +116,7 @@ final class TestNode {
   private void openGroup(int groupId, Membership bootstrap) {
     HashStateMachine replica = new HashStateMachine(this, groupId, cluster.getHistory(groupId));
     replica.group = host.openGroup(groupId, replica, bootstrap);
+    replica.group.getCommittedLog().retainAfter(cluster.retainedAfterIndex);
     replicas.put(groupId, replica);
   }
 

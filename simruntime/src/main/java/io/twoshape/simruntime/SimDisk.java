@@ -26,6 +26,7 @@ public final class SimDisk implements Disk {
   private boolean nextSyncFails;
   private boolean failedSyncKeepsCache;
   private boolean full;
+  private long capacityBytes = Space.UNLIMITED.totalBytes();
 
   private record DirectoryChange(String directoryName, Consumer<Map<String, FileContent>> action) {}
 
@@ -109,6 +110,17 @@ public final class SimDisk implements Disk {
   /** While the disk is full, a write stores only a prefix and then throws. */
   public void setFull(boolean full) {
     this.full = full;
+  }
+
+  /** Sets the size that {@link #measureSpace} reports. It fails no write. */
+  public void setCapacityBytes(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+  }
+
+  @Override
+  public Space measureSpace() {
+    long usedBytes = files.values().stream().mapToLong(FileContent::getSize).sum();
+    return new Space(Math.max(0, capacityBytes - usedBytes), capacityBytes);
   }
 
   public void cancelFailures() {
@@ -213,6 +225,11 @@ public final class SimDisk implements Disk {
     public void syncDirectory() {
       countOperation("directory sync");
       applyDirectoryChanges(change -> change.directoryName.equals(directoryName));
+    }
+
+    @Override
+    public Space measureSpace() {
+      return SimDisk.this.measureSpace();
     }
 
     private void changeDirectory(String operation, Consumer<Map<String, FileContent>> action) {

@@ -111,7 +111,7 @@ class ControlScaleTest {
                   3,
                   Duration.ofMillis(30),
                   Duration.ofMillis(1),
-                  RaftSettings.DEFAULTS.withLogSize(32 << 10, 4),
+                  RaftSettings.DEFAULTS.withLogSize(32 << 10, 4).withArchiveBytesMax(0),
                   StoreSettings.DEFAULTS,
                   new ControlSettings(
                       defaults.quietPeriod(),

@@ -125,9 +125,7 @@ class RegressionScheduleTest extends ScriptedCluster {
     MessageFilter stream =
         network.drop(message -> message.protocol().equals(StreamChannel.PROTOCOL));
     String notes = "x".repeat(30_000);
-    for (long bytes = 0;
-        bytes <= SETTINGS.store().retainedChangeBytesMax();
-        bytes += notes.length()) {
+    for (long bytes = 0; bytes <= 2 * SETTINGS.raft().archiveBytesMax(); bytes += notes.length()) {
       writeRow(createPut(findKey(0), "notes", notes));
     }
     stream.remove();

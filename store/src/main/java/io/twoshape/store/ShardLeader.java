@@ -135,6 +135,12 @@ final class ShardLeader {
     requests.releaseHeld();
   }
 
+  void onChangeCommitted(long position, byte[] encoded) {
+    if (stream instanceof StreamSender sender) {
+      sender.onChangeCommitted(position, encoded);
+    }
+  }
+
   void onStreamMessage(int senderId, StreamMessage message) {
     if (stream instanceof StreamSender && message instanceof StreamMessage.Batch batch) {
       log.handOverIfDecided(batch.primarySince());

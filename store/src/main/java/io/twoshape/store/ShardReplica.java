@@ -4,6 +4,7 @@ import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.codec.Codec;
 import io.twoshape.core.codec.Codecs;
+import io.twoshape.core.codec.Since;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.runtime.ChunkSink;
 import io.twoshape.core.runtime.Disk;
@@ -28,11 +29,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One replica of one shard: the state machine of its Raft group. */
 public final class ShardReplica implements StateMachine {
-  record Checkpoint(byte[] raftMetadata, ShardImage image) {}
+  record Checkpoint(
+      byte[] raftMetadata, ShardImage image, @Since(2) RetainedChanges.Image retained) {}
+
+  record SnapshotImage(ShardImage image, RetainedChanges.Image retained) {}
 
   private static final Codec<Checkpoint> CHECKPOINT_CODEC =
       Codec.addEscapedVersion(Codecs.derive(Checkpoint.class), ShardImage.FORMAT_VERSION);
-  private static final Codec<ShardImage> IMAGE_CODEC = Codecs.derive(ShardImage.class);
+  private static final Codec<SnapshotImage> SNAPSHOT_CODEC = Codecs.derive(SnapshotImage.class);
 
   private final ShardStorage storage;
   private final ShardState state;
@@ -59,10 +63,12 @@ public final class ShardReplica implements StateMachine {
     this.state =
         new ShardState(
             checkpoint == null ? ShardImage.EMPTY : checkpoint.image, storage, node.catalogs());
-    this.retained = new RetainedChanges(replication.budget());
-    retained.reset(state.getPosition());
     this.shard =
         new ShardContext(index, node, state, node.raft().openGroup(index, this, bootstrap));
+    this.retained = new RetainedChanges(shard.group().getCommittedLog(), node.loop()::nanoTime);
+    retained.restoreImage(
+        checkpoint == null ? RetainedChanges.Image.EMPTY : checkpoint.retained,
+        state.getPosition());
     this.receivedCopy = new ReceivedCopy(shard);
     this.worker = new ReplicaWorker(shard);
   }
@@ -83,7 +89,7 @@ public final class ShardReplica implements StateMachine {
     Command command = Command.CODEC.decode(encodedCommand);
     switch (command) {
       case Command.Changes changes -> {
-        applyChanges(changes);
+        applyChanges(index, changes);
         eraseLogIfPurged(previousEpoch, state.getEpoch());
       }
       case Command.HandOver _ -> {
@@ -118,27 +124,35 @@ public final class ShardReplica implements StateMachine {
   public void checkpoint(byte[] raftMetadata, Runnable onDurable) {
     storage.checkpoint(
         state.getPosition(),
-        CHECKPOINT_CODEC.encode(new Checkpoint(raftMetadata, state.createImage())),
+        CHECKPOINT_CODEC.encode(
+            new Checkpoint(raftMetadata, state.createImage(), retained.createImage())),
         onDurable);
   }
 
   @Override
   public Snapshot createSnapshot() {
-    return new Snapshot(IMAGE_CODEC.encode(state.createImage()), storage.exportCopy());
+    return new Snapshot(
+        SNAPSHOT_CODEC.encode(new SnapshotImage(state.createImage(), retained.createImage())),
+        storage.exportCopy());
   }
 
   @Override
   public ChunkSink installSnapshot(byte[] raftMetadata, byte[] header) {
-    ShardImage image = IMAGE_CODEC.decode(header);
+    SnapshotImage snapshot = SNAPSHOT_CODEC.decode(header);
+    ShardImage image = snapshot.image;
     // A crash just after the snapshot is durable would skip the request in restoreImage.
     eraseLogIfPurged(state.getEpoch(), image.epoch());
     return storage.installCopy(
         image.position(),
-        CHECKPOINT_CODEC.encode(new Checkpoint(raftMetadata, image)),
-        () -> restoreImage(image));
+        CHECKPOINT_CODEC.encode(new Checkpoint(raftMetadata, image, snapshot.retained)),
+        () -> {
+          restoreImage(image);
+          retained.restoreImage(snapshot.retained, image.position());
+        });
   }
 
   void tick() {
+    retained.trimToLog();
     worker.getCoverage().sendNoticeIfDue();
     if (leader != null) {
       leader.tick();
@@ -151,7 +165,7 @@ public final class ShardReplica implements StateMachine {
 
   /**
    * Steers the group toward its placement. The preferred leader waits for the end of a site copy,
-   * because a restart has lost its retained changes or its part of the copy.
+   * because a restart has lost its part of the copy.
    */
   void followPlacement() {
     ClusterMap map = shard.node().control().getClusterMap();
@@ -191,7 +205,7 @@ public final class ShardReplica implements StateMachine {
     shard.node().raft().deleteGroup(shard.index(), () -> storage.destroy(onDestroyed));
   }
 
-  private void applyChanges(Command.Changes command) {
+  private void applyChanges(long index, Command.Changes command) {
     if (command.firstPosition() != state.getPosition() + 1) {
       throw new IllegalStateException(
           "shard "
@@ -204,20 +218,23 @@ public final class ShardReplica implements StateMachine {
     retained.trimThrough(command.trimThrough());
     for (byte[] encoded : command.changes()) {
       if (leader == null) {
-        applyChange(Change.CODEC.decode(encoded), encoded);
+        applyChange(index, Change.CODEC.decode(encoded), encoded);
       } else {
         LeaderLog.Entry entry = leader.getLog().removeCommitted();
-        applyChange(entry.change(), encoded);
+        applyChange(index, entry.change(), encoded);
         entry.onCommit().run();
       }
     }
   }
 
-  private void applyChange(Change change, byte[] encoded) {
+  private void applyChange(long index, Change change, byte[] encoded) {
     state.applyChange(change);
     boolean primary = state.getEpoch().primarySite() == shard.node().getSite();
     if (primary && state.getEpoch().replicating()) {
-      retained.add(state.getPosition(), encoded, shard.node().loop().nanoTime());
+      retained.addChange(index);
+      if (leader != null) {
+        leader.onChangeCommitted(state.getPosition(), encoded);
+      }
     } else {
       retained.reset(state.getPosition());
     }

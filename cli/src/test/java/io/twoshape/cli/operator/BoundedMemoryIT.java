@@ -58,7 +58,12 @@ class BoundedMemoryIT {
 
   @BeforeEach
   void startCluster() {
-    cluster = TestCluster.start(directory, NodeSettings.DEFAULT.withSetting("memory_mib", 512));
+    cluster =
+        TestCluster.start(
+            directory,
+            NodeSettings.DEFAULT
+                .withSetting("memory_mib", 512)
+                .withSetting("log_retention_mib", 0));
     clients =
         Stream.generate(() -> TwoshapeClient.builder().clusterDirectory(directory).connect())
             .limit(CLIENT_COUNT)
@@ -119,6 +124,10 @@ class BoundedMemoryIT {
                     cluster.getStoreIds(Site.A), cluster.getStoreIds(Site.B))));
     for (int index = 0; index < ROW_COUNT; index++) {
       getTable(index).insert("row-" + index, LARGE_ROW);
+    }
+    // The log's segments alone would hold the inserts.
+    for (int index = 0; index < ROW_COUNT / 2; index++) {
+      getTable(index).put("row-" + index, LARGE_ROW);
     }
     cluster.nodes().setLinkConditions(LinkConditions.NONE);
 

@@ -26,6 +26,11 @@ public interface Disk {
     void close();
   }
 
+  /** The size of a file system, and the part of it that this process may still fill. */
+  record Space(long freeBytes, long totalBytes) {
+    public static final Space UNLIMITED = new Space(1L << 50, 1L << 50);
+  }
+
   /** An open file. */
   interface File extends AutoCloseable {
     long size();
@@ -109,6 +114,10 @@ public interface Disk {
 
   /** Makes earlier creations, renames and deletions durable. */
   void syncDirectory();
+
+  default Space measureSpace() {
+    return Space.UNLIMITED;
+  }
 
   /** Replaces a small file atomically and durably. */
   default void replaceFile(String name, byte[] content) {

@@ -3,6 +3,7 @@ package io.twoshape.raft.consensus;
 import io.twoshape.core.runtime.ChunkSink;
 import io.twoshape.raft.StateMachine;
 import io.twoshape.raft.log.Entry;
+import io.twoshape.raft.log.EntryBatch;
 import io.twoshape.raft.log.GroupLog;
 import io.twoshape.raft.log.LogSummary;
 import java.util.ArrayDeque;
@@ -10,9 +11,6 @@ import java.util.Queue;
 
 /** Feeds committed entries and snapshots to the state machine, and takes its checkpoints. */
 final class Applier {
-  /** The bytes of log that one disk read fetches, and that one message carries. */
-  static final int BATCH_BYTES = 256 << 10;
-
   /** The bytes of a group's log that stay cached for a reader that has fallen behind. */
   static final int LAGGING_CACHE_BYTES = 1 << 20;
 
@@ -180,7 +178,7 @@ final class Applier {
     reading = true;
     log.readEntries(
         firstIndex,
-        BATCH_BYTES,
+        EntryBatch.BYTES_TARGET,
         entries -> {
           reading = false;
           while (canApplyNext() && appliedIndex + 1 - firstIndex < entries.size()) {

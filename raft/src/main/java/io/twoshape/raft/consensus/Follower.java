@@ -95,6 +95,7 @@ final class Follower implements Role {
     deferredPreVote = null;
     skippedCandidateIds.clear();
     round = Math.max(round, append.round());
+    log.getRetained().setReleasedIndex(append.releasedIndex());
     if (mustAwaitSnapshot(append)) {
       sendReply(null);
       return;

@@ -64,6 +64,7 @@ final class Leader implements Role {
     }
     syncStallTicks = log.getDurableIndex() < applier.getCommitIndex() ? syncStallTicks + 1 : 0;
     evictEntries();
+    releaseEntries();
     reconfigurer.onTick();
   }
 
@@ -118,13 +119,6 @@ final class Leader implements Role {
         .filter(this::isHealthy)
         .sorted()
         .toList();
-  }
-
-  long getReplicatedIndex() {
-    return followers.values().stream()
-        .mapToLong(Progress::getReplicatedIndex)
-        .min()
-        .orElse(Long.MAX_VALUE);
   }
 
   /** Returns whether an entry of this term and the last configuration are committed. */
@@ -213,6 +207,14 @@ final class Leader implements Role {
       sentIndex = Math.min(sentIndex, follower.getSentIndex());
     }
     applier.evictEntries(sentIndex);
+  }
+
+  private void releaseEntries() {
+    long index = Math.min(applier.getAppliedIndex(), log.getRetained().getStateMachineIndex());
+    for (Progress follower : followers.values()) {
+      index = Math.min(index, follower.getNeededIndex());
+    }
+    log.getRetained().setReleasedIndex(index);
   }
 
   private void updateFollowers() {

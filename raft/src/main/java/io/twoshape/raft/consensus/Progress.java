@@ -3,9 +3,10 @@ package io.twoshape.raft.consensus;
 import io.twoshape.raft.consensus.RaftMessage.Append;
 import io.twoshape.raft.consensus.RaftMessage.AppendReply;
 import io.twoshape.raft.log.Entry;
+import io.twoshape.raft.log.EntryBatch;
 import io.twoshape.raft.log.GroupLog;
 import io.twoshape.raft.log.LogPosition;
-import java.util.Arrays;
+import io.twoshape.raft.log.RetainedLog;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,12 +22,15 @@ final class Progress {
   final FollowerHealth health;
   private final Replica replica;
   private final GroupLog log;
+  private final RetainedLog retained;
   private final ReadQueue reads;
   private final int followerId;
   private final SnapshotSender snapshots;
   private long nonce;
   private long sentIndex;
   private long windowStartIndex;
+  private long lastBatchStartIndex;
+  private long neededIndex;
   private long matchIndex;
   private long confirmedRound;
   private @Nullable LogPosition barrier;
@@ -39,6 +43,9 @@ final class Progress {
     this.reads = reads;
     this.followerId = followerId;
     log = replica.log;
+    retained = log.getRetained();
+    // Until the follower answers, it may be the reader that the previous leader waited for.
+    neededIndex = Math.max(retained.getReleasedIndex(), retained.getBaseIndex());
     sentIndex = log.getLastIndex();
     windowStartIndex = sentIndex;
     health = new FollowerHealth(replica.node.timing, replica.applier.getCommitIndex());
@@ -59,15 +66,19 @@ final class Progress {
     return probing || !health.isAnswering() ? Long.MAX_VALUE : sentIndex;
   }
 
-  /** Returns the index after which the follower can use the retained entries. */
-  long getReplicatedIndex() {
-    long index = Math.max(snapshots.getActiveIndex(), probing ? 0 : windowStartIndex);
-    return health.isAnswering() && index >= log.getBaseIndex() ? index : Long.MAX_VALUE;
+  /**
+   * Returns the index after which the follower needs the retained entries, even if it is silent.
+   */
+  long getNeededIndex() {
+    return neededIndex >= retained.getBaseIndex() ? neededIndex : Long.MAX_VALUE;
   }
 
   void onTick(boolean heartbeatDue) {
     health.onTick(replica.applier.getCommitIndex());
     snapshots.onTick();
+    if (snapshots.getActiveIndex() != 0) {
+      neededIndex = snapshots.getActiveIndex();
+    }
     if (heartbeatDue) {
       sendHeartbeat();
     }
@@ -79,20 +90,18 @@ final class Progress {
 
   void sendEntries() {
     while (canSendEntries()) {
-      long inFlightBytes = log.countBytes(windowStartIndex, sentIndex);
       if (!log.isCached(sentIndex + 1)) {
-        // Many groups catch up at once, so a small window keeps them from delaying heartbeats.
-        if (inFlightBytes <= Applier.BATCH_BYTES && !reading) {
+        // Many groups catch up at once, so a window of two batches keeps them from delaying
+        // heartbeats.
+        if (windowStartIndex >= lastBatchStartIndex && !reading) {
           sendFromDisk();
         }
         return;
       }
-      if (inFlightBytes >= WINDOW_BYTES) {
+      if (log.countBytes(windowStartIndex, sentIndex) >= WINDOW_BYTES) {
         return;
       }
-      Entry[] batch = new Entry[log.countBatchEntries(sentIndex + 1, Applier.BATCH_BYTES)];
-      Arrays.setAll(batch, i -> log.getCachedEntry(sentIndex + 1 + i));
-      sendBatch(Arrays.asList(batch));
+      sendBatch(log.getCachedEntries(sentIndex + 1, EntryBatch.BYTES_TARGET));
     }
   }
 
@@ -113,8 +122,12 @@ final class Progress {
       probing = false;
       sentIndex = reply.verifiedIndex();
       windowStartIndex = sentIndex;
+      lastBatchStartIndex = sentIndex;
     }
     windowStartIndex = Math.max(windowStartIndex, reply.durableIndex());
+    if (!probing && reply.verifiedIndex() != 0) {
+      neededIndex = reply.durableIndex();
+    }
     if (reply.requiredSnapshotIndex() != 0) {
       snapshots.trySend(reply.requiredSnapshotIndex());
     }
@@ -142,7 +155,7 @@ final class Progress {
     return !closed
         && !probing
         && health.isAnswering()
-        && sentIndex >= log.getBaseIndex()
+        && sentIndex >= retained.getBaseIndex()
         && sentIndex < log.getLastIndex();
   }
 
@@ -153,10 +166,11 @@ final class Progress {
       return;
     }
     probing = true;
-    sentIndex = Math.min(log.findPossibleMatch(mismatch.hint()), mismatch.rejectedIndex() - 1);
-    if (sentIndex < log.getBaseIndex()) {
-      snapshots.trySend(log.getBaseIndex());
+    sentIndex = Math.min(retained.findPossibleMatch(mismatch.hint()), mismatch.rejectedIndex() - 1);
+    if (sentIndex < retained.getBaseIndex()) {
+      snapshots.trySend(retained.getBaseIndex());
     } else {
+      neededIndex = Math.min(getNeededIndex(), sentIndex);
       sendHeartbeat();
     }
   }
@@ -164,9 +178,9 @@ final class Progress {
   private void sendFromDisk() {
     long previousIndex = sentIndex;
     reading = true;
-    log.readEntries(
+    retained.readEntries(
         previousIndex + 1,
-        Applier.BATCH_BYTES,
+        EntryBatch.BYTES_TARGET,
         batch -> {
           reading = false;
           if (canSendEntries() && sentIndex == previousIndex) {
@@ -178,7 +192,8 @@ final class Progress {
 
   private void sendBatch(List<Entry> batch) {
     replica.node.outbox.sendEntries(
-        followerId, createAppend(batch), log.countBytes(sentIndex, sentIndex + batch.size()));
+        followerId, createAppend(batch), EntryBatch.countCommandBytes(batch));
+    lastBatchStartIndex = sentIndex;
     sentIndex += batch.size();
   }
 
@@ -187,8 +202,8 @@ final class Progress {
   }
 
   private Append createHeartbeat() {
-    if (sentIndex < log.getBaseIndex()) {
-      sentIndex = log.getBaseIndex();
+    if (sentIndex < retained.getBaseIndex()) {
+      sentIndex = retained.getBaseIndex();
       probing = true;
     }
     return createAppend(List.of());
@@ -198,9 +213,10 @@ final class Progress {
     return new Append(
         replica.groupId,
         replica.getTerm(),
-        log.getPosition(sentIndex),
+        retained.getPosition(sentIndex),
         entries,
         replica.applier.getCommitIndex(),
-        reads.getLastRound());
+        reads.getLastRound(),
+        retained.getReleasedIndex());
   }
 }

@@ -37,6 +37,8 @@ public sealed interface RaftMessage {
    * waiting for fsync.
    *
    * @param round the leader's latest ReadIndex round in this term
+   * @param releasedIndex no member and no state machine needs the entries up to it. Followers keep
+   *     the later ones, since they may lead next.
    */
   @Tag(1)
   record Append(
@@ -45,7 +47,8 @@ public sealed interface RaftMessage {
       LogPosition previous,
       List<Entry> entries,
       long commitIndex,
-      long round)
+      long round,
+      long releasedIndex)
       implements TermMessage {}
 
   /**

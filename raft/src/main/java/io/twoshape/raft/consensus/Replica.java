@@ -1,6 +1,7 @@
 package io.twoshape.raft.consensus;
 
 import io.twoshape.core.runtime.ChunkSink;
+import io.twoshape.raft.CommittedLog;
 import io.twoshape.raft.GroupStatus;
 import io.twoshape.raft.Incarnations;
 import io.twoshape.raft.Membership;
@@ -187,8 +188,8 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
   }
 
   @Override
-  public long getReplicatedIndex() {
-    return role instanceof Leader leader ? leader.getReplicatedIndex() : Long.MAX_VALUE;
+  public CommittedLog getCommittedLog() {
+    return log.getRetained();
   }
 
   /** Returns the bytes that this replica has proposed as leader and that are not committed. */

@@ -1,6 +1,7 @@
 package io.twoshape.raft.log;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -15,6 +16,7 @@ public final class GroupLog {
   private final StoredGroup stored;
   private final HardStateStore hardState;
   private final EntryIndex entries;
+  private final RetainedLog retained;
   private final EntryCache cache = new EntryCache();
   private Runnable durableListener = () -> {};
   private long durableIndex;
@@ -23,7 +25,7 @@ public final class GroupLog {
   private long truncationCount;
   private boolean relocating;
 
-  GroupLog(int groupId, WriteAheadLog writeAheadLog, StoredGroup stored) {
+  GroupLog(int groupId, WriteAheadLog writeAheadLog, ArchiveStore archives, StoredGroup stored) {
     this.groupId = groupId;
     this.writeAheadLog = writeAheadLog;
     this.stored = stored;
@@ -32,6 +34,7 @@ public final class GroupLog {
     durableIndex = entries.getLastIndex();
     checkpointIndex = entries.getBaseIndex();
     cache.restartAfter(durableIndex);
+    retained = new RetainedLog(groupId, this, archives);
   }
 
   /** Marks the group as present. {@code durableListener} runs whenever more entries are durable. */
@@ -43,6 +46,7 @@ public final class GroupLog {
   /** Drops all entries and marks the group as absent. */
   public void delete() {
     resetEntries(LogPosition.EMPTY);
+    retained.setReleasedIndex(0);
     hardState.storeDeleted(true);
   }
 
@@ -50,7 +54,11 @@ public final class GroupLog {
     return hardState;
   }
 
-  /** Returns the index before the first retained entry. Its term is still known. */
+  public RetainedLog getRetained() {
+    return retained;
+  }
+
+  /** Returns the index before the first entry that segments hold. Its term is still known. */
   public long getBaseIndex() {
     return entries.getBaseIndex();
   }
@@ -134,6 +142,7 @@ public final class GroupLog {
     checkpointIndex = position.index();
     stored.configurations.headMap(checkpointIndex).clear();
     stored.configurations.put(checkpointIndex, checkpoint.configuration());
+    retained.discardDetachedFiles();
   }
 
   /** Runs {@code callback} later, once every earlier change is durable. */
@@ -152,6 +161,13 @@ public final class GroupLog {
 
   public Entry getCachedEntry(long index) {
     return cache.getEntry(index);
+  }
+
+  /** Returns a batch that starts with the cached entry {@code firstIndex}. */
+  public List<Entry> getCachedEntries(long firstIndex, long bytesMax) {
+    Entry[] batch = new Entry[countBatchEntries(firstIndex, bytesMax)];
+    Arrays.setAll(batch, i -> cache.getEntry(firstIndex + i));
+    return Arrays.asList(batch);
   }
 
   private long getCachedBytes() {
@@ -181,23 +197,11 @@ public final class GroupLog {
    * the meantime.
    */
   public void readEntries(long firstIndex, long bytesMax, Consumer<List<Entry>> onRead) {
-    int count =
-        (int)
-            Math.min(
-                countBatchEntries(firstIndex, bytesMax),
-                Math.max(0, cache.getFirstIndex() - firstIndex));
-    long[] locations = new long[count];
-    int[] lengths = new int[count];
-    for (int i = 0; i < count; i++) {
-      locations[i] = entries.getLocation(firstIndex + i);
-      lengths[i] = (int) entries.countBytes(firstIndex + i - 1, firstIndex + i);
-    }
     long expectedTruncationCount = truncationCount;
     writeAheadLog
         .getSegmentStore()
         .readEntries(
-            locations,
-            lengths,
+            prepareRead(firstIndex, cache.getFirstIndex() - 1, bytesMax),
             batch ->
                 onRead.accept(
                     truncationCount == expectedTruncationCount && firstIndex > getBaseIndex()
@@ -242,12 +246,49 @@ public final class GroupLog {
 
   /** Forgets the entries in segments before {@code sequence}, which the checkpoint covers. */
   void dropSegmentsBefore(int sequence) {
+    dropEntries(sequence, checkpointIndex);
+  }
+
+  /** As {@link #dropSegmentsBefore}, up to the checkpointed entry {@code throughIndex}. */
+  void dropEntries(int sequence, long throughIndex) {
     long index = getBaseIndex();
-    while (index < checkpointIndex && findSequenceAfter(index) < sequence) {
+    while (index < throughIndex && findSequenceAfter(index) < sequence) {
       index++;
     }
-    evictEntries(index, 0);
-    entries.dropThrough(index);
+    if (index > getBaseIndex()) {
+      evictEntries(index, 0);
+      entries.dropThrough(index);
+      retained.discardDetachedFiles();
+    }
+  }
+
+  /**
+   * Returns the last entry of an archive file that starts at {@code firstIndex}. Its entries are
+   * checkpointed, durable and of one term.
+   */
+  long findArchiveEnd(long firstIndex, long bytesMax) {
+    long index = firstIndex;
+    while (index < checkpointIndex
+        && entries.getTerm(index + 1) == entries.getTerm(firstIndex)
+        && writeAheadLog.isDurable(entries.getLocation(index + 1))
+        && entries.countBytes(firstIndex - 1, index + 1) <= bytesMax) {
+      index++;
+    }
+    return index;
+  }
+
+  /**
+   * Locates a batch of durable entries, from {@code firstIndex} up to at most {@code lastIndex}.
+   */
+  SegmentRead prepareRead(long firstIndex, long lastIndex, long bytesMax) {
+    int count = Math.clamp(lastIndex - firstIndex + 1, 0, countBatchEntries(firstIndex, bytesMax));
+    long[] locations = new long[count];
+    int[] lengths = new int[count];
+    for (int i = 0; i < count; i++) {
+      locations[i] = entries.getLocation(firstIndex + i);
+      lengths[i] = (int) entries.countBytes(firstIndex + i - 1, firstIndex + i);
+    }
+    return new SegmentRead(writeAheadLog.getSegmentStore().listSegments(), locations, lengths);
   }
 
   private void writeEntry(long index, Entry entry) {
@@ -266,6 +307,7 @@ public final class GroupLog {
     durableIndex = base.index();
     checkpointIndex = base.index();
     truncationCount++;
+    retained.onLogReset();
   }
 
   private void writeRecord(LogRecord.GroupRecord record) {

@@ -31,4 +31,8 @@ sealed interface LogRecord {
   /** Expires its own segment and all earlier ones, which are erased before it. */
   @Tag(5)
   record SegmentsExpired() implements LogRecord {}
+
+  /** Repeats an expiry, which archived entries outlive. {@code expiryEnd} follows its segment. */
+  @Tag(6)
+  record ExpiryRepeated(int expiryEnd) implements LogRecord {}
 }

@@ -120,6 +120,7 @@ final class LogReplay {
         case LogRecord.GroupRecord change ->
             consumer.accept(change, Segment.toLocation(segment.sequence(), offset), length);
         case LogRecord.SegmentsExpired _ -> expiryEnd = segment.sequence() + 1;
+        case LogRecord.ExpiryRepeated repeated -> expiryEnd = repeated.expiryEnd();
       }
       offset += length;
     }

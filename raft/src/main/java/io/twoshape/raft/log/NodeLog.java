@@ -1,5 +1,6 @@
 package io.twoshape.raft.log;
 
+import io.twoshape.core.driver.DiskStatus;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.raft.RaftSettings;
@@ -9,17 +10,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /** The logs of all of a node's groups, and the policy that truncates their shared files. */
 public final class NodeLog {
-  /** A follower that is catching up may hold the log at this multiple of its normal length. */
-  private static final int CATCH_UP_RETENTION_FACTOR = 4;
-
   private static final int CONCURRENT_CHECKPOINTS_MAX = 2;
 
   private final RaftSettings settings;
   private final Map<Integer, GroupLog> logs = new TreeMap<>();
+  private final EventLoop loop;
   private final WriteAheadLog writeAheadLog;
+  private final ArchiveStore archives;
+  private final ArchiveBudget budget;
+  private final Archiver archiver;
+  private final WriteRateMeter writeRate;
+  private final int replayedSequence;
 
   /** The running replica of a group, as truncation sees it. */
   public interface Reader {
@@ -28,14 +33,12 @@ public final class NodeLog {
 
     /** Starts a checkpoint, and returns false if it would cover no further entry. */
     boolean startCheckpoint();
-
-    /** Returns the lowest index after which a live follower still needs the retained entries. */
-    long getReplicatedIndex();
   }
 
   /** Replays the log on {@code disk}, blocking until it is read. */
   public NodeLog(RaftSettings settings, EventLoop loop, Disk disk) {
     this.settings = settings;
+    this.loop = loop;
     Map<Integer, StoredGroup> groups = new HashMap<>();
     LogReplay.Result replayed =
         LogReplay.replayLog(
@@ -46,8 +49,22 @@ public final class NodeLog {
                     .applyRecord(record, location, length));
     writeAheadLog =
         new WriteAheadLog(loop, disk, settings.segmentBytes(), replayed, this::listStateRecords);
+    replayedSequence = writeAheadLog.getDurableSequence();
+    writeRate = new WriteRateMeter(loop.nanoTime());
+    archives = new ArchiveStore(loop, disk);
     groups.forEach(
-        (groupId, stored) -> logs.put(groupId, new GroupLog(groupId, writeAheadLog, stored)));
+        (groupId, stored) ->
+            logs.put(groupId, new GroupLog(groupId, writeAheadLog, archives, stored)));
+    for (ArchiveFile file : archives.loadFiles()) {
+      GroupLog log = logs.get(file.groupId());
+      if (log == null || log.getHardState().isDeleted()) {
+        archives.discardFile(file);
+      } else {
+        log.getRetained().addFile(file);
+      }
+    }
+    budget = new ArchiveBudget(loop, disk, archives, settings.archiveBytesMax());
+    archiver = new Archiver(logs.values(), budget);
   }
 
   public List<Integer> getStoredGroupIds() {
@@ -63,7 +80,7 @@ public final class NodeLog {
   /** Returns the group's log, creating an empty one if needed. */
   public GroupLog getGroupLog(int groupId) {
     return logs.computeIfAbsent(
-        groupId, _ -> new GroupLog(groupId, writeAheadLog, new StoredGroup()));
+        groupId, _ -> new GroupLog(groupId, writeAheadLog, archives, new StoredGroup()));
   }
 
   public boolean isBacklogged() {
@@ -75,19 +92,73 @@ public final class NodeLog {
     writeAheadLog.expireSegments();
   }
 
-  /** Starts the checkpoints that are due, and removes the segments that no group needs. */
-  public void truncateLog(Map<Integer, ? extends Reader> readers) {
-    int lastSequence = writeAheadLog.getDurableSequence();
-    SegmentStore segments = writeAheadLog.getSegmentStore();
-    startCheckpoints(readers, lastSequence);
-    if (segments.getFirstSequence() < segments.getExpiryEnd()) {
-      writeAheadLog.closeExpiredSegment();
-    } else if (lastSequence - segments.getFirstSequence() <= settings.retainedSegmentCount()) {
-      return;
+  public DiskStatus getDiskStatus() {
+    long neededBytes = 0;
+    boolean erasureWaiting = false;
+    for (GroupLog log : logs.values()) {
+      neededBytes += log.getRetained().countNeededBytes();
+      erasureWaiting |=
+          log.getRetained().findNeededSequence() < writeAheadLog.getSegmentStore().getExpiryEnd();
     }
-    int firstSequence = findFirstNeededSequence(readers, lastSequence);
+    return new DiskStatus(
+        budget.getSpace(),
+        neededBytes,
+        budget.getLimitBytes() + (long) settings.segmentCount() * settings.segmentBytes(),
+        writeRate.getBytesPerSecond(),
+        erasureWaiting);
+  }
+
+  /** Archives consecutive batches of one term, which end at the base of the group's log. */
+  public void storeFetched(int groupId, List<EntryBatch> batches, Runnable onDone) {
+    RetainedLog retained = getGroupLog(groupId).getRetained();
+    if (budget.hasSpaceFor(
+        batches.stream().map(EntryBatch::entries).mapToLong(EntryBatch::countCommandBytes).sum())) {
+      retained.writeFile(
+          batches.getFirst().base(),
+          Math.min(retained.findNeededSequence(), writeAheadLog.getDurableSequence()),
+          batches.stream().<Function<Disk, List<Entry>>>map(batch -> _ -> batch.entries()).toList(),
+          onDone);
+    } else {
+      retained.stopFetching();
+      onDone.run();
+    }
+  }
+
+  /**
+   * Starts the checkpoints that are due, archives the old entries that readers need, and removes
+   * the other old files.
+   */
+  public void truncateLog(Map<Integer, ? extends Reader> readers) {
+    writeRate.addSample(loop.nanoTime(), writeAheadLog.getWrittenBytes());
+    budget.measureSpaceIfDue();
+    int lastSequence = writeAheadLog.getDurableSequence();
+    startCheckpoints(readers, lastSequence);
+    writeAheadLog.closeExpiredSegment();
+    int endSequence = findRetentionStart(lastSequence, settings.segmentCount());
+    for (int groupId : logs.keySet()) {
+      endSequence = Math.min(endSequence, findPinnedSequence(groupId));
+    }
+    removeUnneededFiles(endSequence);
+    // A start adds a segment, and every entry counts as needed until the leaders are heard from.
+    archiver.archiveSegmentsBefore(
+        lastSequence <= replayedSequence + 1
+            ? 0
+            : Math.min(endSequence, lastSequence - settings.segmentCount()));
+    archives.deleteNextFile();
+  }
+
+  private void removeUnneededFiles(int endSequence) {
+    int neededSequence = Math.min(endSequence, archiver.getReadSequence());
+    for (GroupLog log : logs.values()) {
+      RetainedLog retained = log.getRetained();
+      retained.discardFilesThrough(retained.getNeededIndex());
+      int sequence = Math.min(endSequence, retained.findUnarchivedSequence());
+      log.dropSegmentsBefore(sequence);
+      neededSequence = Math.min(neededSequence, sequence);
+    }
+    int firstSequence = neededSequence;
+    SegmentStore segments = writeAheadLog.getSegmentStore();
     if (firstSequence > segments.getFirstSequence()) {
-      logs.values().forEach(log -> log.dropSegmentsBefore(firstSequence));
       // The records that superseded or relocated these segments' entries may be unsynced.
       writeAheadLog.runWhenDurable(() -> segments.removeBefore(firstSequence));
     }
@@ -123,8 +194,7 @@ public final class NodeLog {
 
   /** Returns a segment count that differs between groups, which staggers their checkpoints. */
   private int getCheckpointPeriod(int groupId) {
-    return settings.retainedSegmentCount()
-        - Math.floorMod(groupId, settings.retainedSegmentCount() / 2 + 1);
+    return settings.segmentCount() - Math.floorMod(groupId, settings.segmentCount() / 2 + 1);
   }
 
   /**
@@ -133,7 +203,7 @@ public final class NodeLog {
    */
   private void relocateIfSparse(GroupLog log, int pinnedSegmentCount) {
     long byteCount = log.countBytes(log.getCheckpointIndex(), log.getLastIndex());
-    if (pinnedSegmentCount > settings.retainedSegmentCount()
+    if (pinnedSegmentCount > settings.segmentCount()
         && byteCount <= 2L * settings.backlogBytesMax()
         && 2 * byteCount * logs.size() <= (long) pinnedSegmentCount * settings.segmentBytes()) {
       log.relocateEntries();
@@ -149,23 +219,5 @@ public final class NodeLog {
   private int findPinnedSequence(int groupId) {
     GroupLog log = getGroupLog(groupId);
     return log.findSequenceAfter(log.getCheckpointIndex());
-  }
-
-  private int findFirstNeededSequence(Map<Integer, ? extends Reader> readers, int lastSequence) {
-    int sequence = findRetentionStart(lastSequence, settings.retainedSegmentCount());
-    for (Map.Entry<Integer, ? extends Reader> reader : readers.entrySet()) {
-      sequence =
-          Math.min(
-              sequence,
-              getGroupLog(reader.getKey())
-                  .findSequenceAfter(reader.getValue().getReplicatedIndex()));
-    }
-    sequence =
-        Math.max(
-            sequence, lastSequence - CATCH_UP_RETENTION_FACTOR * settings.retainedSegmentCount());
-    for (int groupId : logs.keySet()) {
-      sequence = Math.min(sequence, findPinnedSequence(groupId));
-    }
-    return sequence;
   }
 }

@@ -39,6 +39,7 @@ final class WriteAheadLog {
   private Batch filling = new Batch();
   private Batch writing = new Batch();
   private long batchNumber;
+  private long writtenBytes;
   private long durableLocation;
   private long expiryLocation = -1;
 
@@ -117,6 +118,10 @@ final class WriteAheadLog {
     return batchNumber;
   }
 
+  long getWrittenBytes() {
+    return writtenBytes;
+  }
+
   int getUnsyncedBytes() {
     return filling.bytes.size() + writing.bytes.size();
   }
@@ -168,6 +173,9 @@ final class WriteAheadLog {
     segmentPrewritten = filling.spareName != null;
     segment.writeHeader(filling.bytes);
     stateRecords.get().forEach(record -> segment.writeRecord(filling.bytes, record));
+    if (segmentStore.getExpiryEnd() > 0) {
+      segment.writeRecord(filling.bytes, new LogRecord.ExpiryRepeated(segmentStore.getExpiryEnd()));
+    }
   }
 
   private void requestWrite() {
@@ -181,6 +189,7 @@ final class WriteAheadLog {
     int sequence = segment.sequence();
     int offset = segmentLength;
     segmentLength += batch.bytes.size();
+    writtenBytes += batch.bytes.size();
     filling = writing;
     writing = batch;
     batchNumber++;

@@ -228,6 +228,7 @@ class NodeLogTest {
 
   private void runTruncation(LogSummary checkpoint) {
     log.setCheckpoint(checkpoint);
+    log.getRetained().setReleasedIndex(checkpoint.position().index());
     process.getLoop().scheduleRepeating(Duration.ofMillis(20), () -> nodeLog.truncateLog(Map.of()));
     world.runFor(Duration.ofSeconds(5));
   }

@@ -2,6 +2,8 @@ package io.twoshape.server.config;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.util.NetUtil;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.rpc.transport.LinkConditions;
@@ -159,13 +161,24 @@ public final class ClusterDirectory {
     new FileDisk(path).replaceFile(name, (text + "\n").getBytes(StandardCharsets.UTF_8));
   }
 
+  /** Gives a file of release 0.1.0 the default of the setting that it lacks. */
+  private static byte[] addLaterSettings(byte[] content) throws IOException {
+    JsonNode root = Json.MAPPER.readTree(content);
+    if (root.path("settings") instanceof ObjectNode settings
+        && !settings.has("log_retention_mib")) {
+      settings.put("log_retention_mib", NodeSettings.DEFAULT.logRetentionMib());
+      return Json.formatIndented(root).getBytes(StandardCharsets.UTF_8);
+    }
+    return content;
+  }
+
   private <T> T readJson(String name, Class<T> type) {
     Path file = path.resolve(name);
     try {
       return Json.MAPPER
           .readerFor(type)
           .with(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
-          .readValue(Files.readAllBytes(file));
+          .readValue(addLaterSettings(Files.readAllBytes(file)));
     } catch (JsonProcessingException e) {
       String problem =
           e.getCause() instanceof IllegalArgumentException cause

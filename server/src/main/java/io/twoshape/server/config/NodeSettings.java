@@ -15,6 +15,7 @@ import java.util.Map;
  * safety.
  *
  * @param memoryMib the cap on one node's memory, which {@link MemoryBudget} divides
+ * @param logRetentionMib a node's disk budget for changes that a replica or the standby lacks
  * @param httpThreads the threads of a store node's HTTP API
  * @param quietPeriodMs how long a shape must be unused before a step refuses it
  * @param cutoverLagMaxMs the replication lag above which a cutover does not start
@@ -29,6 +30,7 @@ import java.util.Map;
  */
 public record NodeSettings(
     int memoryMib,
+    long logRetentionMib,
     int httpThreads,
     long quietPeriodMs,
     long cutoverLagMaxMs,
@@ -44,6 +46,7 @@ public record NodeSettings(
   public static final NodeSettings DEFAULT =
       new NodeSettings(
           4096,
+          RaftSettings.DEFAULTS.archiveBytesMax() >> 20,
           4,
           ControlSettings.DEFAULTS.quietPeriod().toMillis(),
           ControlSettings.DEFAULTS.cutoverLagMax().toMillis(),
@@ -57,6 +60,7 @@ public record NodeSettings(
 
   public NodeSettings {
     ConfigurationException.requireRange("memory_mib", memoryMib, 512, 1 << 22);
+    ConfigurationException.requireRange("log_retention_mib", logRetentionMib, 0, 1 << 22);
     ConfigurationException.requireRange("http_threads", httpThreads, 1, 64);
     ConfigurationException.requireRange("quiet_period_ms", quietPeriodMs, 0, DURATION_MILLIS_MAX);
     ConfigurationException.requireRange("cutover_lag_max_ms", cutoverLagMaxMs, 1, 60_000);
@@ -100,7 +104,8 @@ public record NodeSettings(
         RaftSettings.DEFAULTS.heartbeatInterval(),
         Duration.ofMillis(electionTimeoutMs),
         RaftSettings.DEFAULTS.segmentBytes(),
-        RaftSettings.DEFAULTS.retainedSegmentCount(),
+        RaftSettings.DEFAULTS.segmentCount(),
+        logRetentionMib << 20,
         (int) backlogBytesMax,
         trustDisk);
   }

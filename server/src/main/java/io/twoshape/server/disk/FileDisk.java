@@ -67,6 +67,12 @@ public final class FileDisk implements Disk {
     }
   }
 
+  @Override
+  public Space measureSpace() {
+    // Files.getFileStore would read the mount table at every call.
+    return new Space(directory.toFile().getUsableSpace(), directory.toFile().getTotalSpace());
+  }
+
   private record ChannelFile(FileChannel channel) implements Disk.File {
     // The JDK copies a heap buffer through a cached per-thread direct buffer of the same size.
     private static final int TRANSFER_BYTES_MAX = 1 << 20;

@@ -35,10 +35,12 @@ public record ClusterSettings(
         Draws.pickOne(random, List.of(3, replicationFactor)),
         Duration.ofMillis(Draws.pickOne(random, List.of(1, 10, 30, 80))),
         Duration.ofMillis(Draws.pickOne(random, List.of(1, 5, 20))),
-        RaftSettings.DEFAULTS.withLogSize(
-            Draws.pickOne(random, List.of(1 << 10, 4 << 10, 32 << 10)), random.nextInt(2, 7)),
+        RaftSettings.DEFAULTS
+            .withLogSize(
+                Draws.pickOne(random, List.of(1 << 10, 4 << 10, 32 << 10)), random.nextInt(2, 7))
+            .withArchiveBytesMax(Draws.pickOne(random, List.of(12 << 10, 32 << 10, 1 << 30))),
         new StoreSettings(
-            Draws.pickOne(random, List.of(12 << 10, 32 << 10, 1 << 20)),
+            Draws.pickOne(random, List.of(8 << 10, 32 << 10, 1 << 20)),
             Draws.pickOne(random, List.of(400, 1500, 1 << 20)),
             Draws.pickOne(random, List.of(1, 300, 256 << 10)),
             Draws.pickOne(random, List.of(1, 3, 1000)),

@@ -1,5 +1,6 @@
 package io.twoshape.simulator.cluster;
 
+import io.twoshape.core.driver.DiskStatus;
 import io.twoshape.raft.FileTransfer;
 import io.twoshape.raft.Membership;
 import io.twoshape.raft.RaftGroup;
@@ -46,6 +47,11 @@ record ObservedRaftHost(RaftHost host, SimNode node, List<ReplicaObserver> obser
   @Override
   public void eraseLogHistory() {
     host.eraseLogHistory();
+  }
+
+  @Override
+  public DiskStatus getDiskStatus() {
+    return host.getDiskStatus();
   }
 
   @Override

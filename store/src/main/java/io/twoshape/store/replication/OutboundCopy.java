@@ -256,7 +256,7 @@ final class OutboundCopy {
   private Duration reserveChunk(int byteCount) {
     copiedBytes += byteCount;
     // A copy that outlasts the retained changes would have to be repeated.
-    return services.budget().isHalfFull()
+    return node.raft().getDiskStatus().isLogHalfFull()
         ? Duration.ZERO
         : services.copyRate().reserveChunk(byteCount);
   }

@@ -14,7 +14,7 @@ import java.util.function.BiConsumer;
  */
 public record ReplicationServices(
     StreamChannel channel,
-    RetainedChanges.Budget budget,
+    SendWindow.Budget windowBudget,
     Semaphore copyPermits,
     CopyRateLimiter copyRate) {
   private static final int CONCURRENT_COPY_COUNT = 2;
@@ -23,7 +23,7 @@ public record ReplicationServices(
       NodeContext node, LatencyGovernor governor, BiConsumer<Integer, StreamMessage> receiver) {
     this(
         new StreamChannel(node, receiver),
-        new RetainedChanges.Budget(node.settings().retainedChangeBytesMax()),
+        new SendWindow.Budget(node.settings().sendWindowBytesMax()),
         new Semaphore(CONCURRENT_COPY_COUNT),
         new CopyRateLimiter(node.loop()::nanoTime, governor));
   }

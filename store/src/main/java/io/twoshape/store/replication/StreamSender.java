@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,7 +21,6 @@ import org.slf4j.LoggerFactory;
 public final class StreamSender implements StreamEnd {
   private static final Logger LOG = LoggerFactory.getLogger(StreamSender.class);
   private static final long UNKNOWN = -1;
-  private static final long WINDOW_BYTES = 4 << 20;
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(100);
 
   /** Writes are paused during a seal, so a new standby leader must be found at once. */
@@ -37,6 +35,7 @@ public final class StreamSender implements StreamEnd {
   private final NodeContext node;
   private final LeaderLog log;
   private final RetainedChanges retained;
+  private final SendWindow window;
   private final StreamChannel channel;
   private final OutboundCopy copy;
   private @Nullable PendingProbe probe;
@@ -65,6 +64,16 @@ public final class StreamSender implements StreamEnd {
     this.nextPosition = shard.state().getPosition() + 1;
     this.nextHeartbeatNanos = node.loop().nanoTime();
     this.round = node.loop().getRandom().nextLong();
+    this.window =
+        new SendWindow(
+            shard.group().getCommittedLog(), retained, services.windowBudget(), this::sendChanges);
+  }
+
+  /**
+   * Saves reading the change from the log, unless the standby is behind by more than the window.
+   */
+  public void onChangeCommitted(long position, byte[] encoded) {
+    window.offerChange(position, encoded);
   }
 
   /** Sends what is due. It runs on every tick, and at once when an epoch commits. */
@@ -174,6 +183,7 @@ public final class StreamSender implements StreamEnd {
 
   @Override
   public void close() {
+    window.close();
     copy.cancel();
   }
 
@@ -194,8 +204,7 @@ public final class StreamSender implements StreamEnd {
       return Replication.LAG_UNKNOWN;
     }
     if (acknowledgedPosition < shard.state().getPosition()) {
-      return TimeUnit.NANOSECONDS.toMillis(
-          node.computeElapsedNanos(retained.get(acknowledgedPosition + 1).commitNanos()));
+      return retained.computeAgeMillis(retained.findMark(acknowledgedPosition + 1));
     }
     return isPeerReachable() ? 0 : Replication.LAG_UNKNOWN;
   }
@@ -209,15 +218,17 @@ public final class StreamSender implements StreamEnd {
   }
 
   private void sendChanges() {
-    while (nextPosition < retained.getEndPosition()
-        && retained.get(nextPosition).byteOffset()
-                - retained.get(acknowledgedPosition + 1).byteOffset()
-            < WINDOW_BYTES) {
+    if (!isStreaming()) {
+      return;
+    }
+    window.moveAfter(acknowledgedPosition);
+    window.loadChanges();
+    while (nextPosition < window.getEndPosition()) {
       List<byte[]> changes = new ArrayList<>();
       int bytes = 0;
-      while (nextPosition + changes.size() < retained.getEndPosition()
+      while (nextPosition + changes.size() < window.getEndPosition()
           && bytes < node.settings().commandBytesMax()) {
-        changes.add(retained.get(nextPosition + changes.size()).encoded());
+        changes.add(window.getChange(nextPosition + changes.size()));
         bytes += changes.getLast().length;
       }
       sendBatch(peerId, changes);

@@ -3,8 +3,7 @@ package io.twoshape.store.shard;
 /**
  * A store node's bounds.
  *
- * @param retainedChangeBytesMax memory for changes that the standby has not committed; a standby
- *     that falls further behind is copied again
+ * @param sendWindowBytesMax memory for the changes that all shards have in flight to the standby
  * @param sessionBytesMax the size of one shard's deduplication table
  * @param commandBytesMax the size at which a log entry or a replication batch takes no more changes
  * @param rewriteRowCountMax the rows in one backfill or purge step
@@ -12,7 +11,7 @@ package io.twoshape.store.shard;
  * @param backgroundShareMin the threads' worth of those steps that runs although latency has risen
  */
 public record StoreSettings(
-    long retainedChangeBytesMax,
+    long sendWindowBytesMax,
     int sessionBytesMax,
     int commandBytesMax,
     int rewriteRowCountMax,

@@ -1,0 +1,104 @@
+package io.twoshape.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.simulator.cluster.Group;
+import io.twoshape.simulator.cluster.SimNode;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Outages with several times more changes than the log's segments hold, within the disk budget. */
+class OutageScheduleTest extends ScriptedCluster {
+  private static final String OLD_ADDRESS = "2 Elm St, Portland, OR 97201";
+  private static final String SNAPSHOT_PATH = "raft: store snapshot installed";
+
+  @BeforeEach
+  void startStream() {
+    advanceTo(Phase.READ_FLIP);
+    writeBacklog();
+    pollUntil(() -> getStatus().lagMillis() == 0);
+  }
+
+  @Test
+  void partitionWithPowerLossesAtThePrimaryCopiesNoShardAgain() {
+    network.setSiteLinkCut(true);
+    for (SimNode node : getStoreNodes(Site.A)) {
+      writeBacklog();
+      node.losePower();
+      restartAndRecover(node);
+    }
+    runMillis(5000);
+    getStoreNodes(Site.A).forEach(SimNode::losePower);
+    getStoreNodes(Site.A).forEach(cluster::restartNode);
+    writeBacklog();
+
+    healAndExpectNoCopy();
+  }
+
+  @Test
+  void partitionInWhichEveryPrimaryReplicaIsRebuiltCopiesNoShardAgain() {
+    network.setSiteLinkCut(true);
+    for (SimNode node : getStoreNodes(Site.A)) {
+      writeBacklog();
+      node.replaceDisk(world.createDisk());
+      restartAndRecover(node);
+    }
+    assertThat(countSnapshots()).isGreaterThanOrEqualTo(3);
+
+    healAndExpectNoCopy();
+  }
+
+  @Test
+  void erasureWaitsForANodeThatIsDownAndThenCoversEveryFile() {
+    advanceTo(Phase.SITE_CUTOVER);
+    runMillis(3000);
+    long snapshotCount = countSnapshots();
+    SimNode stopped = getStoreNodes(Site.B).getLast();
+    stopped.losePower();
+    writeRow(createPut(findKey(0), "address", OLD_ADDRESS));
+    writeBacklog();
+    harness.finishMigrations(1);
+    runMillis(3000);
+    SimNode leader = waitForLeader(Site.B, 0);
+    assertThat(leader.getDisk().listFilesContaining(OLD_ADDRESS)).isNotEmpty();
+
+    cluster.restartNode(stopped);
+    runMillis(10_000);
+
+    assertThat(countSnapshots()).isEqualTo(snapshotCount);
+    assertThat(cluster.getNodes(NodeInfo.Role.STORE))
+        .allSatisfy(node -> assertThat(node.getDisk().listFilesContaining(OLD_ADDRESS)).isEmpty());
+  }
+
+  /** Writes about twice the size of the log's segments. */
+  private void writeBacklog() {
+    for (int i = 0; i < 40; i++) {
+      writeRow(createPut(findKey(i % 2), "notes", "x".repeat(4000)));
+    }
+  }
+
+  private void restartAndRecover(SimNode node) {
+    cluster.restartNode(node);
+    runMillis(3000);
+    assertThat(node.findStatus(new Group(Site.A, 0)).recovering()).isFalse();
+  }
+
+  private long countSnapshots() {
+    return harness.coverage.getCounts().getOrDefault(SNAPSHOT_PATH, 0L);
+  }
+
+  private void healAndExpectNoCopy() {
+    network.heal();
+    advanceTo(Phase.SITE_CUTOVER);
+
+    assertThat(harness.coverage.getCounts()).doesNotContainKey("store: repeated site copy");
+    pollUntil(
+        () ->
+            getStoreNodes(Site.A).stream()
+                .flatMap(node -> node.getDisk().listFiles().stream())
+                .noneMatch(name -> name.startsWith("raft-archive")));
+  }
+}
