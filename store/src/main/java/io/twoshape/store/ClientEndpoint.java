@@ -1,5 +1,6 @@
 package io.twoshape.store;
 
+import java.util.Objects;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.epoch.EpochSummary;
@@ -32,10 +33,29 @@ final class ClientEndpoint {
   private final LocalReplicas replicas;
   private final TrafficMeter traffic;
   private final BatchPreparer preparer = new BatchPreparer();
-  private final Consumer<Call> onPrepared = this::prefetchRows;
+  
   private final RowPrefetcher prefetcher = new RowPrefetcher();
   private final Consumer<Call> router = this::routeCall;
-  private final BiConsumer<Call, Result> replier = this::sendReply;
+  private final Call.Origin clientOrigin = new Origin(this::sendReply);
+
+  private final class Origin implements Call.Origin {
+    private final BiConsumer<Call, Result> replier;
+
+    Origin(BiConsumer<Call, Result> replier) {
+      this.replier = replier;
+    }
+
+    @Override
+    public void sendReply(Call call, Result result) {
+      replier.accept(call, result);
+    }
+
+    @Override
+    public void restartAfterPrefetch(Call call) {
+      ShardReplica replica = replicas.find(call.request().shard());
+      if (replica == null) { routeCall(call); } else { prefetcher.prefetchRows(replica.getContext(), call, router); }
+    }
+  }
 
   ClientEndpoint(NodeContext node, LocalReplicas replicas, TrafficMeter traffic) {
     this.node = node;
@@ -45,7 +65,7 @@ final class ClientEndpoint {
 
   void onMessage(Peer client, ClientMessage message) {
     if (message instanceof ClientMessage.Request request) {
-      receiveCall(new Call(client, request, node.loop().nanoTime(), replier));
+      receiveCall(new Call(client, request, node.loop().nanoTime(), clientOrigin));
     } else if (message instanceof ClientMessage.DescribeCluster describe) {
       node.network()
           .send(
@@ -90,24 +110,16 @@ final class ClientEndpoint {
             new Peer(relayId, Peer.Role.APP, relayed.clientName()),
             relayed.request(),
             node.loop().nanoTime(),
-            (call, result) ->
-                node.network()
+            new Origin((call, result) -> node.network()
                     .send(
                         relayId,
                         RelayMessage.PROTOCOL,
-                        new RelayMessage.Reply(relayed.clientId(), finishCall(call, result)))));
+                        new RelayMessage.Reply(relayed.clientId(), finishCall(call, result))))));
   }
 
   private void receiveCall(Call call) {
     ShardContext shard = findLedShard(call);
-    if (shard == null || !preparer.tryPrepare(shard, call, onPrepared)) {
-      prefetchRows(call);
-    }
-  }
-
-  private void prefetchRows(Call call) {
-    ShardContext shard = findLedShard(call);
-    if (shard == null || !prefetcher.tryPrefetch(shard, call, router)) {
+    if (shard == null || !preparer.tryPrepare(shard, call, router)) {
       routeCall(call);
     }
   }
@@ -126,16 +138,11 @@ final class ClientEndpoint {
           ErrorCode.NOT_LEADER,
           replica == null ? NodeInfo.NO_NODE : replica.getContext().group().getLeaderId());
     } else if (callerName != null && !ClientNames.isValid(callerName)) {
-      sendReply(
-          call,
-          new Result.Refused(ErrorCode.BAD_REQUEST, "callerName is not a valid client name", 0));
+      call.reply(new Result.Refused(ErrorCode.BAD_REQUEST, "callerName is not a valid client name", 0));
     } else if (hasOnlyKeysOfShard(call.request())) {
       leader.handleCall(call);
     } else {
-      sendReply(
-          call,
-          new Result.Refused(
-              ErrorCode.BAD_REQUEST,
+      call.reply(new Result.Refused(ErrorCode.BAD_REQUEST,
               "a key does not belong to shard " + call.request().shard(),
               0));
     }

@@ -22,6 +22,11 @@ public interface Disk {
     /** Fills {@code target} with the bytes from {@code position} on. */
     void read(long position, byte[] target);
 
+    /** Returns whether reading that range of the file would not wait for the disk. */
+    default boolean isLoaded(long position, int length) {
+      return true;
+    }
+
     @Override
     void close();
   }

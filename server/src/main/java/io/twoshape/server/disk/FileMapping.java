@@ -28,6 +28,11 @@ final class FileMapping implements Disk.Mapping {
   }
 
   @Override
+  public boolean isLoaded(long position, int length) {
+    return segment.asSlice(position, length).isLoaded();
+  }
+
+  @Override
   public void close() {
     unmapping.clean();
   }

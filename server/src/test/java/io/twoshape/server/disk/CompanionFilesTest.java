@@ -1,5 +1,9 @@
 package io.twoshape.server.disk;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import io.twoshape.server.Posix;
+import org.jspecify.annotations.Nullable;
+import io.twoshape.store.storage.NotCachedException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -96,6 +100,22 @@ final class CompanionFilesTest {
     store.close();
   }
 
+  @Test
+  void cachedLookupRefusesAPageThatWasEvicted() {
+    byte[] key = formatKey(0);
+    writeRun(KEY_COUNT, MAIN_PART);
+    assertThat(store.get(key)).isEqualTo(MAIN_PART);
+    assertThat(store.getCached(key, false)).isEqualTo(MAIN_PART);
+    String newestRun = new FileDisk(directory).listFiles().stream().filter(name -> name.matches("store\\.\\d\\.run")).toList().getLast();
+ assumeTrue(Posix.evictFromPageCache(directory.resolve(newestRun)), "the file system is in memory");
+
+    assertThatThrownBy(() -> store.getCached(key, false)).isInstanceOf(NotCachedException.class);
+
+    assertThat(store.get(key)).isEqualTo(MAIN_PART);
+    assertThat(store.getCached(key, false)).isEqualTo(MAIN_PART);
+    store.close();
+  }
+
   @RepeatedTest(10)
   void dropRacesWithReadsFlushesAndCompactions() {
     IntStream.range(0, 5).forEach(_ -> writeRun(KEY_COUNT, RECORD));
@@ -121,7 +141,14 @@ final class CompanionFilesTest {
 
   private void assertValues(byte[]... allowedValues) {
     for (int index = 0; index < KEY_COUNT; index++) {
-      assertThat(store.get(formatKey(index))).isIn(Arrays.asList(allowedValues));
+      assertThat(readValue(formatKey(index))).isIn(Arrays.asList(allowedValues)); } }
+
+  /** Reads as the event loop does, through the mapping if possible. */
+  private byte @Nullable [] readValue(byte[] key) {
+    try {
+      return store.getCached(key, false);
+    } catch (NotCachedException _) {
+      return store.get(key);
     }
   }
 

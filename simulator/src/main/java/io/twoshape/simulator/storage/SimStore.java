@@ -1,5 +1,6 @@
 package io.twoshape.simulator.storage;
 
+import io.twoshape.store.storage.NotCachedException;
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.row.Bytes;
 import io.twoshape.plan.record.RecordSplitter;
@@ -37,6 +38,14 @@ final class SimStore implements SortedStore {
   @Override
   public byte @Nullable [] getMainPart(byte[] key) {
     return store.getMainPart(key);
+  }
+
+  @Override
+  public byte @Nullable [] getCached(byte[] key, boolean mainPartOnly) {
+    if (stores.drawCacheMiss()) {
+      throw new NotCachedException();
+    }
+    return store.getCached(key, mainPartOnly);
   }
 
   @Override

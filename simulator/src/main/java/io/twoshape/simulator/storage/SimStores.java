@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The production stores on a node's disk, with bounds so small that a few rows reach them. */
 public final class SimStores implements SortedStores {
+  private static final double CACHE_MISS_RATE = 0.05;
+
   private final Disk disk;
   private final EventLoop loop;
   private final Map<String, SimStore> openStores = new TreeMap<>();
@@ -132,6 +134,11 @@ public final class SimStores implements SortedStores {
     if (loop.getRandom().nextDouble() < probability) {
       loop.offload(EventLoop.Pool.COMPACTION, store::flushIfOpen, _ -> {});
     }
+  }
+
+  /** Models the eviction of a page from the page cache. */
+  boolean drawCacheMiss() {
+    return loop.getRandom().nextDouble() < CACHE_MISS_RATE;
   }
 
   void addOpenSnapshots(int count) {

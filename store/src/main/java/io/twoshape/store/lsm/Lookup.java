@@ -1,10 +1,29 @@
 package io.twoshape.store.lsm;
 
-/** What a point read is for. */
+import io.twoshape.store.storage.NotCachedException;
+
+/** What a point read needs, and whether it may wait for the disk. */
 enum Lookup {
-  WHOLE_VALUE,
+  WHOLE_VALUE(false, false),
+  MAIN_PART(true, false),
+  CACHED_WHOLE_VALUE(false, true),
+  CACHED_MAIN_PART(true, true);
+
   /** Skips the companion, unless the main part is empty. */
-  MAIN_PART,
-  /** Expects to wait for the disk, so it uses no mapping: a page fault would delay safepoints. */
-  PREFETCH
+  final boolean mainPartOnly;
+
+  /** Throws {@link NotCachedException} instead of waiting for the disk. */
+  final boolean cachedOnly;
+
+  Lookup(boolean mainPartOnly, boolean cachedOnly) {
+    this.mainPartOnly = mainPartOnly;
+    this.cachedOnly = cachedOnly;
+  }
+
+  /** Precedes a disk access. */
+  void requireBlocking() {
+    if (cachedOnly) {
+      throw new NotCachedException();
+    }
+  }
 }

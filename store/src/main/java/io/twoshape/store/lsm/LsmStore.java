@@ -43,8 +43,8 @@ final class LsmStore implements SortedStore {
   }
 
   @Override
-  public void prefetch(byte[] key) {
-    findValue(key, Lookup.PREFETCH);
+  public byte @Nullable [] getCached(byte[] key, boolean mainPartOnly) {
+    return findValue(key, mainPartOnly ? Lookup.CACHED_MAIN_PART : Lookup.CACHED_WHOLE_VALUE);
   }
 
   @Override

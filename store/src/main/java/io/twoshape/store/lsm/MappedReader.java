@@ -1,9 +1,14 @@
 package io.twoshape.store.lsm;
 
 import io.twoshape.core.runtime.Disk;
+import io.twoshape.store.storage.NotCachedException;
 import org.jspecify.annotations.Nullable;
 
-/** Maps a run file into memory once it has had many point reads, which then need no system call. */
+/**
+ * The mapping of a run file. It shows which pages are in memory, and once the file has had many
+ * point reads, it also serves them. No other page is touched: a major page fault would block the
+ * event loop and every safepoint.
+ */
 final class MappedReader {
   /** A follower reads no rows, so the budget goes to the files of leaders. */
   private static final int READS_PER_CHECK = 256;
@@ -11,7 +16,8 @@ final class MappedReader {
   private final StoreDirectory directory;
   private final String fileName;
   private Disk.@Nullable Mapping mapping;
-  private long mappedBytes;
+  private volatile long mappedBytes;
+  private boolean reserved;
   private int readCount;
 
   MappedReader(StoreDirectory directory, String fileName) {
@@ -19,42 +25,61 @@ final class MappedReader {
     this.fileName = fileName;
   }
 
-  /** Fills {@code target}, or returns false if that range is not mapped. */
-  synchronized boolean tryRead(long position, byte[] target, long fileBytes) {
+  /**
+   * Fills {@code target}, or returns false if the file is not within the budget.
+   *
+   * @throws NotCachedException unless the range is mapped and in the page cache
+   */
+  synchronized boolean tryReadCached(long position, byte[] target) {
+    if (mapping == null
+        || position + target.length > mappedBytes
+        || !mapping.isLoaded(position, target.length)) {
+      throw new NotCachedException();
+    }
     if (++readCount == READS_PER_CHECK) {
       readCount = 0;
-      updateMapping(fileBytes);
+      directory.mappings.enforceLimit();
+      reserved = reserved || directory.mappings.tryReserve(this, mappedBytes);
     }
-    if (mapping == null || position + target.length > mappedBytes) {
-      return false;
+    if (reserved) {
+      mapping.read(position, target);
     }
-    mapping.read(position, target);
-    return true;
+    return reserved;
+  }
+
+  long getMappedBytes() {
+    return mappedBytes;
+  }
+
+  /** Maps the first {@code fileBytes}, which a bulk load can increase. */
+  void mapFile(long fileBytes) {
+    Disk.Mapping previous;
+    try (Disk.File file = directory.disk.open(fileName)) {
+      previous = replaceMapping(file.map(fileBytes), fileBytes);
+    }
+    if (previous != null) {
+      directory.deletions.submit(previous::close);
+    }
   }
 
   /** Waits for every thread of the process, so call it off the event loop. */
   void unmapFile() {
-    Disk.Mapping detached;
-    synchronized (this) {
-      detached = mapping;
-      mapping = null;
-    }
-    if (detached != null) {
-      detached.close();
-      directory.mappings.release(this);
+    Disk.Mapping previous = replaceMapping(null, 0);
+    if (previous != null) {
+      previous.close();
     }
   }
 
-  private void updateMapping(long fileBytes) {
-    directory.mappings.enforceLimit();
-    if (mapping != null && fileBytes > mappedBytes) {
-      // A bulk load has extended the file. A later check maps all of it.
-      directory.deletions.submit(this::unmapFile);
-    } else if (directory.mappings.tryReserve(this, fileBytes)) {
-      try (Disk.File file = directory.disk.open(fileName)) {
-        mapping = file.map(fileBytes);
-        mappedBytes = fileBytes;
-      }
+  private synchronized Disk.@Nullable Mapping replaceMapping(
+      Disk.@Nullable Mapping replacement, long bytes) {
+    Disk.Mapping previous = mapping;
+    mapping = replacement;
+    mappedBytes = bytes;
+    reserved = false;
+    directory.mappings.removeReader(this);
+    if (replacement != null) {
+      directory.mappings.addReader(this);
     }
+    return previous;
   }
 }

@@ -6,15 +6,21 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 
-/** Bounds the run files that a node maps, because mapped pages count as its resident memory. */
+/**
+ * Bounds the number of a node's mappings, and the size of those that it reads from, because their
+ * pages count as its resident memory.
+ */
 final class MappingBudget {
   /** Linux allows a process 65,530 mappings by default. */
-  private static final int FILE_COUNT_MAX = 4096;
+  private static final int FILE_COUNT_MAX = 16_384;
 
   private final LongSupplier bytesMax;
   private final TaskQueue queue;
   private final Runnable unmapTask = this::unmapFiles;
+
+  /** Every mapped file, oldest first, with its reservation or 0. */
   private final Map<MappedReader, Long> bytesByReader = new LinkedHashMap<>();
+
   private long usedBytes;
 
   MappingBudget(LongSupplier bytesMax, TaskQueue queue) {
@@ -22,32 +28,38 @@ final class MappingBudget {
     this.queue = queue;
   }
 
-  /** Returns false if {@code bytes} do not fit, or {@code reader} still has a reservation. */
+  synchronized void addReader(MappedReader reader) {
+    bytesByReader.put(reader, 0L);
+    enforceLimit();
+  }
+
+  synchronized void removeReader(MappedReader reader) {
+    usedBytes -= Objects.requireNonNullElse(bytesByReader.remove(reader), 0L);
+  }
+
+  /** Returns false if {@code bytes} do not fit. */
   synchronized boolean tryReserve(MappedReader reader, long bytes) {
     boolean reserved =
-        usedBytes + bytes <= bytesMax.getAsLong()
-            && bytesByReader.size() < FILE_COUNT_MAX
-            && bytesByReader.putIfAbsent(reader, bytes) == null;
+        usedBytes + bytes <= bytesMax.getAsLong() && bytesByReader.replace(reader, 0L, bytes);
     usedBytes += reserved ? bytes : 0;
     return reserved;
   }
 
-  synchronized void release(MappedReader reader) {
-    usedBytes -= Objects.requireNonNull(bytesByReader.remove(reader));
-  }
-
-  /** Unmaps all files if the limit has fallen below their size. Those in use are mapped again. */
+  /** Unmaps files if a limit is exceeded. Those in use are mapped again. */
   synchronized void enforceLimit() {
-    if (usedBytes > bytesMax.getAsLong()) {
+    if (usedBytes > bytesMax.getAsLong() || bytesByReader.size() > FILE_COUNT_MAX) {
       queue.submit(unmapTask);
     }
   }
 
   private void unmapFiles() {
-    listReaders().forEach(MappedReader::unmapFile);
+    listExcessReaders().forEach(MappedReader::unmapFile);
   }
 
-  private synchronized List<MappedReader> listReaders() {
-    return List.copyOf(bytesByReader.keySet());
+  private synchronized List<MappedReader> listExcessReaders() {
+    int keptCount = usedBytes > bytesMax.getAsLong() ? 0 : FILE_COUNT_MAX;
+    return bytesByReader.keySet().stream()
+        .limit(Math.max(0, bytesByReader.size() - keptCount))
+        .toList();
   }
 }

@@ -59,7 +59,7 @@ final class Run {
     if (companion == null
         || main == null
         || StoreVersion.isTombstone(main)
-        || (lookup == Lookup.MAIN_PART && main.length > 0)) {
+        || (lookup.mainPartOnly && main.length > 0)) {
       return main;
     }
     byte[] companionPart = companion.run.findStoredValue(key, hash, lookup);

@@ -80,8 +80,15 @@ final class RunFile {
   }
 
   void readRange(long position, byte[] target, Lookup lookup) {
-    if (lookup == Lookup.PREFETCH || !mapped.tryRead(position, target, endPosition)) {
-      readFully(position, target, target.length);
+    if (lookup.cachedOnly && mapped.tryReadCached(position, target)) {
+      return;
+    }
+    if (descriptor.getCachedValue() == null) {
+      lookup.requireBlocking();
+    }
+    readFully(position, target, target.length);
+    if (!lookup.cachedOnly && position + target.length > mapped.getMappedBytes()) {
+      mapped.mapFile(endPosition);
     }
   }
 

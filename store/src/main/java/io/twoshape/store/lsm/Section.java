@@ -63,8 +63,11 @@ final class Section extends FifoCache.Slot<int[]> {
 
   /** Returns the key's value, {@link StoreVersion#TOMBSTONE}, or null if it has no entry. */
   byte @Nullable [] findValue(byte[] key, long hash, Lookup lookup) {
-    int[] cachedSlots = getCachedValue();
-    int[] slots = cachedSlots != null ? cachedSlots : loadIndex();
+    int[] slots = getCachedValue();
+    if (slots == null) {
+      lookup.requireBlocking();
+      slots = loadIndex();
+    }
     // Waiting for slots.length would add a cache miss.
     int slotCount = SectionIndex.computeSlotCount(entryCount);
     for (int slotIndex = Keys.computeSlotIndex(hash, slotCount);

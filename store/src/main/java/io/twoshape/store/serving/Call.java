@@ -10,13 +10,25 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** A client's request that awaits its reply. */
+/**
+ * A client's request that awaits its reply.
+ *
+ * @param prefetched whether its rows have just been loaded. They are then read without a check, so
+ *     that a request whose rows exceed a cache still ends.
+ */
 public record Call(
     Peer client,
     ClientMessage.Request request,
     long arrivalNanos,
-    BiConsumer<Call, Result> replier,
-    PreparedPuts preparedPuts) {
+    Origin origin, PreparedPuts preparedPuts, boolean prefetched) {
+  /** Where a call entered the node. */
+  public interface Origin {
+    void sendReply(Call call, Result result);
+
+    /** Loads the call's rows off the event loop, and then handles it as if it had just arrived. */
+    void restartAfterPrefetch(Call call);
+  }
+
   /** The objects of a decoded request, or of one mutation, without their text and column bytes. */
   private static final int OVERHEAD_BYTES = 300;
 
@@ -24,16 +36,21 @@ public record Call(
       Peer client,
       ClientMessage.Request request,
       long arrivalNanos,
-      BiConsumer<Call, Result> replier) {
-    this(client, request, arrivalNanos, replier, PreparedPuts.NONE);
+      Origin origin) { this(client, request, arrivalNanos, origin, PreparedPuts.NONE, false);
   }
 
   Call withPreparedPuts(PreparedPuts puts) {
-    return new Call(client, request, arrivalNanos, replier, puts);
+    return new Call(client, request, arrivalNanos, origin, puts, prefetched); }
+
+  Call markPrefetched() {
+    return new Call(client, request, arrivalNanos, origin, preparedPuts, true);
   }
 
-  void reply(Result result) {
-    replier.accept(this, result);
+  void restartAfterPrefetch() {
+    origin.restartAfterPrefetch(this);
+  }
+
+  public void reply(Result result) { origin.sendReply(this, result);
   }
 
   public void replyRetry(ErrorCode code, int leaderId) {

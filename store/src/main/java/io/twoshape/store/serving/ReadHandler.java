@@ -1,5 +1,6 @@
 package io.twoshape.store.serving;
 
+import io.twoshape.store.storage.NotCachedException;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.runtime.EventLoop;
@@ -32,18 +33,17 @@ final class ReadHandler {
           Target.resolve(call, shard.state().getCatalog(), shard.state().getVersionFloors());
       TableStorage table = shard.state().getStorage().getTable(target.tableId());
       switch (call.request().operation()) {
-        case Operation.Get get -> call.reply(readRow(target, table, get.key()));
+        case Operation.Get get -> call.reply(readRow(target, table, get.key(), !call.prefetched()));
         case Operation.Scan scan -> startScan(call, table, new PageScan(target, scan));
         case Operation.Write _ -> throw new IllegalArgumentException("call is a write");
       }
     } catch (RefusalException refusal) {
-      call.reply(Target.toResult(refusal));
-    }
+      call.reply(Target.toResult(refusal)); } catch (NotCachedException _) { call.restartAfterPrefetch(); }
   }
 
-  private static Result readRow(Target target, TableStorage table, String key) {
+  private static Result readRow(Target target, TableStorage table, String key, boolean cachedOnly) {
     target.mapper().validateKey(key);
-    byte[] record = table.getForRead(key, target.mapper(), target.shape());
+    byte[] record = table.getForRead(key, target.mapper(), target.shape(), cachedOnly);
     return record == null
         ? NOT_FOUND
         : new Result.Found(

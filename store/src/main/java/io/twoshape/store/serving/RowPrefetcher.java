@@ -1,5 +1,6 @@
 package io.twoshape.store.serving;
 
+import java.util.Objects;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.schema.Table;
@@ -20,36 +21,29 @@ public final class RowPrefetcher {
   private int pendingKeyCount;
   private long pendingBytes;
 
-  /**
-   * Returns false if the call needs no prefetch. Otherwise it is refused, or passed to {@code
-   * onLoaded} later.
-   */
-  public boolean tryPrefetch(ShardContext shard, Call call, Consumer<Call> onLoaded) {
-    Table table = shard.state().getEpoch().findTable(call.request().table());
-    if (table == null) {
-      return false;
-    }
-    TableStorage storage = shard.state().getStorage().getTable(table.id());
-    List<String> keys =
-        storage.isReadingFromDisk() ? listKeys(call.request().operation()) : List.of();
-    if (keys.isEmpty()) {
-      return false;
-    }
+  /** Passes the call to {@code onLoaded} later, or refuses it if too many wait for the disk. */
+  public void prefetchRows(ShardContext shard, Call call, Consumer<Call> onLoaded) {
     if (pendingKeyCount >= PENDING_KEY_COUNT_MAX || pendingBytes >= PENDING_BYTES_MAX) {
       call.replyRetry(ErrorCode.OVERLOADED, shard.group().getLeaderId());
-      return true;
+      return;
     }
+    Table table = shard.state().getEpoch().findTable(call.request().table());
+    if (table == null) {
+      // Only a pending epoch has the table, so it has no rows.
+      onLoaded.accept(call.markPrefetched());
+      return;
+    }
+    List<String> keys = listKeys(call.request().operation());
     int bytes = call.estimateHeapBytes();
     pendingKeyCount += keys.size();
     pendingBytes += bytes;
-    storage.prefetchRows(
+    shard.state().getStorage().getTable(table.id()).prefetchRows(
         keys,
         () -> {
           pendingKeyCount -= keys.size();
           pendingBytes -= bytes;
-          onLoaded.accept(call);
+          onLoaded.accept(call.markPrefetched());
         });
-    return true;
   }
 
   private static List<String> listKeys(Operation operation) {

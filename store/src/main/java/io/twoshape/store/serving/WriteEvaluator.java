@@ -61,7 +61,7 @@ final class WriteEvaluator {
       }
       for (int index = 0; index < mutations.size(); index++) {
         Result.Refused refusal =
-            applyMutation(target, call.preparedPuts(), index, mutations.get(index));
+            applyMutation(target, call, index, mutations.get(index));
         if (refusal != null) {
           return Evaluation.refuse(refusal);
         }
@@ -78,11 +78,11 @@ final class WriteEvaluator {
   }
 
   private Result.@Nullable Refused applyMutation(
-      Target target, PreparedPuts puts, int index, Mutation mutation) {
+      Target target, Call call, int index, Mutation mutation) {
     String key = mutation.key();
     target.mapper().validateKey(key);
     Change.RowChange earlier = rows.get(key);
-    byte[] previous = earlier != null ? earlier.record() : log.getRecord(target.tableId(), key);
+    byte[] previous = earlier != null ? earlier.record() : log.getRecord(target.tableId(), key, !call.prefetched());
     long previousVersion = previous == null ? Mutation.ABSENT : target.readVisibleVersion(previous);
     if (mutation.expectedVersion() != Mutation.ANY_VERSION
         && mutation.expectedVersion() != previousVersion) {
@@ -94,7 +94,7 @@ final class WriteEvaluator {
     byte[] record = null;
     if (mutation.kind() == Mutation.Kind.PUT
         || (previous == null && mutation.kind() == Mutation.Kind.UPSERT)) {
-      record = puts.put(target, index, mutation, previous, version);
+      record = call.preparedPuts().put(target, index, mutation, previous, version);
     } else if (previous == null) {
       return ReadHandler.NOT_FOUND;
     } else if (mutation.kind() != Mutation.Kind.DELETE) {

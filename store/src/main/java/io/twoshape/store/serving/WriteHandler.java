@@ -1,5 +1,6 @@
 package io.twoshape.store.serving;
 
+import io.twoshape.store.storage.NotCachedException;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.rpc.message.Operation;
@@ -82,10 +83,13 @@ final class WriteHandler {
               0));
       return;
     }
-    WriteEvaluator.Evaluation evaluation =
-        write.abort()
-            ? ABORTED
-            : new WriteEvaluator(log, shard.node().getSite()).evaluate(call, write.mutations());
+    WriteEvaluator.Evaluation evaluation;
+    try {
+      evaluation = write.abort() ? ABORTED : new WriteEvaluator(log, shard.node().getSite()).evaluate(call, write.mutations());
+    } catch (NotCachedException _) {
+      call.restartAfterPrefetch();
+      return;
+    }
     if (evaluation.lossyCountDelta() > 0 && log.isLossFenced()) {
       // Contract may commit on the count that this shard has reported. The retry meets its outcome.
       call.replyRetry(ErrorCode.OVERLOADED, shard.group().getLeaderId());

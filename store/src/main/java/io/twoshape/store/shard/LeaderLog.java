@@ -92,9 +92,9 @@ public final class LeaderLog {
   }
 
   /** Returns the row's record after every appended change. */
-  public byte @Nullable [] getRecord(int tableId, String key) {
+  public byte @Nullable [] getRecord(int tableId, String key, boolean cachedOnly) {
     Change.RowChange pending = pendingRows.findRow(tableId, key);
-    return pending != null ? pending.record() : state.getStorage().getTable(tableId).get(key);
+    return pending != null ? pending.record() : state.getStorage().getTable(tableId).get(key, cachedOnly);
   }
 
   public void append(Change change) {

@@ -56,8 +56,12 @@ public interface SortedStore extends AutoCloseable {
   /** As {@link #get}, but may leave out the value's companion part, which saves a read. */
   byte @Nullable [] getMainPart(byte[] key);
 
-  /** Loads into memory what a {@link #get} of {@code key} would read from disk. */
-  default void prefetch(byte[] key) {}
+  /**
+   * As {@link #get} or {@link #getMainPart}, but never waits for the disk.
+   *
+   * @throws NotCachedException if one of those must first load the entry into memory
+   */
+  byte @Nullable [] getCached(byte[] key, boolean mainPartOnly);
 
   /** Stores {@code value}, or deletes the entry if it is null. The store may retain both arrays. */
   void write(byte[] key, byte @Nullable [] value);

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class TableStorage {
   private final GenerationRegistry registry;
   private final EventLoop loop;
-  private final DiskReadDetector diskReads;
+  
   private TableLayout layout;
   private List<RecordRewriter> rewriters;
   private @Nullable RewriteStep runningStep;
@@ -35,26 +35,26 @@ public final class TableStorage {
     this.layout = layout;
     this.registry = registry;
     this.loop = loop;
-    this.diskReads = new DiskReadDetector(loop.nanoTime());
+    
     this.rewriters = layout.rewrites().stream().map(RecordRewriter::compile).toList();
     registry.retain(layout.listGenerations());
   }
 
+  /** Reads a row, and waits for the disk if necessary. */
   public byte @Nullable [] get(String key) {
-    return findRecord(key, 0);
+    return get(key, false);
+  }
+
+  /** With {@code cachedOnly}, throws {@link NotCachedException} instead of waiting for the disk. */
+  public byte @Nullable [] get(String key, boolean cachedOnly) {
+    return findRecord(key, 0, cachedOnly);
   }
 
   /**
    * As {@link #get}, but may leave out cells that {@code mapper} does not need to read {@code
    * shape}.
    */
-  public byte @Nullable [] getForRead(String key, RecordMapper mapper, String shape) {
-    return findRecord(key, mapper.getTargetAttempt(shape));
-  }
-
-  public boolean isReadingFromDisk() {
-    return diskReads.isReadingFromDisk(loop.nanoTime());
-  }
+  public byte @Nullable [] getForRead(String key, RecordMapper mapper, String shape, boolean cachedOnly) { return findRecord(key, mapper.getTargetAttempt(shape), cachedOnly); }
 
   /** Reads the rows on another thread, so that {@link #get} finds them in memory. */
   public void prefetchRows(List<String> keys, Runnable onLoaded) {
@@ -64,7 +64,7 @@ public final class TableStorage {
     for (String key : keys) {
       byte[] keyBytes = key.getBytes(StandardCharsets.UTF_8);
       SortedStore store = getStore(isMoved(keyBytes));
-      reads.add(() -> store.prefetch(keyBytes));
+      reads.add(() -> store.get(keyBytes));
     }
     loop.offload(
         EventLoop.Pool.PREFETCH,
@@ -233,17 +233,18 @@ public final class TableStorage {
   }
 
   /** Unless it is 0, {@code targetAttempt} says that only that attempt's target shape is needed. */
-  private byte @Nullable [] findRecord(String key, long targetAttempt) {
+  private byte @Nullable [] findRecord(String key, long targetAttempt, boolean cachedOnly) {
     byte[] keyBytes = key.getBytes(StandardCharsets.UTF_8);
     boolean moved = isMoved(keyBytes);
     SortedStore store = getStore(moved);
     RecordSplitter splitter = targetAttempt == 0 ? null : store.getSplitter();
-    long startNanos = loop.nanoTime();
-    byte[] record =
-        splitter != null && splitter.attempt() == targetAttempt
-            ? store.getMainPart(keyBytes)
-            : store.get(keyBytes);
-    diskReads.recordRead(startNanos, loop.nanoTime());
+    boolean mainPartOnly = splitter != null && splitter.attempt() == targetAttempt;
+    byte[] record;
+    if (cachedOnly) {
+      record = store.getCached(keyBytes, mainPartOnly);
+    } else {
+      record = mainPartOnly ? store.getMainPart(keyBytes) : store.get(keyBytes);
+    }
     return record == null || rewriters.isEmpty()
         ? record
         : RecordRewriter.applyAll(getRemainingRewriters(moved), record);

@@ -1,5 +1,7 @@
 package io.twoshape.store.lsm;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.twoshape.store.storage.NotCachedException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
@@ -39,8 +41,7 @@ final class MappedReaderTest {
   @Test
   void extendedFileIsMappedAgain() {
     assertThat(readLastByteRepeatedly(first, 60)).isTrue();
-    assertThat(readLastByteRepeatedly(first, 100)).isFalse();
-    node.finishBackgroundTasks();
+    assertThatThrownBy(() -> first.tryReadCached(99, new byte[1])).isInstanceOf(NotCachedException.class);
 
     assertThat(readLastByteRepeatedly(first, 100)).isTrue();
   }
@@ -54,9 +55,10 @@ final class MappedReaderTest {
 
   /** Returns whether the mapping served the last read. */
   private static boolean readLastByteRepeatedly(MappedReader reader, int fileBytes) {
-    IntStream.range(0, 300).forEach(_ -> reader.tryRead(fileBytes - 1, new byte[1], fileBytes));
+    reader.mapFile(fileBytes);
+IntStream.range(0, 300).forEach(_ -> reader.tryReadCached(fileBytes - 1, new byte[1]));
     byte[] target = new byte[1];
-    boolean mapped = reader.tryRead(fileBytes - 1, target, fileBytes);
+    boolean mapped = reader.tryReadCached(fileBytes - 1, target);
     assertThat(target).containsExactly(mapped ? fileBytes - 1 : 0);
     return mapped;
   }

@@ -1,5 +1,6 @@
 package io.twoshape.store.serving;
 
+import io.twoshape.rpc.message.Result;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
@@ -92,6 +93,12 @@ class HeldRequestsTest {
         new Peer(-1, Peer.Role.APP, "app"),
         new ClientMessage.Request(1, 0, 1, "orders", "v1", 0, operation, null, ageMillis),
         Duration.ofMillis(arrivalMillis).toNanos(),
-        (_, _) -> {});
+        new Call.Origin() {
+          @Override
+          public void sendReply(Call call, Result result) {}
+
+          @Override
+          public void restartAfterPrefetch(Call call) {}
+        });
   }
 }

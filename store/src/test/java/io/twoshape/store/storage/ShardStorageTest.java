@@ -192,11 +192,11 @@ final class ShardStorageTest {
             .attach(DUAL.withStage(Migration.Stage.RETAINED), 9);
     byte[] whole = getTable().get("a");
 
-    assertThat(getTable().getForRead("b", RecordMappers.create(DUAL), "v2"))
+    assertThat(getTable().getForRead("b", RecordMappers.create(DUAL), "v2", false))
         .asString(StandardCharsets.ISO_8859_1)
         .doesNotContain(OLD_VALUE);
-    assertThat(getTable().getForRead("a", RecordMappers.create(DUAL), "v1")).isEqualTo(whole);
-    assertThat(getTable().getForRead("a", RecordMappers.create(secondAttempt), "v2"))
+    assertThat(getTable().getForRead("a", RecordMappers.create(DUAL), "v1", false)).isEqualTo(whole);
+    assertThat(getTable().getForRead("a", RecordMappers.create(secondAttempt), "v2", false))
         .isEqualTo(whole);
   }
 
