@@ -21,15 +21,14 @@ final class CutoverGates {
     @Nullable String findProblem(ShardStatus source, ShardStatus target);
   }
 
-  private final LeaderContext context;
+  private final LeaderContext context; private final MirrorGate mirrorGate;
   private int blockingShard = NO_SHARD;
 
   // A new leader cannot know when the previous pause ended.
   private boolean writesPaused = true;
   private long openedNanos;
 
-  CutoverGates(LeaderContext context) {
-    this.context = context;
+  CutoverGates(LeaderContext context, MirrorGate mirrorGate) { this.context = context; this.mirrorGate = mirrorGate;
   }
 
   /** A pause lasts from a seal until the next epoch is active. */
@@ -48,8 +47,7 @@ final class CutoverGates {
     // load, and the drain timeout bounds an attempt that fails.
     boolean leavesOverload =
         rollback
-            && context.listStatuses(context.getEpoch().primarySite()).stream()
-                .anyMatch(status -> findSaturation(List.of(status)) != null);
+            && (mirrorGate.isSourceOverloaded() || context.listStatuses(context.getEpoch().primarySite()).stream().anyMatch(status -> findSaturation(List.of(status)) != null));
     return List.of(
         checkShards(
             "quorum",
@@ -83,7 +81,7 @@ final class CutoverGates {
                     + " ms",
                 (source, target) ->
                     findSaturation(rollback ? List.of(target) : List.of(source, target))),
-        createIntervalGate());
+        createIntervalGate(), mirrorGate.createGate(command, leavesOverload));
   }
 
   /** Returns whether the gates can only open after a new status of {@code shard}. */

@@ -1,5 +1,6 @@
 package io.twoshape.orchestrator;
 
+import io.twoshape.core.driver.MirrorReport;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
@@ -117,6 +118,22 @@ final class ScriptedDriver implements ShardDriver, NodeDriver {
 
   @Override
   public void restoreShapeUsage(List<ShapeUsage> usages) {}
+
+  @Override
+  public Mirroring startMirroring(Duration latencyMax) {
+    store.mirroring = true;
+    return new Mirroring() {
+      @Override
+      public @Nullable List<MirrorReport> listReports() {
+        return store.mirrorReports;
+      }
+
+      @Override
+      public void stop() {
+        store.mirroring = false;
+      }
+    };
+  }
 
   @Override
   public TrafficTotals getTraffic() {

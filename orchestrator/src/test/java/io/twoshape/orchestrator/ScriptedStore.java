@@ -1,5 +1,7 @@
 package io.twoshape.orchestrator;
 
+import org.jspecify.annotations.Nullable;
+import io.twoshape.core.driver.MirrorReport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.ClusterMap;
@@ -72,6 +74,8 @@ final class ScriptedStore {
   boolean movesHeld;
   boolean fencesHeld;
   Duration requestDelay = Duration.ZERO;
+  boolean mirroring;
+  @Nullable List<MirrorReport> mirrorReports = List.of();
   Set<Site> saturatedSites = Set.of(Site.values());
   Set<Integer> expiredCertificateNodeIds = Set.of();
   Duration quietTime = Duration.ofDays(1);

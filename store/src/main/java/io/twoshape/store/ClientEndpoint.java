@@ -1,5 +1,8 @@
 package io.twoshape.store;
 
+import io.twoshape.core.driver.MirrorReport;
+import io.twoshape.store.mirror.MirrorLease;
+import io.twoshape.store.mirror.MirrorMessage;
 import java.util.Objects;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
@@ -31,17 +34,18 @@ final class ClientEndpoint {
 
   private final NodeContext node;
   private final LocalReplicas replicas;
-  private final TrafficMeter traffic;
+  private final TrafficMeter traffic; private final MirrorLease mirrorLease;
   private final BatchPreparer preparer = new BatchPreparer();
   
   private final RowPrefetcher prefetcher = new RowPrefetcher();
   private final Consumer<Call> router = this::routeCall;
-  private final Call.Origin clientOrigin = new Origin(this::sendReply);
+  private final Call.Origin clientOrigin = new Origin(router, this::sendReply);
+ private final Call.Origin mirrorOrigin = new Origin(this::routeMirroredCall, this::sendMirroredReply);
 
   private final class Origin implements Call.Origin {
-    private final BiConsumer<Call, Result> replier;
+    private final Consumer<Call> handler; private final BiConsumer<Call, Result> replier;
 
-    Origin(BiConsumer<Call, Result> replier) {
+ Origin(Consumer<Call> handler, BiConsumer<Call, Result> replier) { this.handler = handler;
       this.replier = replier;
     }
 
@@ -53,19 +57,23 @@ final class ClientEndpoint {
     @Override
     public void restartAfterPrefetch(Call call) {
       ShardReplica replica = replicas.find(call.request().shard());
-      if (replica == null) { routeCall(call); } else { prefetcher.prefetchRows(replica.getContext(), call, router); }
+      if (replica == null) { handler.accept(call); } else { prefetcher.prefetchRows(replica.getContext(), call, handler); }
     }
   }
 
   ClientEndpoint(NodeContext node, LocalReplicas replicas, TrafficMeter traffic) {
     this.node = node;
     this.replicas = replicas;
-    this.traffic = traffic;
+    this.traffic = traffic; mirrorLease = new MirrorLease(node.loop(), node.network());
   }
 
   void onMessage(Peer client, ClientMessage message) {
     if (message instanceof ClientMessage.Request request) {
       receiveCall(new Call(client, request, node.loop().nanoTime(), clientOrigin));
+    } else if (message instanceof ClientMessage.MirroredRequest mirrored) {
+      routeMirroredCall(new Call(client, mirrored.request(), node.loop().nanoTime(), mirrorOrigin));
+    } else if (message instanceof ClientMessage.MirrorFeedback feedback) {
+      mirrorLease.addReport(new MirrorReport(client.name(), feedback.statistics()));
     } else if (message instanceof ClientMessage.DescribeCluster describe) {
       node.network()
           .send(
@@ -94,6 +102,12 @@ final class ClientEndpoint {
     }
   }
 
+  void onMirrorMessage(Peer sender, MirrorMessage message) {
+    if (message instanceof MirrorMessage.Poll poll) {
+      mirrorLease.onPoll(sender.id(), poll);
+    }
+  }
+
   private boolean isStoreNode(int nodeId) {
     return node.control().getClusterMap().nodes().stream()
         .anyMatch(target -> target.id() == nodeId && target.role() == NodeInfo.Role.STORE);
@@ -110,14 +124,14 @@ final class ClientEndpoint {
             new Peer(relayId, Peer.Role.APP, relayed.clientName()),
             relayed.request(),
             node.loop().nanoTime(),
-            new Origin((call, result) -> node.network()
+            new Origin(router, (call, result) -> node.network()
                     .send(
                         relayId,
                         RelayMessage.PROTOCOL,
                         new RelayMessage.Reply(relayed.clientId(), finishCall(call, result))))));
   }
 
-  private void receiveCall(Call call) {
+  private void receiveCall(Call call) { mirrorLease.recordRequest(call.arrivalNanos());
     ShardContext shard = findLedShard(call);
     if (shard == null || !preparer.tryPrepare(shard, call, router)) {
       routeCall(call);
@@ -134,9 +148,7 @@ final class ClientEndpoint {
     ShardLeader leader = replica == null ? null : replica.getLeader();
     String callerName = call.request().callerName();
     if (leader == null) {
-      call.replyRetry(
-          ErrorCode.NOT_LEADER,
-          replica == null ? NodeInfo.NO_NODE : replica.getContext().group().getLeaderId());
+      redirectCall(call, replica);
     } else if (callerName != null && !ClientNames.isValid(callerName)) {
       call.reply(new Result.Refused(ErrorCode.BAD_REQUEST, "callerName is not a valid client name", 0));
     } else if (hasOnlyKeysOfShard(call.request())) {
@@ -146,6 +158,23 @@ final class ClientEndpoint {
               "a key does not belong to shard " + call.request().shard(),
               0));
     }
+  }
+
+  private void routeMirroredCall(Call call) {
+    ShardReplica replica = replicas.find(call.request().shard());
+    if (replica == null || replica.getLeader() == null) {
+      redirectCall(call, replica);
+    } else {
+      replica.getMirrorHandler().handleCallAsLeader(call);
+    }
+  }
+
+  private static void redirectCall(Call call, @Nullable ShardReplica replica) {
+    call.replyRetry(ErrorCode.NOT_LEADER, replica == null ? NodeInfo.NO_NODE : replica.getContext().group().getLeaderId());
+  }
+
+  private void sendMirroredReply(Call call, Result result) {
+    node.network().send(call.client().id(), ClientMessage.PROTOCOL, new ClientMessage.MirroredReply(call.request().callId(), result));
   }
 
   private boolean hasOnlyKeysOfShard(ClientMessage.Request request) {
@@ -178,7 +207,6 @@ final class ClientEndpoint {
         call.request().callId(),
         epoch,
         leader == null ? NodeInfo.NO_NODE : leader.getOtherSiteLeaderId(),
-        node.control().getClusterMap().version(),
-        result);
+        node.control().getClusterMap().version(), mirrorLease.getLatencyMaxMillis(), result);
   }
 }

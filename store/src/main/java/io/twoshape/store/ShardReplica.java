@@ -1,5 +1,6 @@
 package io.twoshape.store;
 
+import io.twoshape.store.serving.MirrorHandler;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.codec.Codec;
@@ -44,7 +45,7 @@ public final class ShardReplica implements StateMachine {
   private final ReplicationServices replication;
   private final HeldRequests heldRequests;
   private final RetainedChanges retained;
-  private final ReplicaWorker worker;
+  private final ReplicaWorker worker; private final MirrorHandler mirrorHandler;
   private final ReceivedCopy receivedCopy;
   private @Nullable ShardLeader leader;
   private boolean rebalanceDeferred;
@@ -70,7 +71,7 @@ public final class ShardReplica implements StateMachine {
         checkpoint == null ? RetainedChanges.Image.EMPTY : checkpoint.retained,
         state.getPosition());
     this.receivedCopy = new ReceivedCopy(shard);
-    this.worker = new ReplicaWorker(shard);
+    this.worker = new ReplicaWorker(shard); this.mirrorHandler = new MirrorHandler(shard);
   }
 
   public ShardContext getContext() {
@@ -182,7 +183,9 @@ public final class ShardReplica implements StateMachine {
     return leader;
   }
 
-  ReplicaWorker getWorker() {
+  MirrorHandler getMirrorHandler() { return mirrorHandler; }
+
+ ReplicaWorker getWorker() {
     return worker;
   }
 

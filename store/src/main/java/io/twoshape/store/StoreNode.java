@@ -1,5 +1,6 @@
 package io.twoshape.store;
 
+import io.twoshape.store.mirror.MirrorMessage;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.driver.ShapeUsage;
@@ -99,7 +100,7 @@ public final class StoreNode implements ControlLink.Node, NodeContext.Control {
         .scheduleTick();
     ClientEndpoint clients = new ClientEndpoint(node, replicas, traffic);
     network.register(ClientMessage.PROTOCOL, clients::onMessage);
-    network.register(RelayMessage.PROTOCOL, clients::onRelayMessage);
+    network.register(RelayMessage.PROTOCOL, clients::onRelayMessage); network.register(MirrorMessage.PROTOCOL, clients::onMirrorMessage);
     if (mapFile.getMap().version() > 0) {
       openReplicas(config.bootstrap);
     }

@@ -44,6 +44,8 @@ final class Call extends IntrusiveList.Element<Call> implements CallHandle {
   /** The abandoned writes that {@link WriteFence} must abort before this call is sent. */
   int blockingWriteCount;
 
+ RequestMirror.@Nullable Sample mirrorSample;
+
   private final BiConsumer<Call, Outcome> onOutcome;
   private long deadlineNanos;
   private long firstSentNanos;

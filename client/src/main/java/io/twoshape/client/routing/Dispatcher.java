@@ -26,7 +26,7 @@ final class Dispatcher {
   private final EventLoop loop;
   private final ClusterView cluster;
   private final Messenger messenger;
-  private final FailureDetector detector;
+  private final FailureDetector detector; private final RequestMirror mirror;
 
   /** The shards that have calls. */
   private final BitSet activeShards = new BitSet();
@@ -40,7 +40,7 @@ final class Dispatcher {
     this.loop = loop;
     this.cluster = cluster;
     this.messenger = messenger;
-    detector = new FailureDetector(cluster);
+    detector = new FailureDetector(cluster); mirror = new RequestMirror(loop, network);
     network.register(ClientMessage.PROTOCOL, this::onMessage);
     network.addDisconnectListener(this::onDisconnect);
   }
@@ -86,8 +86,7 @@ final class Dispatcher {
     } else if (message instanceof Reply reply) {
       onReply(sender, reply);
     } else if (message instanceof ClusterDescription description) {
-      cluster.onDescription(description);
-    }
+      cluster.onDescription(description); } else if (message instanceof ClientMessage.MirroredReply reply) { mirror.onReply(reply); }
   }
 
   private void onReply(Peer sender, Reply reply) {
@@ -166,7 +165,7 @@ final class Dispatcher {
     }
     ShardRouter shard = shards[index];
     if (shard == null) {
-      shard = new ShardRouter(loop, cluster, messenger, detector, index, activeShards);
+      shard = new ShardRouter(loop, cluster, messenger, detector, mirror, index, activeShards);
       shards[index] = shard;
     }
     return shard;

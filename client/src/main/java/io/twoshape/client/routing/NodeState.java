@@ -30,6 +30,9 @@ final class NodeState {
 
   WarmUp warmUp = WarmUp.NOT_STARTED;
 
+  /** From the latest reply. Unless it is 0, the requests for this node are mirrored. */
+  int mirrorLatencyMaxMillis;
+
   // One probe serves all shards, since any reply ends the suspicion.
   final ProbeLimiter directProbes;
   final ProbeLimiter followerRelayProbes;

@@ -23,7 +23,7 @@ final class ShardRouter {
   private final EventLoop loop;
   private final ClusterView cluster;
   private final Messenger messenger;
-  private final FailureDetector detector;
+  private final FailureDetector detector; private final RequestMirror mirror;
   private final int shard;
   private final BitSet activeShards;
 
@@ -44,13 +44,12 @@ final class ShardRouter {
       EventLoop loop,
       ClusterView cluster,
       Messenger messenger,
-      FailureDetector detector,
-      int shard,
+      FailureDetector detector, RequestMirror mirror, int shard,
       BitSet activeShards) {
     this.loop = loop;
     this.cluster = cluster;
     this.messenger = messenger;
-    this.detector = detector;
+    this.detector = detector; this.mirror = mirror;
     this.shard = shard;
     this.activeShards = activeShards;
     view = new ShardView(loop, cluster, messenger, shard, this::dispatchCalls);
@@ -166,6 +165,13 @@ final class ShardRouter {
       call.addAttempt(attempt);
       detector.monitorAttempt(attempt);
       messenger.sendAttempt(attempt, call.createRequest(attempt));
+      if (leader.mirrorLatencyMaxMillis > 0 && !awaitsDecision) { mirrorAttempt(attempt); }
+ } }
+
+  /** A scan's latency depends on its page, so it says little about a site. */
+  private void mirrorAttempt(Attempt attempt) {
+    if (attempt.earlier == null && !(attempt.call.payload instanceof Payload.Scan)) {
+      attempt.call.mirrorSample = mirror.mirrorAttempt(attempt, view.getLocator(attempt.node.site.getOther()).getLeader());
     }
   }
 
@@ -229,7 +235,7 @@ final class ShardRouter {
   }
 
   private void removeCall(Call call) {
-    calls.remove(call);
+    calls.remove(call); if (call.mirrorSample != null) { call.mirrorSample.onCallEnded(loop.nanoTime()); }
     if (calls.isEmpty()) {
       activeShards.clear(shard);
       stalledEpoch = NOT_STALLED;

@@ -74,9 +74,9 @@ final class ShardView {
     return observeStandbyLeader(reply.otherSiteLeaderId()) || leaderChanged;
   }
 
-  /** Learns the epoch and the version of the cluster map from a reply. */
+  /** Learns the epoch, the version of the cluster map and whether to mirror from a reply. */
   void observeVersions(NodeState sender, Reply reply) {
-    cluster.observeEpoch(reply.epoch());
+    sender.mirrorLatencyMaxMillis = reply.mirrorLatencyMaxMillis(); cluster.observeEpoch(reply.epoch());
     cluster.observeMapVersion(sender.getNextHop().id, reply.mapVersion());
     if (fallbackEpoch != null && reply.epoch().number() > fallbackEpoch.number()) {
       fallbackEpoch = null;

@@ -14,6 +14,14 @@ import org.jspecify.annotations.Nullable;
  * that the driver keeps delivering until it is replaced, so repeating one is harmless.
  */
 public interface ShardDriver {
+  /** The copying of app servers' requests to the standby. It ends with the term at the latest. */
+  interface Mirroring {
+    /** Returns each app server's recent report, or null while the first is still expected. */
+    @Nullable List<MirrorReport> listReports();
+
+    void stop();
+  }
+
   /**
    * Starts steering, because this control node leads. Orders of a lower {@code term} are ignored
    * from now on. {@code onStatus} receives each status as it arrives.
@@ -69,6 +77,9 @@ public interface ShardDriver {
    * Adds the usage that earlier terms observed. Call it once, directly after {@link #startTerm}.
    */
   void restoreShapeUsage(List<ShapeUsage> usages);
+
+  /** Has app servers mirror their requests, and count those slower than {@code latencyMax}. */
+  Mirroring startMirroring(Duration latencyMax);
 
   /** Returns the sum over all nodes. It drops when a node restarts. */
   TrafficTotals getTraffic();

@@ -1,5 +1,6 @@
 package io.twoshape.rpc.message;
 
+import io.twoshape.core.driver.MirrorStatistics;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.codec.Tag;
@@ -44,11 +45,16 @@ public sealed interface ClientMessage {
    * @param otherSiteLeaderId the shard's leader at the other site, or 0; it announces the route
    *     before a cutover
    * @param mapVersion the version of the replying node's cluster map
+   * @param mirrorLatencyMaxMillis unless it is 0, the client should mirror its requests for this
+   *     node to the other site, and report those that take longer
    */
   @Tag(2)
   record Reply(
-      long callId, EpochSummary epoch, int otherSiteLeaderId, long mapVersion, Result result)
-      implements ClientMessage {}
+      long callId, EpochSummary epoch, int otherSiteLeaderId, long mapVersion, int mirrorLatencyMaxMillis, Result result) implements ClientMessage {
+    public Reply(long callId, EpochSummary epoch, int otherSiteLeaderId, long mapVersion, Result result) {
+      this(callId, epoch, otherSiteLeaderId, mapVersion, 0, result);
+    }
+  }
 
   /** Asks any store node for routes and schemas. */
   @Tag(3)
@@ -64,4 +70,16 @@ public sealed interface ClientMessage {
   /** Asks a store node to pass {@code request} to store node {@code nodeId}, and its reply back. */
   @Tag(5)
   record Relay(int nodeId, Request request) implements ClientMessage {}
+
+  /** A copy of a get or a write, which a shard's leader evaluates and never applies. */
+  @Tag(6)
+  record MirroredRequest(Request request) implements ClientMessage {}
+
+  /** What the answer to a {@link MirroredRequest} would be. It must not reach an application. */
+  @Tag(7)
+  record MirroredReply(long callId, Result result) implements ClientMessage {}
+
+  /** A client's measurement, which the store node passes on to the cutover's gate. */
+  @Tag(8)
+  record MirrorFeedback(MirrorStatistics statistics) implements ClientMessage {}
 }

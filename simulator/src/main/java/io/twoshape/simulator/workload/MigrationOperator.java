@@ -156,12 +156,14 @@ public final class MigrationOperator {
     // Contract ends the switches, so the primary usually moves back and forth a few times first.
     if (epoch.phase() == Phase.SITE_CUTOVER
         && random.nextInt(3) >= planCount - Shipments.countContractedPlans(epoch)) {
-      return new Command.Rollback(null, true);
+      return new Command.Rollback(null, true, drawAllowSaturated(), null);
     }
     if (random.nextDouble() < rollbackRate) {
       return new Command.Rollback(
           Draws.pickOne(random, PHASES.subList(0, PHASES.indexOf(epoch.phase()))), true);
     }
-    return new Command.Advance(null, true);
-  }
+    return new Command.Advance(null, true, drawAllowSaturated(), false); }
+
+  /** Most faults close the mirror gate, and cutovers must also overlap them. */
+  private boolean drawAllowSaturated() { return random.nextInt(3) > 0; }
 }

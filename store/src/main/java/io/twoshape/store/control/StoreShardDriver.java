@@ -1,5 +1,7 @@
 package io.twoshape.store.control;
 
+import io.twoshape.store.mirror.MirrorPoller;
+import io.twoshape.store.mirror.MirrorMessage;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
@@ -40,11 +42,13 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
   private Epoch epoch = Epoch.INITIAL;
   private @Nullable Term term;
   private @Nullable TablePreparation preparation;
+  private @Nullable MirrorPoller mirroring;
 
   public StoreShardDriver(EventLoop loop, Network network) {
     this.loop = loop;
     this.network = network;
     network.register(ControlMessage.PROTOCOL, this::onMessage);
+ network.register(MirrorMessage.PROTOCOL, this::onMirrorMessage);
   }
 
   @Override
@@ -60,7 +64,7 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
   }
 
   @Override
-  public void endTerm() {
+  public void endTerm() { if (mirroring != null) { mirroring.stop(); mirroring = null; }
     getTerm().orders().close();
     term = null;
     preparation = null;
@@ -172,6 +176,12 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
   }
 
   @Override
+  public Mirroring startMirroring(Duration latencyMax) {
+    mirroring = new MirrorPoller(loop, network, () -> storeNodes.stream().filter(node -> !getReports().isOverdue(node.id())).toList(), epoch.primarySite(), latencyMax);
+    return mirroring;
+  }
+
+  @Override
   public TrafficTotals getTraffic() {
     return storeNodes.stream()
         .flatMap(node -> getReports().findHeartbeat(node.id()).stream())
@@ -251,6 +261,12 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
       }
     } else if (message instanceof ControlMessage.Prepared reply && preparation != null) {
       preparation.onReply(sender.id(), reply);
+    }
+  }
+
+  private void onMirrorMessage(Peer sender, MirrorMessage message) {
+    if (mirroring != null && message instanceof MirrorMessage.Reports reports) {
+      mirroring.onReports(sender.id(), reports);
     }
   }
 

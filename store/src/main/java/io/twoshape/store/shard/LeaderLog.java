@@ -194,9 +194,6 @@ public final class LeaderLog {
               encodeValue(
                   Command.CODEC,
                   new Command.Changes(
-                      getPosition() - unproposed.size() + 1, trimThrough, unproposed)));
-      unproposed.clear();
-      unproposedBytes = 0;
-    }
+                      getPosition() - unproposed.size() + 1, trimThrough, unproposed))); } unproposed.clear(); unproposedBytes = 0;
   }
 }

@@ -35,7 +35,7 @@ final class MigrationOperator {
   private final FenceProber prober;
   private final RunRecorder recorder;
   private final RunListener listener;
-  private EpochSummary epoch;
+  private EpochSummary epoch; private volatile boolean switchAccepted;
 
   /**
    * Whether an attempt from before this run is retained, so that even the first start raises
@@ -134,7 +134,7 @@ final class MigrationOperator {
     Status status = operator.getStatus();
     prober.startProbing(status, epoch);
     EpochWatch watch = new EpochWatch(probeClient, status);
-    GateWatch gates = new GateWatch(() -> hasClosedGate(command));
+    switchAccepted = false; GateWatch gates = new GateWatch(() -> hasClosedGate(command));
     long sentMicros = RunClock.readMicros();
     EpochSummary after = epoch;
     try (watch;
@@ -161,7 +161,12 @@ final class MigrationOperator {
     }
   }
 
+  /** The mirror gate is not measured until the control leader has accepted the command. */
   private boolean hasClosedGate(Command.Goal command) {
+    if (!switchAccepted) {
+      switchAccepted = !operator.getStatus().goal().isEmpty();
+      return true;
+    }
     return operator.previewCommand(command) instanceof CommandResult.DryRun dryRun
         && dryRun.steps().stream().anyMatch(step -> step.findBlocker().isPresent());
   }

@@ -1,0 +1,167 @@
+package io.twoshape.client.routing;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import io.netty.util.collection.LongObjectHashMap;
+import io.netty.util.collection.LongObjectMap;
+import io.twoshape.core.driver.MirrorStatistics;
+import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.core.runtime.Network;
+import io.twoshape.rpc.message.ClientMessage;
+import io.twoshape.rpc.message.Result;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Before a cutover, sends copies of requests to the standby, and reports the latency at both sites.
+ * The rate of copies doubles while both are within the limit, and halves otherwise. A reply to a
+ * copy is only timed: this class has no access to a call's outcome.
+ */
+final class RequestMirror {
+  private static final Duration INTERVAL = Duration.ofMillis(200);
+  private static final int COPY_COUNT_INITIAL = 8;
+  private static final int COPY_COUNT_MIN = 2;
+
+  /** After this time without a request to mirror, the target may be cold. */
+  private static final long IDLE_NANOS_MAX = 10_000_000_000L;
+
+  private static final long UNANSWERED = -1;
+  private static final long REFUSED = Long.MAX_VALUE;
+
+  /** The latencies of one call and of its copy. */
+  static final class Sample {
+    private final NodeState source;
+    private final @Nullable NodeState target;
+    private final long sentNanos;
+    private final long latencyMaxNanos;
+    private long sourceNanos = UNANSWERED;
+    private long targetNanos = UNANSWERED;
+
+    private Sample(Attempt attempt, @Nullable NodeState target) {
+      source = attempt.node;
+      this.target = target;
+      sentNanos = attempt.sentNanos;
+      latencyMaxNanos = TimeUnit.MILLISECONDS.toNanos(source.mirrorLatencyMaxMillis);
+    }
+
+    void onCallEnded(long nowNanos) {
+      sourceNanos = nowNanos - sentNanos;
+    }
+
+    private boolean hasEnded(long nowNanos) {
+      return nowNanos - sentNanos > latencyMaxNanos
+          || (sourceNanos != UNANSWERED && (target == null || targetNanos != UNANSWERED));
+    }
+  }
+
+  private static final class LatencyAccumulator {
+    private int servedCount;
+    private int failedCount;
+    private int failedNodeId;
+    private long sumNanos;
+    private long minNanos = Long.MAX_VALUE;
+
+    void addLatency(NodeState node, long nanos, long latencyMaxNanos) {
+      if (nanos == UNANSWERED || nanos > latencyMaxNanos) {
+        failedCount++;
+        failedNodeId = node.id;
+      } else {
+        servedCount++;
+        sumNanos += nanos;
+        minNanos = Math.min(minNanos, nanos);
+      }
+    }
+
+    MirrorStatistics.Latencies summarizeLatencies() {
+      long meanDelayNanos = servedCount == 0 ? 0 : sumNanos / servedCount - minNanos;
+      return new MirrorStatistics.Latencies(
+          servedCount + failedCount, failedCount, failedNodeId, TimeUnit.NANOSECONDS.toMicros(meanDelayNanos));
+    }
+  }
+
+  private final EventLoop loop;
+  private final Network network;
+  private final long clientId;
+  private final Map<Long, Sample> samplesByCallId = new LinkedHashMap<>();
+
+  // A token bucket, which gains and holds copiesPerInterval.
+  private int copiesPerInterval;
+  private double tokenCount;
+  private long refillNanos;
+
+  RequestMirror(EventLoop loop, Network network) {
+    this.loop = loop;
+    this.network = network;
+    clientId = loop.getRandom().nextLong();
+    refillNanos = loop.nanoTime() - IDLE_NANOS_MAX;
+  }
+
+  /** Times the call of the first {@code attempt}, and copies it to {@code target} if the rate allows. */
+  Sample mirrorAttempt(Attempt attempt, @Nullable NodeState target) {
+    if (samplesByCallId.isEmpty()) {
+      loop.schedule(INTERVAL, this::endInterval);
+    }
+    Sample sample = new Sample(attempt, tryAcquireToken(attempt.sentNanos) ? target : null);
+    samplesByCallId.put(attempt.callId(), sample);
+    if (sample.target != null) {
+      network.send(
+          sample.target.id, ClientMessage.PROTOCOL, new ClientMessage.MirroredRequest(attempt.call.createRequest(attempt)));
+    }
+    return sample;
+  }
+
+  void onReply(ClientMessage.MirroredReply reply) {
+    Sample sample = samplesByCallId.get(reply.callId());
+    if (sample != null && sample.targetNanos == UNANSWERED) {
+      sample.targetNanos = reply.result() instanceof Result.Retry ? REFUSED : loop.nanoTime() - sample.sentNanos;
+    }
+  }
+
+  private boolean tryAcquireToken(long nowNanos) {
+    if (nowNanos - refillNanos >= IDLE_NANOS_MAX) {
+      copiesPerInterval = COPY_COUNT_INITIAL;
+    }
+    double intervalCount = (double) (nowNanos - refillNanos) / INTERVAL.toNanos();
+    tokenCount = Math.min(copiesPerInterval, tokenCount + intervalCount * copiesPerInterval);
+    refillNanos = nowNanos;
+    boolean acquired = tokenCount >= 1;
+    tokenCount -= acquired ? 1 : 0;
+    return acquired;
+  }
+
+  private void endInterval() {
+    LatencyAccumulator source = new LatencyAccumulator();
+    LatencyAccumulator target = new LatencyAccumulator();
+    NodeState recipient = null;
+    long nowNanos = loop.nanoTime();
+    for (Iterator<Sample> samples = samplesByCallId.values().iterator(); samples.hasNext(); ) { Sample sample = samples.next();
+      if (sample.hasEnded(nowNanos)) {
+        samples.remove();
+        source.addLatency(sample.source, sample.sourceNanos, sample.latencyMaxNanos);
+        if (sample.target != null) {
+          target.addLatency(sample.target, sample.targetNanos, sample.latencyMaxNanos);
+        }
+        recipient = recipient == null || sample.sourceNanos != UNANSWERED ? sample.source : recipient;
+      }
+    }
+    if (recipient != null) {
+      var statistics = new MirrorStatistics(clientId, source.summarizeLatencies(), target.summarizeLatencies());
+      adjustRate(statistics);
+      network.send(recipient.getNextHop().id, ClientMessage.PROTOCOL, new ClientMessage.MirrorFeedback(statistics));
+    }
+    if (!samplesByCallId.isEmpty()) {
+      loop.schedule(INTERVAL, this::endInterval);
+    }
+  }
+
+  private void adjustRate(MirrorStatistics statistics) {
+    if (!statistics.source().isWithinLimit() || !statistics.target().isWithinLimit()) {
+      copiesPerInterval = Math.max(COPY_COUNT_MIN, copiesPerInterval / 2);
+    } else if (!statistics.isFullyMirrored() && statistics.target().requestCount() > 0) {
+      // Twice the request rate leaves room for bursts.
+      copiesPerInterval = Math.max(copiesPerInterval, 2 * Math.min(copiesPerInterval, statistics.source().requestCount()));
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package io.twoshape.core.driver;
+
+/**
+ * What one client measured in one interval before a cutover.
+ *
+ * @param clientId distinguishes clients that have the same name
+ * @param source its real requests
+ * @param target the copies of them that it sent to the standby
+ */
+public record MirrorStatistics(long clientId, Latencies source, Latencies target) {
+  /**
+   * The requests to one site.
+   *
+   * @param failedCount those that were not served within the latency limit
+   * @param failedNodeId the node of one of those
+   * @param meanDelayMicros by how much the others' mean latency exceeds their lowest
+   */
+  public record Latencies(int requestCount, int failedCount, int failedNodeId, long meanDelayMicros) {
+    /** Returns whether the 99th percentile is within the limit. */
+    public boolean isWithinLimit() {
+      return failedCount <= requestCount / 100;
+    }
+  }
+
+  public boolean isFullyMirrored() {
+    return target.requestCount >= source.requestCount;
+  }
+}

@@ -1,0 +1,179 @@
+package io.twoshape.orchestrator;
+
+import io.twoshape.core.driver.MirrorReport;
+import io.twoshape.core.driver.MirrorStatistics;
+import io.twoshape.core.driver.ShardDriver;
+import io.twoshape.orchestrator.api.Command;
+import io.twoshape.orchestrator.api.DecisionSite;
+import io.twoshape.orchestrator.api.Gate;
+import io.twoshape.orchestrator.api.GatedStep;
+import io.twoshape.orchestrator.log.Goal;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has the app servers mirror their requests to a cutover's target, and opens once they see both
+ * sites serve the whole load in time (journal/mirrored-requests.md).
+ */
+final class MirrorGate {
+  private static final String NAME = "mirror";
+
+  /** Only time opens the last two, so mirroring runs meanwhile. */
+  private static final Set<String> CONCURRENT_GATE_NAMES = Set.of(NAME, "switch-interval", "retry-delay");
+
+  /** Mirroring can itself close another gate briefly, and must then go on warming the target. */
+  private static final Duration BLOCKED_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final Duration PROOF_PERIOD = Duration.ofSeconds(1);
+
+  /** A target that is slower than the source is probably still warming up, but may stay so. */
+  private static final Duration SLOWER_TARGET_PROOF_PERIOD = Duration.ofSeconds(10);
+
+  private static final long DELAY_TOLERANCE_MICROS = 5_000;
+  private static final int FAILING_PERCENT_MAX = 10;
+  private static final int LISTED_CLIENT_COUNT_MAX = 5;
+
+  private final LeaderContext context;
+  private ShardDriver.@Nullable Mirroring mirroring;
+  private long lastDueNanos;
+  private long lastFailingNanos;
+  private long lastSlowerNanos;
+
+  MirrorGate(LeaderContext context) {
+    this.context = context;
+  }
+
+  /** Starts, stops and judges the mirroring. It must precede each decision about {@code nextStep}. */
+  void updateMirroring(Supplier<@Nullable GatedStep> nextStep) {
+    long nowNanos = context.loop().nanoTime();
+    GatedStep step = needsProof() ? nextStep.get() : null;
+    if (step == null || step.gates().stream().noneMatch(gate -> gate.name().equals(NAME))) {
+      stopMirroring();
+    } else if (step.gates().stream().allMatch(gate -> gate.open() || CONCURRENT_GATE_NAMES.contains(gate.name()))
+        || isRollingBack()) {
+      lastDueNanos = nowNanos;
+      if (mirroring == null) {
+        mirroring = context.shards().startMirroring(computeLatencyMax());
+      }
+    } else if (nowNanos - lastDueNanos >= BLOCKED_TIMEOUT.toNanos()) {
+      stopMirroring();
+    }
+
+    List<MirrorReport> reports = listReports();
+    if (reports.isEmpty() || exceedsTolerance(reports, MirrorGate::isFailing)) {
+      lastFailingNanos = nowNanos;
+      lastSlowerNanos = nowNanos;
+    } else if (exceedsTolerance(reports, MirrorGate::isTargetSlower)) {
+      lastSlowerNanos = nowNanos;
+    }
+  }
+
+  /** Returns whether the app servers' real requests exceed the latency limit. */
+  boolean isSourceOverloaded() {
+    return exceedsTolerance(listReports(), statistics -> !statistics.source().isWithinLimit());
+  }
+
+  Gate createGate(Command.PhaseChange command, boolean leavesOverload) {
+    if (command.allowSaturated()) {
+      return new Gate(NAME, true, "--allow-saturated skips this gate");
+    }
+    if (leavesOverload) {
+      return new Gate(NAME, true, "a rollback from a saturated site does not wait for mirrored requests");
+    }
+    if (context.getDecisionSite() == DecisionSite.TARGET) {
+      return new Gate(NAME, true, "it was open when the control voters began to move");
+    }
+    if (mirroring == null) {
+      return new Gate(NAME, true, "not measured yet; app servers start to mirror when the command's other gates are open");
+    }
+    List<MirrorReport> reports = mirroring.listReports();
+    if (reports == null) {
+      return new Gate(NAME, false, "no app server has reported on its mirrored requests yet");
+    }
+    if (reports.isEmpty()) {
+      return new Gate(NAME, true, "no app server mirrors requests");
+    }
+    List<MirrorReport> failing = reports.stream().filter(report -> isFailing(report.statistics())).toList();
+    long nowNanos = context.loop().nanoTime();
+    boolean open =
+        nowNanos - lastSlowerNanos >= PROOF_PERIOD.toNanos()
+            || nowNanos - lastFailingNanos >= SLOWER_TARGET_PROOF_PERIOD.toNanos();
+    return new Gate(
+        NAME,
+        open,
+        "%d of %d app servers have all their requests served at both sites within %d ms%s%s"
+            .formatted(
+                reports.size() - failing.size(),
+                reports.size(),
+                computeLatencyMax().toMillis(),
+                describeFailures(failing),
+                open ? "" : "; the target is warming up. If this lasts, reduce the load, or use --allow-saturated"));
+  }
+
+  private boolean needsProof() {
+    Goal goal = context.state().getGoal();
+    return goal != null
+        && !goal.paused()
+        && goal.command() instanceof Command.PhaseChange change
+        && !change.allowSaturated()
+        && context.getDecisionSite() == DecisionSite.SOURCE;
+  }
+
+  /** A rollback mirrors at once, since the reports may show the overload that closes its other gates. */
+  private boolean isRollingBack() {
+    return Objects.requireNonNull(context.state().getGoal()).command() instanceof Command.Rollback;
+  }
+
+  private void stopMirroring() {
+    if (mirroring != null) {
+      mirroring.stop();
+      mirroring = null;
+    }
+  }
+
+  private Duration computeLatencyMax() {
+    return context.settings().cutoverLagMax().plus(context.shards().getLinkRoundTrip());
+  }
+
+  private List<MirrorReport> listReports() {
+    return mirroring == null ? List.of() : Objects.requireNonNullElse(mirroring.listReports(), List.of());
+  }
+
+  private static boolean exceedsTolerance(List<MirrorReport> reports, Predicate<MirrorStatistics> problem) {
+    return 100 * reports.stream().map(MirrorReport::statistics).filter(problem).count()
+        > (long) FAILING_PERCENT_MAX * reports.size();
+  }
+
+  private static boolean isFailing(MirrorStatistics statistics) {
+    return !statistics.source().isWithinLimit() || !statistics.target().isWithinLimit() || !statistics.isFullyMirrored();
+  }
+
+  private static boolean isTargetSlower(MirrorStatistics statistics) {
+    return statistics.target().meanDelayMicros() > 2 * statistics.source().meanDelayMicros() + DELAY_TOLERANCE_MICROS;
+  }
+
+  private static String describeFailures(List<MirrorReport> failing) {
+    return failing.stream()
+        .sorted(Comparator.comparing(MirrorReport::clientName))
+        .limit(LISTED_CLIENT_COUNT_MAX)
+        .map(report -> "; " + report.clientName() + " " + describeFailure(report.statistics()))
+        .collect(Collectors.joining());
+  }
+
+  private static String describeFailure(MirrorStatistics statistics) {
+    if (!statistics.source().isWithinLimit()) {
+      return "times out at source node " + statistics.source().failedNodeId();
+    }
+    if (!statistics.target().isWithinLimit()) {
+      return "times out at target node " + statistics.target().failedNodeId();
+    }
+    return "mirrors " + statistics.target().requestCount() + " of " + statistics.source().requestCount() + " requests";
+  }
+}

@@ -1,0 +1,204 @@
+package io.twoshape.simulator;
+
+import io.twoshape.store.RelayMessage;
+import io.twoshape.core.cluster.NodeInfo;
+import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.orchestrator.api.Command;
+import io.twoshape.rpc.message.ClientMessage;
+import io.twoshape.rpc.message.Operation;
+import io.twoshape.rpc.message.Result;
+import io.twoshape.rpc.message.SessionId;
+import io.twoshape.simruntime.Envelope;
+import io.twoshape.simruntime.MessageFilter;
+import io.twoshape.simulator.cluster.Group;
+import io.twoshape.simulator.cluster.SimNode;
+import io.twoshape.simulator.workload.AppClient;
+import io.twoshape.simulator.workload.Submission;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Clients mirror their requests to a cutover's target, and its gate judges what they see. */
+class MirrorScheduleTest extends ScriptedCluster {
+  private static final String KEY = findKey(0);
+
+  @BeforeEach
+  void reachReadFlip() {
+    advanceTo(Phase.READ_FLIP);
+    runMillis(2000);
+  }
+
+  @Test
+  void mirroredWriteThatArrivesAfterTheTargetHasOpenedChangesNothing() {
+    advanceTo(Phase.SITE_CUTOVER);
+    SimNode leader = waitForLeader(Site.B, 0);
+    long position = leader.findReplica(0).state().getPosition();
+    SessionId session = new SessionId(leader.getProcess().getLoop().currentTimeMillis(), 1);
+    var write = new Operation.Write(session, 1, 1, List.of(createPut(KEY, "status", "mirrored")));
+    MessageFilter replies = network.hold(matchType(ClientMessage.MirroredReply.class));
+
+    client.getProcess().getNetwork().send(leader.getId(), ClientMessage.PROTOCOL,
+        new ClientMessage.MirroredRequest(
+            new ClientMessage.Request(1, 0, getEpoch().number(), getEpoch().tables().getFirst().name(), "v1", 0, write, null, 0)));
+    runMillis(500);
+
+    assertThat(replies.getHeld()).singleElement()
+        .extracting(reply -> ((ClientMessage.MirroredReply) reply.decodeMessage()).result())
+        .isInstanceOf(Result.Written.class);
+    assertThat(leader.findReplica(0).state().getPosition()).isEqualTo(position);
+    assertThat(leader.findReplica(0).state().getSessions().findResult(session, 1, 0)).isNull();
+    assertThat(leader.findStore().getShapeUsage()).isEmpty();
+    replies.remove();
+  }
+
+  @Test
+  void mirroredReplyDoesNotEndACall() {
+    startLoad();
+    MessageFilter feedback = network.drop(matchType(ClientMessage.MirrorFeedback.class));
+    submitAdvance(Phase.SITE_CUTOVER);
+    runMillis(300);
+    writeRow(createPut(KEY, "status", "old"));
+    MessageFilter requests = network.hold(matchType(ClientMessage.Request.class).and(matchSender(client)));
+    List<Envelope> replies = new ArrayList<>();
+    network.observe(message -> { if (message.to() == client.getProcess().getId()) { replies.add(message); } });
+
+    CompletableFuture<Result> result = startWrite(client, createPut(KEY, "status", "new"));
+    runMillis(100);
+
+    assertThat(replies).anyMatch(matchType(ClientMessage.MirroredReply.class));
+    assertThat(result).isNotDone();
+    requests.release();
+    feedback.remove();
+    assertThat(awaitResult(result, Result.Written.class).site()).isEqualTo(Site.A);
+  }
+
+  @Test
+  void gateNamesAnAppServerThatCannotReachTheTarget() {
+    startLoad();
+    AppClient firewalled = load.getClients().getFirst();
+    MessageFilter firewall = network.drop(matchSender(firewalled).and(matchRecipients(Site.B)));
+
+    Submission cutover = submitAdvance(Phase.SITE_CUTOVER);
+
+    assertBlockedBy(firewalled.getProcess().getPeer().name() + " times out at target node");
+    firewall.remove();
+    harness.awaitSuccess(cutover);
+  }
+
+  @Test
+  void oneFailingAndOneFrozenAppServerAmongManyBlockNothing() {
+    for (int index = 0; index < 12; index++) {
+      load.addClient(harness.startClient(Site.A), Duration.ofMillis(50));
+    }
+    MessageFilter firewall = network.drop(matchSender(load.getClients().getFirst()).and(matchType(ClientMessage.MirroredRequest.class)));
+
+    Submission cutover = submitAdvance(Phase.SITE_CUTOVER);
+    runMillis(600);
+    load.getClients().getLast().getProcess().pause();
+    runMillis(5000);
+
+    assertThat(cutover.isFinished()).isTrue();
+    assertThat(firewall.getMatchCount()).isPositive();
+    assertThat(getEpoch().primarySite()).isEqualTo(Site.B);
+    load.getClients().getLast().getProcess().resume();
+  }
+
+  @Test
+  void allowSaturatedPassesTheGate() {
+    startLoad();
+    network.drop(matchType(ClientMessage.MirroredRequest.class));
+
+    harness.runCommand(new Command.Advance(Phase.SITE_CUTOVER, false, true, false));
+
+    assertThat(getEpoch().primarySite()).isEqualTo(Site.B);
+  }
+
+  @Test
+  void targetWhoseDiskReadsHangClosesTheGate() {
+    startLoad();
+    Runnable releaseDisk = holdPool(Site.B, EventLoop.Pool.PREFETCH);
+
+    Submission cutover = submitAdvance(Phase.SITE_CUTOVER);
+
+    assertBlockedBy("times out at target node");
+    releaseDisk.run();
+    harness.awaitSuccess(cutover);
+  }
+
+  @Test
+  void overloadThatOnlyClientsSeeClosesTheGate() {
+    startLoad();
+    MessageFilter backlog = delayRequestsTo(Site.A);
+
+    Submission cutover = submitAdvance(Phase.SITE_CUTOVER);
+
+    assertBlockedBy("times out at source node");
+    backlog.release();
+    harness.awaitSuccess(cutover);
+  }
+
+  @Test
+  void overloadOfTheNewPrimaryDoesNotBlockTheRollback() {
+    advanceTo(Phase.SITE_CUTOVER);
+    runMillis(3000);
+    startLoad();
+    MessageFilter backlog = delayRequestsTo(Site.B);
+
+    harness.submitCommand(new Command.Rollback(Phase.READ_FLIP, false));
+    runMillis(3000);
+
+    assertThat(getEpoch().primarySite()).isEqualTo(Site.A);
+    backlog.release();
+  }
+
+  @Test
+  void mirroringEndsWhenTheControlNodesFail() {
+    startLoad();
+    MessageFilter copies = network.drop(matchType(ClientMessage.MirroredRequest.class));
+    submitAdvance(Phase.SITE_CUTOVER);
+    waitUntil(() -> copies.getMatchCount() > 0);
+
+    cluster.getNodes(NodeInfo.Role.CONTROL).forEach(node -> node.getProcess().pause());
+    runMillis(2000);
+    int copyCount = copies.getMatchCount();
+    runMillis(1000);
+
+    assertThat(copies.getMatchCount()).isEqualTo(copyCount);
+    copies.remove();
+  }
+
+  private void assertBlockedBy(String reason) {
+    long epoch = getEpoch().number();
+    runMillis(12_000);
+    assertThat(getEpoch().number()).isEqualTo(epoch);
+ assertThat(getStatus().blocker()).startsWith("mirror").contains(reason);
+  }
+
+  /** Delivers requests every 400 ms. No node can measure that delay. */
+  private MessageFilter delayRequestsTo(Site site) { runMillis(200);
+    MessageFilter backlog = network.hold(matchRecipients(site).and(message -> message.protocol().equals(ClientMessage.PROTOCOL) || message.protocol().equals(RelayMessage.PROTOCOL)));
+    client.getProcess().getLoop().scheduleRepeating(Duration.ofMillis(400), () -> backlog.releaseMatching(_ -> true));
+    return backlog;
+  }
+
+  private Predicate<Envelope> matchRecipients(Site site) {
+    List<Integer> nodeIds = getStoreNodes(site).stream().map(SimNode::getId).toList();
+    return message -> nodeIds.contains(message.to());
+  }
+
+  private static Predicate<Envelope> matchSender(AppClient sender) {
+    return message -> message.from() == sender.getProcess().getId();
+  }
+
+  private static Predicate<Envelope> matchType(Class<? extends ClientMessage> type) {
+    return message -> message.protocol().equals(ClientMessage.PROTOCOL) && type.isInstance(message.decodeMessage());
+  }
+}

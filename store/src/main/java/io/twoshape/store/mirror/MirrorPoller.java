@@ -1,0 +1,95 @@
+package io.twoshape.store.mirror;
+
+import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.MirrorReport;
+import io.twoshape.core.driver.ShardDriver;
+import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.core.runtime.Network;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Renews every store node's {@link MirrorLease} from the control leader, and keeps the reports. */
+public final class MirrorPoller implements ShardDriver.Mirroring {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+  /** A client that has stopped or frozen is no longer judged after this time. */
+  private static final Duration REPORT_AGE_MAX = Duration.ofMillis(1500);
+
+  /** Requests without a report for this long come from clients that cannot mirror. */
+  private static final Duration FIRST_REPORT_TIMEOUT = Duration.ofSeconds(3);
+
+  private record Entry(MirrorReport report, long arrivalNanos) {}
+
+  private final EventLoop loop;
+  private final Network network;
+  private final Supplier<List<NodeInfo>> liveNodes;
+  private final Site source;
+  private final int latencyMaxMillis;
+  private final Map<Long, Entry> entriesByClient = new LinkedHashMap<>();
+  private final Set<Integer> idleNodeIds = new HashSet<>();
+  private EventLoop.Timer timer = () -> {};
+  private long lastReportNanos;
+
+  public MirrorPoller(
+      EventLoop loop, Network network, Supplier<List<NodeInfo>> liveNodes, Site source, Duration latencyMax) {
+    this.loop = loop;
+    this.network = network;
+    this.liveNodes = liveNodes;
+    this.source = source;
+    latencyMaxMillis = Math.toIntExact(latencyMax.toMillis());
+    lastReportNanos = loop.nanoTime();
+    pollNodes();
+  }
+
+  public void onReports(int nodeId, MirrorMessage.Reports message) {
+    if (message.serving()) {
+      idleNodeIds.remove(nodeId);
+    } else {
+      idleNodeIds.add(nodeId);
+    }
+    for (MirrorReport report : message.reports()) {
+      lastReportNanos = loop.nanoTime();
+      entriesByClient.put(report.statistics().clientId(), new Entry(report, lastReportNanos));
+    }
+  }
+
+  @Override
+  public @Nullable List<MirrorReport> listReports() {
+    boolean awaitingReport =
+        entriesByClient.isEmpty()
+            && loop.nanoTime() - lastReportNanos < FIRST_REPORT_TIMEOUT.toNanos()
+            && !idleNodeIds.containsAll(listSourceNodeIds());
+    return awaitingReport ? null : entriesByClient.values().stream().map(Entry::report).toList();
+  }
+
+  @Override
+  public void stop() {
+    timer.cancel();
+    // Queued, so that the seal that ends the mirroring is sent first.
+    List<Integer> nodeIds = listSourceNodeIds();
+    loop.execute(() -> nodeIds.forEach(nodeId -> sendPoll(nodeId, 0)));
+  }
+
+  private List<Integer> listSourceNodeIds() {
+    return liveNodes.get().stream().filter(node -> node.site() == source).map(NodeInfo::id).toList();
+  }
+
+  private void pollNodes() {
+    entriesByClient.values().removeIf(entry -> loop.nanoTime() - entry.arrivalNanos >= REPORT_AGE_MAX.toNanos());
+    // A client reports to a node of the target if that is its relay.
+    liveNodes.get().forEach(node -> sendPoll(node.id(), node.site() == source ? latencyMaxMillis : 0));
+    timer = loop.schedule(POLL_INTERVAL, this::pollNodes);
+  }
+
+  private void sendPoll(int nodeId, int limitMillis) {
+    network.send(nodeId, MirrorMessage.PROTOCOL, new MirrorMessage.Poll(limitMillis));
+  }
+}

@@ -1,0 +1,71 @@
+package io.twoshape.store.serving;
+
+import io.twoshape.core.row.ErrorCode;
+import io.twoshape.rpc.message.Operation;
+import io.twoshape.rpc.message.Result;
+import io.twoshape.store.shard.LeaderLog;
+import io.twoshape.store.shard.ShardContext;
+
+/**
+ * Answers a replica's mirrored requests, and changes no state in any epoch. It runs the handlers of
+ * real requests, so that they are compiled and their rows are in memory when the replica serves.
+ */
+public final class MirrorHandler {
+  private static final long UNCONFIRMED_BYTES_MAX = 4 << 20;
+
+ private final ShardContext shard;
+  private final LeaderLog log;
+  private final WriteHandler writes;
+  private final ReadHandler reads; private long unconfirmedBytes;
+
+  public MirrorHandler(ShardContext shard) {
+    this.shard = shard;
+    log = new LeaderLog(shard);
+    // A closed log proposes nothing.
+    log.close();
+    writes = new WriteHandler(shard, log, () -> {});
+    reads = new ReadHandler(shard);
+  }
+
+  public void handleCall(Call call) {
+    long epoch = shard.state().getEpoch().number();
+    if (call.request().epoch() != epoch) {
+      refuseCall(call, call.request().epoch() < epoch ? ErrorCode.STALE_EPOCH : ErrorCode.EPOCH_AHEAD);
+      return;
+    }
+    switch (call.request().operation()) {
+      case Operation.Get _ -> reads.execute(call);
+      case Operation.Write write -> evaluateWrite(call, write);
+      case Operation.Scan _ -> call.reply(new Result.Refused(ErrorCode.BAD_REQUEST, "a scan cannot be mirrored", 0));
+    }
+  }
+
+  /** As {@link #handleCall}, after the round trip to a quorum that a real request would wait for. */
+  public void handleCallAsLeader(Call call) {
+ if (unconfirmedBytes >= UNCONFIRMED_BYTES_MAX || log.isOverloaded()) { refuseCall(call, ErrorCode.OVERLOADED); return; }
+ int bytes = call.estimateHeapBytes(); unconfirmedBytes += bytes;
+    shard
+        .group()
+        .confirmRead(
+            confirmed -> {
+              unconfirmedBytes -= bytes; if (confirmed) {
+                handleCall(call);
+              } else {
+                refuseCall(call, ErrorCode.NOT_LEADER);
+              }
+            });
+  }
+
+  private void evaluateWrite(Call call, Operation.Write write) {
+    if (!writes.answerDuplicate(call, write)) {
+      writes.execute(call, write);
+    }
+    while (log.getPosition() > shard.state().getPosition()) {
+      log.removeCommitted().onCommit().run();
+    }
+  }
+
+  private void refuseCall(Call call, ErrorCode code) {
+    call.replyRetry(code, shard.group().getLeaderId());
+  }
+}
