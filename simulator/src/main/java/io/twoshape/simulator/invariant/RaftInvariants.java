@@ -1,5 +1,6 @@
 package io.twoshape.simulator.invariant;
 
+import io.twoshape.store.shard.ShardContext;
 import io.twoshape.raft.Incarnations;
 import io.twoshape.simulator.cluster.Coverage;
 import io.twoshape.simulator.cluster.Group;
@@ -57,6 +58,11 @@ public final class RaftInvariants implements ReplicaObserver {
 
   @Override
   public void onApplied(SimNode node, Group group, long index, byte[] command) {
+    ShardContext replica = node.findReplica(group.id());
+    if (replica != null && replica.group().isObsolete()) {
+      // Its term belongs to the next incarnation, and its log, which awaits deletion, does not.
+      return;
+    }
     GroupHistory history = getHistory(group, Objects.requireNonNull(node.findStatus(group)).term());
     byte[] expected = history.commands.putIfAbsent(index, command);
     Invariant.IDENTICAL_LOGS.require(
