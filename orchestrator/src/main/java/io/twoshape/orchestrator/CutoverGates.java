@@ -21,14 +21,17 @@ final class CutoverGates {
     @Nullable String findProblem(ShardStatus source, ShardStatus target);
   }
 
-  private final LeaderContext context; private final MirrorGate mirrorGate;
+  private final LeaderContext context;
+  private final MirrorGate mirrorGate;
   private int blockingShard = NO_SHARD;
 
   // A new leader cannot know when the previous pause ended.
   private boolean writesPaused = true;
   private long openedNanos;
 
-  CutoverGates(LeaderContext context, MirrorGate mirrorGate) { this.context = context; this.mirrorGate = mirrorGate;
+  CutoverGates(LeaderContext context, MirrorGate mirrorGate) {
+    this.context = context;
+    this.mirrorGate = mirrorGate;
   }
 
   /** A pause lasts from a seal until the next epoch is active. */
@@ -47,7 +50,9 @@ final class CutoverGates {
     // load, and the drain timeout bounds an attempt that fails.
     boolean leavesOverload =
         rollback
-            && (mirrorGate.isSourceOverloaded() || context.listStatuses(context.getEpoch().primarySite()).stream().anyMatch(status -> findSaturation(List.of(status)) != null));
+            && (mirrorGate.isSourceOverloaded()
+                || context.listStatuses(context.getEpoch().primarySite()).stream()
+                    .anyMatch(status -> findSaturation(List.of(status)) != null));
     return List.of(
         checkShards(
             "quorum",
@@ -81,7 +86,8 @@ final class CutoverGates {
                     + " ms",
                 (source, target) ->
                     findSaturation(rollback ? List.of(target) : List.of(source, target))),
-        createIntervalGate(), mirrorGate.createGate(command, leavesOverload));
+        createIntervalGate(),
+        mirrorGate.createGate(command, leavesOverload));
   }
 
   /** Returns whether the gates can only open after a new status of {@code shard}. */

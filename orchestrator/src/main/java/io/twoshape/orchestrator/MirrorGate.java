@@ -26,7 +26,8 @@ final class MirrorGate {
   private static final String NAME = "mirror";
 
   /** Only time opens the last two, so mirroring runs meanwhile. */
-  private static final Set<String> CONCURRENT_GATE_NAMES = Set.of(NAME, "switch-interval", "retry-delay");
+  private static final Set<String> CONCURRENT_GATE_NAMES =
+      Set.of(NAME, "switch-interval", "retry-delay");
 
   /** Mirroring can itself close another gate briefly, and must then go on warming the target. */
   private static final Duration BLOCKED_TIMEOUT = Duration.ofSeconds(5);
@@ -50,17 +51,20 @@ final class MirrorGate {
     this.context = context;
   }
 
-  /** Starts, stops and judges the mirroring. It must precede each decision about {@code nextStep}. */
+  /**
+   * Starts, stops and judges the mirroring. It must precede each decision about {@code nextStep}.
+   */
   void updateMirroring(Supplier<@Nullable GatedStep> nextStep) {
     long nowNanos = context.loop().nanoTime();
     GatedStep step = needsProof() ? nextStep.get() : null;
     if (step == null || step.gates().stream().noneMatch(gate -> gate.name().equals(NAME))) {
       stopMirroring();
-    } else if (step.gates().stream().allMatch(gate -> gate.open() || CONCURRENT_GATE_NAMES.contains(gate.name()))
+    } else if (step.gates().stream()
+            .allMatch(gate -> gate.open() || CONCURRENT_GATE_NAMES.contains(gate.name()))
         || isRollingBack()) {
       lastDueNanos = nowNanos;
       if (mirroring == null) {
-        mirroring = context.shards().startMirroring(computeLatencyMax());
+        mirroring = context.shards().startMirroring(context.settings().cutoverLagMax());
       }
     } else if (nowNanos - lastDueNanos >= BLOCKED_TIMEOUT.toNanos()) {
       stopMirroring();
@@ -85,13 +89,17 @@ final class MirrorGate {
       return new Gate(NAME, true, "--allow-saturated skips this gate");
     }
     if (leavesOverload) {
-      return new Gate(NAME, true, "a rollback from a saturated site does not wait for mirrored requests");
+      return new Gate(
+          NAME, true, "a rollback from a saturated site does not wait for mirrored requests");
     }
     if (context.getDecisionSite() == DecisionSite.TARGET) {
       return new Gate(NAME, true, "it was open when the control voters began to move");
     }
     if (mirroring == null) {
-      return new Gate(NAME, true, "not measured yet; app servers start to mirror when the command's other gates are open");
+      return new Gate(
+          NAME,
+          true,
+          "not measured yet; app servers start to mirror when the command's other gates are open");
     }
     List<MirrorReport> reports = mirroring.listReports();
     if (reports == null) {
@@ -100,7 +108,8 @@ final class MirrorGate {
     if (reports.isEmpty()) {
       return new Gate(NAME, true, "no app server mirrors requests");
     }
-    List<MirrorReport> failing = reports.stream().filter(report -> isFailing(report.statistics())).toList();
+    List<MirrorReport> failing =
+        reports.stream().filter(report -> isFailing(report.statistics())).toList();
     long nowNanos = context.loop().nanoTime();
     boolean open =
         nowNanos - lastSlowerNanos >= PROOF_PERIOD.toNanos()
@@ -108,13 +117,15 @@ final class MirrorGate {
     return new Gate(
         NAME,
         open,
-        "%d of %d app servers have all their requests served at both sites within %d ms%s%s"
+        "%d of %d app servers have all their requests served at both sites with a delay under %d ms%s%s"
             .formatted(
                 reports.size() - failing.size(),
                 reports.size(),
-                computeLatencyMax().toMillis(),
+                context.settings().cutoverLagMax().toMillis(),
                 describeFailures(failing),
-                open ? "" : "; the target is warming up. If this lasts, reduce the load, or use --allow-saturated"));
+                open
+                    ? ""
+                    : "; the target is warming up. If this lasts, reduce the load, or use --allow-saturated"));
   }
 
   private boolean needsProof() {
@@ -126,7 +137,10 @@ final class MirrorGate {
         && context.getDecisionSite() == DecisionSite.SOURCE;
   }
 
-  /** A rollback mirrors at once, since the reports may show the overload that closes its other gates. */
+  /**
+   * A rollback mirrors at once, since the reports may show the overload that closes its other
+   * gates.
+   */
   private boolean isRollingBack() {
     return Objects.requireNonNull(context.state().getGoal()).command() instanceof Command.Rollback;
   }
@@ -138,25 +152,27 @@ final class MirrorGate {
     }
   }
 
-  private Duration computeLatencyMax() {
-    return context.settings().cutoverLagMax().plus(context.shards().getLinkRoundTrip());
-  }
-
   private List<MirrorReport> listReports() {
-    return mirroring == null ? List.of() : Objects.requireNonNullElse(mirroring.listReports(), List.of());
+    return mirroring == null
+        ? List.of()
+        : Objects.requireNonNullElse(mirroring.listReports(), List.of());
   }
 
-  private static boolean exceedsTolerance(List<MirrorReport> reports, Predicate<MirrorStatistics> problem) {
+  private static boolean exceedsTolerance(
+      List<MirrorReport> reports, Predicate<MirrorStatistics> problem) {
     return 100 * reports.stream().map(MirrorReport::statistics).filter(problem).count()
         > (long) FAILING_PERCENT_MAX * reports.size();
   }
 
   private static boolean isFailing(MirrorStatistics statistics) {
-    return !statistics.source().isWithinLimit() || !statistics.target().isWithinLimit() || !statistics.isFullyMirrored();
+    return !statistics.source().isWithinLimit()
+        || !statistics.target().isWithinLimit()
+        || !statistics.isFullyMirrored();
   }
 
   private static boolean isTargetSlower(MirrorStatistics statistics) {
-    return statistics.target().meanDelayMicros() > 2 * statistics.source().meanDelayMicros() + DELAY_TOLERANCE_MICROS;
+    return statistics.target().meanDelayMicros()
+        > 2 * statistics.source().meanDelayMicros() + DELAY_TOLERANCE_MICROS;
   }
 
   private static String describeFailures(List<MirrorReport> failing) {
@@ -174,6 +190,10 @@ final class MirrorGate {
     if (!statistics.target().isWithinLimit()) {
       return "times out at target node " + statistics.target().failedNodeId();
     }
-    return "mirrors " + statistics.target().requestCount() + " of " + statistics.source().requestCount() + " requests";
+    return "mirrors "
+        + statistics.target().requestCount()
+        + " of "
+        + statistics.source().requestCount()
+        + " requests";
   }
 }

@@ -45,7 +45,8 @@ final class Orchestrator {
   private final WorkScheduler work;
   private final ControlVoters voters;
   private final PlacementPlanner placement;
-  private final MirrorGate mirrorGate; private final CutoverGates cutoverGates;
+  private final MirrorGate mirrorGate;
+  private final CutoverGates cutoverGates;
   private final ControlQuorums quorums;
   private final CutoverTracer tracer;
   private final Gates gates;
@@ -72,7 +73,8 @@ final class Orchestrator {
             context.group(),
             context.loop(),
             context.settings().deadNodeTimeout());
-    mirrorGate = new MirrorGate(context); cutoverGates = new CutoverGates(context, mirrorGate);
+    mirrorGate = new MirrorGate(context);
+    cutoverGates = new CutoverGates(context, mirrorGate);
     quorums = new ControlQuorums(context);
     tracer = new CutoverTracer(context);
     VoterMovePlanner voterMoves = new VoterMovePlanner(context, voters, quorums);
@@ -169,7 +171,8 @@ final class Orchestrator {
   }
 
   private void makeProgress() {
-    cutoverGates.observeEpoch(epochs.isActive()); mirrorGate.updateMirroring(goals::evaluateNextStep);
+    cutoverGates.observeEpoch(epochs.isActive());
+    mirrorGate.updateMirroring(goals::evaluateNextStep);
     if (context.getEpoch().sealed()) {
       // Commands wait for the decision, so nothing can delay or reinterpret it.
       seals.handOverIfDrained();

@@ -1,9 +1,9 @@
 package io.twoshape.orchestrator;
 
-import io.twoshape.core.driver.MirrorReport;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.MirrorReport;
 import io.twoshape.core.driver.NodeDriver;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.driver.ShardDriver;

@@ -1,12 +1,11 @@
 package io.twoshape.orchestrator;
 
-import org.jspecify.annotations.Nullable;
-import io.twoshape.core.driver.MirrorReport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.FailedRows;
+import io.twoshape.core.driver.MirrorReport;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.driver.ShardStatus.Replication;
@@ -24,6 +23,7 @@ import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A model of both sites that follows orders, and whose faults a test sets directly. */
 final class ScriptedStore {

@@ -57,8 +57,12 @@ class GuardRemovalTest {
         "writes.answerDuplicate(call, write)",
         "false",
         "APPLIED_ONCE.*"),
-    MIRRORED_WRITE("store.serving.MirrorHandler", "log.close();", "", "(FENCED_CHANGE|IDENTICAL_STREAMS|APPLIED_ONCE).*"),
- BOOTSTRAP_PERMIT(
+    MIRRORED_WRITE(
+        "store.serving.MirrorHandler",
+        "log.close();",
+        "",
+        "(FENCED_CHANGE|IDENTICAL_STREAMS|APPLIED_ONCE).*"),
+    BOOTSTRAP_PERMIT(
         "raft.MultiRaft",
         "guard::runWhenPermitted",
         "Runnable::run",

@@ -1,10 +1,8 @@
 package io.twoshape.simulator;
 
-import io.twoshape.store.RelayMessage;
-import io.twoshape.core.cluster.NodeInfo;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.runtime.EventLoop;
@@ -15,11 +13,12 @@ import io.twoshape.rpc.message.Result;
 import io.twoshape.rpc.message.SessionId;
 import io.twoshape.simruntime.Envelope;
 import io.twoshape.simruntime.MessageFilter;
-import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.workload.AppClient;
 import io.twoshape.simulator.workload.Submission;
+import io.twoshape.store.RelayMessage;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -45,12 +44,27 @@ class MirrorScheduleTest extends ScriptedCluster {
     var write = new Operation.Write(session, 1, 1, List.of(createPut(KEY, "status", "mirrored")));
     MessageFilter replies = network.hold(matchType(ClientMessage.MirroredReply.class));
 
-    client.getProcess().getNetwork().send(leader.getId(), ClientMessage.PROTOCOL,
-        new ClientMessage.MirroredRequest(
-            new ClientMessage.Request(1, 0, getEpoch().number(), getEpoch().tables().getFirst().name(), "v1", 0, write, null, 0)));
+    client
+        .getProcess()
+        .getNetwork()
+        .send(
+            leader.getId(),
+            ClientMessage.PROTOCOL,
+            new ClientMessage.MirroredRequest(
+                new ClientMessage.Request(
+                    1,
+                    0,
+                    getEpoch().number(),
+                    getEpoch().tables().getFirst().name(),
+                    "v1",
+                    0,
+                    write,
+                    null,
+                    0)));
     runMillis(500);
 
-    assertThat(replies.getHeld()).singleElement()
+    assertThat(replies.getHeld())
+        .singleElement()
         .extracting(reply -> ((ClientMessage.MirroredReply) reply.decodeMessage()).result())
         .isInstanceOf(Result.Written.class);
     assertThat(leader.findReplica(0).state().getPosition()).isEqualTo(position);
@@ -66,9 +80,15 @@ class MirrorScheduleTest extends ScriptedCluster {
     submitAdvance(Phase.SITE_CUTOVER);
     runMillis(300);
     writeRow(createPut(KEY, "status", "old"));
-    MessageFilter requests = network.hold(matchType(ClientMessage.Request.class).and(matchSender(client)));
+    MessageFilter requests =
+        network.hold(matchType(ClientMessage.Request.class).and(matchSender(client)));
     List<Envelope> replies = new ArrayList<>();
-    network.observe(message -> { if (message.to() == client.getProcess().getId()) { replies.add(message); } });
+    network.observe(
+        message -> {
+          if (message.to() == client.getProcess().getId()) {
+            replies.add(message);
+          }
+        });
 
     CompletableFuture<Result> result = startWrite(client, createPut(KEY, "status", "new"));
     runMillis(100);
@@ -98,7 +118,10 @@ class MirrorScheduleTest extends ScriptedCluster {
     for (int index = 0; index < 12; index++) {
       load.addClient(harness.startClient(Site.A), Duration.ofMillis(50));
     }
-    MessageFilter firewall = network.drop(matchSender(load.getClients().getFirst()).and(matchType(ClientMessage.MirroredRequest.class)));
+    MessageFilter firewall =
+        network.drop(
+            matchSender(load.getClients().getFirst())
+                .and(matchType(ClientMessage.MirroredRequest.class)));
 
     Submission cutover = submitAdvance(Phase.SITE_CUTOVER);
     runMillis(600);
@@ -179,13 +202,24 @@ class MirrorScheduleTest extends ScriptedCluster {
     long epoch = getEpoch().number();
     runMillis(12_000);
     assertThat(getEpoch().number()).isEqualTo(epoch);
- assertThat(getStatus().blocker()).startsWith("mirror").contains(reason);
+    assertThat(getStatus().blocker()).startsWith("mirror");
+    pollUntil(() -> getStatus().blocker().contains(reason));
   }
 
   /** Delivers requests every 400 ms. No node can measure that delay. */
-  private MessageFilter delayRequestsTo(Site site) { runMillis(200);
-    MessageFilter backlog = network.hold(matchRecipients(site).and(message -> message.protocol().equals(ClientMessage.PROTOCOL) || message.protocol().equals(RelayMessage.PROTOCOL)));
-    client.getProcess().getLoop().scheduleRepeating(Duration.ofMillis(400), () -> backlog.releaseMatching(_ -> true));
+  private MessageFilter delayRequestsTo(Site site) {
+    runMillis(200);
+    MessageFilter backlog =
+        network.hold(
+            matchRecipients(site)
+                .and(
+                    message ->
+                        message.protocol().equals(ClientMessage.PROTOCOL)
+                            || message.protocol().equals(RelayMessage.PROTOCOL)));
+    client
+        .getProcess()
+        .getLoop()
+        .scheduleRepeating(Duration.ofMillis(400), () -> backlog.releaseMatching(_ -> true));
     return backlog;
   }
 
@@ -199,6 +233,8 @@ class MirrorScheduleTest extends ScriptedCluster {
   }
 
   private static Predicate<Envelope> matchType(Class<? extends ClientMessage> type) {
-    return message -> message.protocol().equals(ClientMessage.PROTOCOL) && type.isInstance(message.decodeMessage());
+    return message ->
+        message.protocol().equals(ClientMessage.PROTOCOL)
+            && type.isInstance(message.decodeMessage());
   }
 }

@@ -1,11 +1,8 @@
 package io.twoshape.store;
 
-import io.twoshape.core.driver.MirrorReport;
-import io.twoshape.store.mirror.MirrorLease;
-import io.twoshape.store.mirror.MirrorMessage;
-import java.util.Objects;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.driver.MirrorReport;
 import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
@@ -14,6 +11,8 @@ import io.twoshape.rpc.message.ClientMessage;
 import io.twoshape.rpc.message.ClientNames;
 import io.twoshape.rpc.message.Operation;
 import io.twoshape.rpc.message.Result;
+import io.twoshape.store.mirror.MirrorLease;
+import io.twoshape.store.mirror.MirrorMessage;
 import io.twoshape.store.serving.BatchPreparer;
 import io.twoshape.store.serving.Call;
 import io.twoshape.store.serving.RowPrefetcher;
@@ -34,18 +33,22 @@ final class ClientEndpoint {
 
   private final NodeContext node;
   private final LocalReplicas replicas;
-  private final TrafficMeter traffic; private final MirrorLease mirrorLease;
+  private final TrafficMeter traffic;
+  private final MirrorLease mirrorLease;
   private final BatchPreparer preparer = new BatchPreparer();
-  
+
   private final RowPrefetcher prefetcher = new RowPrefetcher();
   private final Consumer<Call> router = this::routeCall;
   private final Call.Origin clientOrigin = new Origin(router, this::sendReply);
- private final Call.Origin mirrorOrigin = new Origin(this::routeMirroredCall, this::sendMirroredReply);
+  private final Call.Origin mirrorOrigin =
+      new Origin(this::routeMirroredCall, this::sendMirroredReply);
 
   private final class Origin implements Call.Origin {
-    private final Consumer<Call> handler; private final BiConsumer<Call, Result> replier;
+    private final Consumer<Call> handler;
+    private final BiConsumer<Call, Result> replier;
 
- Origin(Consumer<Call> handler, BiConsumer<Call, Result> replier) { this.handler = handler;
+    Origin(Consumer<Call> handler, BiConsumer<Call, Result> replier) {
+      this.handler = handler;
       this.replier = replier;
     }
 
@@ -57,14 +60,19 @@ final class ClientEndpoint {
     @Override
     public void restartAfterPrefetch(Call call) {
       ShardReplica replica = replicas.find(call.request().shard());
-      if (replica == null) { handler.accept(call); } else { prefetcher.prefetchRows(replica.getContext(), call, handler); }
+      if (replica == null) {
+        handler.accept(call);
+      } else {
+        prefetcher.prefetchRows(replica.getContext(), call, handler);
+      }
     }
   }
 
   ClientEndpoint(NodeContext node, LocalReplicas replicas, TrafficMeter traffic) {
     this.node = node;
     this.replicas = replicas;
-    this.traffic = traffic; mirrorLease = new MirrorLease(node.loop(), node.network());
+    this.traffic = traffic;
+    mirrorLease = new MirrorLease(node.loop(), node.network());
   }
 
   void onMessage(Peer client, ClientMessage message) {
@@ -124,14 +132,19 @@ final class ClientEndpoint {
             new Peer(relayId, Peer.Role.APP, relayed.clientName()),
             relayed.request(),
             node.loop().nanoTime(),
-            new Origin(router, (call, result) -> node.network()
-                    .send(
-                        relayId,
-                        RelayMessage.PROTOCOL,
-                        new RelayMessage.Reply(relayed.clientId(), finishCall(call, result))))));
+            new Origin(
+                router,
+                (call, result) ->
+                    node.network()
+                        .send(
+                            relayId,
+                            RelayMessage.PROTOCOL,
+                            new RelayMessage.Reply(
+                                relayed.clientId(), finishCall(call, result))))));
   }
 
-  private void receiveCall(Call call) { mirrorLease.recordRequest(call.arrivalNanos());
+  private void receiveCall(Call call) {
+    mirrorLease.recordRequest(call.arrivalNanos());
     ShardContext shard = findLedShard(call);
     if (shard == null || !preparer.tryPrepare(shard, call, router)) {
       routeCall(call);
@@ -150,11 +163,14 @@ final class ClientEndpoint {
     if (leader == null) {
       redirectCall(call, replica);
     } else if (callerName != null && !ClientNames.isValid(callerName)) {
-      call.reply(new Result.Refused(ErrorCode.BAD_REQUEST, "callerName is not a valid client name", 0));
+      call.reply(
+          new Result.Refused(ErrorCode.BAD_REQUEST, "callerName is not a valid client name", 0));
     } else if (hasOnlyKeysOfShard(call.request())) {
       leader.handleCall(call);
     } else {
-      call.reply(new Result.Refused(ErrorCode.BAD_REQUEST,
+      call.reply(
+          new Result.Refused(
+              ErrorCode.BAD_REQUEST,
               "a key does not belong to shard " + call.request().shard(),
               0));
     }
@@ -170,11 +186,17 @@ final class ClientEndpoint {
   }
 
   private static void redirectCall(Call call, @Nullable ShardReplica replica) {
-    call.replyRetry(ErrorCode.NOT_LEADER, replica == null ? NodeInfo.NO_NODE : replica.getContext().group().getLeaderId());
+    call.replyRetry(
+        ErrorCode.NOT_LEADER,
+        replica == null ? NodeInfo.NO_NODE : replica.getContext().group().getLeaderId());
   }
 
   private void sendMirroredReply(Call call, Result result) {
-    node.network().send(call.client().id(), ClientMessage.PROTOCOL, new ClientMessage.MirroredReply(call.request().callId(), result));
+    node.network()
+        .send(
+            call.client().id(),
+            ClientMessage.PROTOCOL,
+            new ClientMessage.MirroredReply(call.request().callId(), result));
   }
 
   private boolean hasOnlyKeysOfShard(ClientMessage.Request request) {
@@ -207,6 +229,8 @@ final class ClientEndpoint {
         call.request().callId(),
         epoch,
         leader == null ? NodeInfo.NO_NODE : leader.getOtherSiteLeaderId(),
-        node.control().getClusterMap().version(), mirrorLease.getLatencyMaxMillis(), result);
+        node.control().getClusterMap().version(),
+        mirrorLease.getLatencyMaxMillis(),
+        result);
   }
 }

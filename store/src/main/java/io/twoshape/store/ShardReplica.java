@@ -1,6 +1,5 @@
 package io.twoshape.store;
 
-import io.twoshape.store.serving.MirrorHandler;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.codec.Codec;
@@ -17,6 +16,7 @@ import io.twoshape.store.replication.ReceivedCopy;
 import io.twoshape.store.replication.ReplicationServices;
 import io.twoshape.store.replication.RetainedChanges;
 import io.twoshape.store.serving.HeldRequests;
+import io.twoshape.store.serving.MirrorHandler;
 import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.NodeContext;
 import io.twoshape.store.shard.ShardContext;
@@ -45,7 +45,8 @@ public final class ShardReplica implements StateMachine {
   private final ReplicationServices replication;
   private final HeldRequests heldRequests;
   private final RetainedChanges retained;
-  private final ReplicaWorker worker; private final MirrorHandler mirrorHandler;
+  private final ReplicaWorker worker;
+  private final MirrorHandler mirrorHandler;
   private final ReceivedCopy receivedCopy;
   private @Nullable ShardLeader leader;
   private boolean rebalanceDeferred;
@@ -71,7 +72,8 @@ public final class ShardReplica implements StateMachine {
         checkpoint == null ? RetainedChanges.Image.EMPTY : checkpoint.retained,
         state.getPosition());
     this.receivedCopy = new ReceivedCopy(shard);
-    this.worker = new ReplicaWorker(shard); this.mirrorHandler = new MirrorHandler(shard);
+    this.worker = new ReplicaWorker(shard);
+    this.mirrorHandler = new MirrorHandler(shard);
   }
 
   public ShardContext getContext() {
@@ -183,9 +185,11 @@ public final class ShardReplica implements StateMachine {
     return leader;
   }
 
-  MirrorHandler getMirrorHandler() { return mirrorHandler; }
+  MirrorHandler getMirrorHandler() {
+    return mirrorHandler;
+  }
 
- ReplicaWorker getWorker() {
+  ReplicaWorker getWorker() {
     return worker;
   }
 

@@ -1,6 +1,5 @@
 package io.twoshape.store;
 
-import io.twoshape.store.mirror.MirrorMessage;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.driver.ShapeUsage;
@@ -16,6 +15,7 @@ import io.twoshape.raft.RaftHost;
 import io.twoshape.rpc.message.ClientMessage;
 import io.twoshape.store.control.ControlLink;
 import io.twoshape.store.maintenance.StepScheduler;
+import io.twoshape.store.mirror.MirrorMessage;
 import io.twoshape.store.pacing.LatencyGovernor;
 import io.twoshape.store.serving.TrafficMeter;
 import io.twoshape.store.shard.MedianClock;
@@ -100,7 +100,8 @@ public final class StoreNode implements ControlLink.Node, NodeContext.Control {
         .scheduleTick();
     ClientEndpoint clients = new ClientEndpoint(node, replicas, traffic);
     network.register(ClientMessage.PROTOCOL, clients::onMessage);
-    network.register(RelayMessage.PROTOCOL, clients::onRelayMessage); network.register(MirrorMessage.PROTOCOL, clients::onMirrorMessage);
+    network.register(RelayMessage.PROTOCOL, clients::onRelayMessage);
+    network.register(MirrorMessage.PROTOCOL, clients::onMirrorMessage);
     if (mapFile.getMap().version() > 0) {
       openReplicas(config.bootstrap);
     }

@@ -6,6 +6,7 @@ import io.twoshape.core.row.ErrorCode;
 import io.twoshape.rpc.message.ClientMessage;
 import io.twoshape.rpc.message.Operation;
 import io.twoshape.rpc.message.Result;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -36,6 +37,7 @@ final class Call extends IntrusiveList.Element<Call> implements CallHandle {
   final @Nullable String shape;
   final Payload payload;
   final CallOptions options;
+  final long startNanos;
   RetryState retryState = RetryState.NEVER_DEFERRED;
 
   /** Set when the call starts. */
@@ -44,7 +46,7 @@ final class Call extends IntrusiveList.Element<Call> implements CallHandle {
   /** The abandoned writes that {@link WriteFence} must abort before this call is sent. */
   int blockingWriteCount;
 
- RequestMirror.@Nullable Sample mirrorSample;
+  RequestMirror.@Nullable Sample mirrorSample;
 
   private final BiConsumer<Call, Outcome> onOutcome;
   private long deadlineNanos;
@@ -63,13 +65,15 @@ final class Call extends IntrusiveList.Element<Call> implements CallHandle {
       @Nullable String shape,
       Payload payload,
       CallOptions options,
-      long deadlineNanos,
+      long startNanos,
+      Duration timeout,
       BiConsumer<Call, Outcome> onOutcome) {
     this.table = table;
     this.shape = shape;
     this.payload = payload;
     this.options = options;
-    this.deadlineNanos = deadlineNanos;
+    this.startNanos = startNanos;
+    deadlineNanos = startNanos + timeout.toNanos();
     this.onOutcome = onOutcome;
   }
 

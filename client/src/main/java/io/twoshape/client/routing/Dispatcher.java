@@ -26,7 +26,8 @@ final class Dispatcher {
   private final EventLoop loop;
   private final ClusterView cluster;
   private final Messenger messenger;
-  private final FailureDetector detector; private final RequestMirror mirror;
+  private final FailureDetector detector;
+  private final RequestMirror mirror;
 
   /** The shards that have calls. */
   private final BitSet activeShards = new BitSet();
@@ -40,7 +41,8 @@ final class Dispatcher {
     this.loop = loop;
     this.cluster = cluster;
     this.messenger = messenger;
-    detector = new FailureDetector(cluster); mirror = new RequestMirror(loop, network);
+    detector = new FailureDetector(cluster);
+    mirror = new RequestMirror(loop, network);
     network.register(ClientMessage.PROTOCOL, this::onMessage);
     network.addDisconnectListener(this::onDisconnect);
   }
@@ -86,7 +88,10 @@ final class Dispatcher {
     } else if (message instanceof Reply reply) {
       onReply(sender, reply);
     } else if (message instanceof ClusterDescription description) {
-      cluster.onDescription(description); } else if (message instanceof ClientMessage.MirroredReply reply) { mirror.onReply(reply); }
+      cluster.onDescription(description);
+    } else if (message instanceof ClientMessage.MirroredReply reply) {
+      mirror.onReply(reply);
+    }
   }
 
   private void onReply(Peer sender, Reply reply) {

@@ -1,9 +1,5 @@
 package io.twoshape.client.routing;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
-import io.netty.util.collection.LongObjectHashMap;
-import io.netty.util.collection.LongObjectMap;
 import io.twoshape.core.driver.MirrorStatistics;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
@@ -11,6 +7,8 @@ import io.twoshape.rpc.message.ClientMessage;
 import io.twoshape.rpc.message.Result;
 import java.time.Duration;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -46,8 +44,8 @@ final class RequestMirror {
       latencyMaxNanos = TimeUnit.MILLISECONDS.toNanos(source.mirrorLatencyMaxMillis);
     }
 
-    void onCallEnded(long nowNanos) {
-      sourceNanos = nowNanos - sentNanos;
+    void onCallEnded(long latencyNanos) {
+      sourceNanos = latencyNanos;
     }
 
     private boolean hasEnded(long nowNanos) {
@@ -77,7 +75,10 @@ final class RequestMirror {
     MirrorStatistics.Latencies summarizeLatencies() {
       long meanDelayNanos = servedCount == 0 ? 0 : sumNanos / servedCount - minNanos;
       return new MirrorStatistics.Latencies(
-          servedCount + failedCount, failedCount, failedNodeId, TimeUnit.NANOSECONDS.toMicros(meanDelayNanos));
+          servedCount + failedCount,
+          failedCount,
+          failedNodeId,
+          TimeUnit.NANOSECONDS.toMicros(meanDelayNanos));
     }
   }
 
@@ -98,7 +99,10 @@ final class RequestMirror {
     refillNanos = loop.nanoTime() - IDLE_NANOS_MAX;
   }
 
-  /** Times the call of the first {@code attempt}, and copies it to {@code target} if the rate allows. */
+  /**
+   * Times the call of the first {@code attempt}, and copies it to {@code target} if the rate
+   * allows.
+   */
   Sample mirrorAttempt(Attempt attempt, @Nullable NodeState target) {
     if (samplesByCallId.isEmpty()) {
       loop.schedule(INTERVAL, this::endInterval);
@@ -107,7 +111,9 @@ final class RequestMirror {
     samplesByCallId.put(attempt.callId(), sample);
     if (sample.target != null) {
       network.send(
-          sample.target.id, ClientMessage.PROTOCOL, new ClientMessage.MirroredRequest(attempt.call.createRequest(attempt)));
+          sample.target.id,
+          ClientMessage.PROTOCOL,
+          new ClientMessage.MirroredRequest(attempt.call.createRequest(attempt)));
     }
     return sample;
   }
@@ -115,7 +121,8 @@ final class RequestMirror {
   void onReply(ClientMessage.MirroredReply reply) {
     Sample sample = samplesByCallId.get(reply.callId());
     if (sample != null && sample.targetNanos == UNANSWERED) {
-      sample.targetNanos = reply.result() instanceof Result.Retry ? REFUSED : loop.nanoTime() - sample.sentNanos;
+      sample.targetNanos =
+          reply.result() instanceof Result.Retry ? REFUSED : loop.nanoTime() - sample.sentNanos;
     }
   }
 
@@ -136,20 +143,26 @@ final class RequestMirror {
     LatencyAccumulator target = new LatencyAccumulator();
     NodeState recipient = null;
     long nowNanos = loop.nanoTime();
-    for (Iterator<Sample> samples = samplesByCallId.values().iterator(); samples.hasNext(); ) { Sample sample = samples.next();
+    for (Iterator<Sample> samples = samplesByCallId.values().iterator(); samples.hasNext(); ) {
+      Sample sample = samples.next();
       if (sample.hasEnded(nowNanos)) {
         samples.remove();
         source.addLatency(sample.source, sample.sourceNanos, sample.latencyMaxNanos);
         if (sample.target != null) {
           target.addLatency(sample.target, sample.targetNanos, sample.latencyMaxNanos);
         }
-        recipient = recipient == null || sample.sourceNanos != UNANSWERED ? sample.source : recipient;
+        recipient =
+            recipient == null || sample.sourceNanos != UNANSWERED ? sample.source : recipient;
       }
     }
     if (recipient != null) {
-      var statistics = new MirrorStatistics(clientId, source.summarizeLatencies(), target.summarizeLatencies());
+      var statistics =
+          new MirrorStatistics(clientId, source.summarizeLatencies(), target.summarizeLatencies());
       adjustRate(statistics);
-      network.send(recipient.getNextHop().id, ClientMessage.PROTOCOL, new ClientMessage.MirrorFeedback(statistics));
+      network.send(
+          recipient.getNextHop().id,
+          ClientMessage.PROTOCOL,
+          new ClientMessage.MirrorFeedback(statistics));
     }
     if (!samplesByCallId.isEmpty()) {
       loop.schedule(INTERVAL, this::endInterval);
@@ -161,7 +174,10 @@ final class RequestMirror {
       copiesPerInterval = Math.max(COPY_COUNT_MIN, copiesPerInterval / 2);
     } else if (!statistics.isFullyMirrored() && statistics.target().requestCount() > 0) {
       // Twice the request rate leaves room for bursts.
-      copiesPerInterval = Math.max(copiesPerInterval, 2 * Math.min(copiesPerInterval, statistics.source().requestCount()));
+      copiesPerInterval =
+          Math.max(
+              copiesPerInterval,
+              2 * Math.min(copiesPerInterval, statistics.source().requestCount()));
     }
   }
 }

@@ -207,8 +207,8 @@ public final class RequestRouter {
             shape,
             payload,
             options,
-            loop.nanoTime()
-                + Objects.requireNonNullElse(options.timeout(), settings.timeout()).toNanos(),
+            loop.nanoTime(),
+            Objects.requireNonNullElse(options.timeout(), settings.timeout()),
             (endedCall, outcome) -> {
               outstandingCallCount--;
               fence.onCallEnded(endedCall, outcome);

@@ -23,7 +23,8 @@ final class ShardRouter {
   private final EventLoop loop;
   private final ClusterView cluster;
   private final Messenger messenger;
-  private final FailureDetector detector; private final RequestMirror mirror;
+  private final FailureDetector detector;
+  private final RequestMirror mirror;
   private final int shard;
   private final BitSet activeShards;
 
@@ -44,12 +45,15 @@ final class ShardRouter {
       EventLoop loop,
       ClusterView cluster,
       Messenger messenger,
-      FailureDetector detector, RequestMirror mirror, int shard,
+      FailureDetector detector,
+      RequestMirror mirror,
+      int shard,
       BitSet activeShards) {
     this.loop = loop;
     this.cluster = cluster;
     this.messenger = messenger;
-    this.detector = detector; this.mirror = mirror;
+    this.detector = detector;
+    this.mirror = mirror;
     this.shard = shard;
     this.activeShards = activeShards;
     view = new ShardView(loop, cluster, messenger, shard, this::dispatchCalls);
@@ -165,13 +169,17 @@ final class ShardRouter {
       call.addAttempt(attempt);
       detector.monitorAttempt(attempt);
       messenger.sendAttempt(attempt, call.createRequest(attempt));
-      if (leader.mirrorLatencyMaxMillis > 0 && !awaitsDecision) { mirrorAttempt(attempt); }
- } }
+      if (leader.mirrorLatencyMaxMillis > 0 && !awaitsDecision) {
+        mirrorAttempt(attempt);
+      }
+    }
+  }
 
   /** A scan's latency depends on its page, so it says little about a site. */
   private void mirrorAttempt(Attempt attempt) {
     if (attempt.earlier == null && !(attempt.call.payload instanceof Payload.Scan)) {
-      attempt.call.mirrorSample = mirror.mirrorAttempt(attempt, view.getLocator(attempt.node.site.getOther()).getLeader());
+      attempt.call.mirrorSample =
+          mirror.mirrorAttempt(attempt, view.getLocator(attempt.node.site.getOther()).getLeader());
     }
   }
 
@@ -235,7 +243,10 @@ final class ShardRouter {
   }
 
   private void removeCall(Call call) {
-    calls.remove(call); if (call.mirrorSample != null) { call.mirrorSample.onCallEnded(loop.nanoTime()); }
+    calls.remove(call);
+    if (call.mirrorSample != null) {
+      call.mirrorSample.onCallEnded(loop.nanoTime() - call.startNanos);
+    }
     if (calls.isEmpty()) {
       activeShards.clear(shard);
       stalledEpoch = NOT_STALLED;

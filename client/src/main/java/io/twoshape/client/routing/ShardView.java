@@ -76,7 +76,8 @@ final class ShardView {
 
   /** Learns the epoch, the version of the cluster map and whether to mirror from a reply. */
   void observeVersions(NodeState sender, Reply reply) {
-    sender.mirrorLatencyMaxMillis = reply.mirrorLatencyMaxMillis(); cluster.observeEpoch(reply.epoch());
+    sender.mirrorLatencyMaxMillis = reply.mirrorLatencyMaxMillis();
+    cluster.observeEpoch(reply.epoch());
     cluster.observeMapVersion(sender.getNextHop().id, reply.mapVersion());
     if (fallbackEpoch != null && reply.epoch().number() > fallbackEpoch.number()) {
       fallbackEpoch = null;

@@ -4,6 +4,7 @@ import io.twoshape.core.row.Mutation;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.rpc.message.Result;
 import io.twoshape.rpc.message.SessionId;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -147,7 +148,8 @@ final class WriteFence {
             entry.abort.shape(),
             new Payload.ResumedWrite(entry.abort),
             new CallOptions(0, null, newestCall.options.callerName()),
-            newestCall.getDeadlineNanos(),
+            newestCall.startNanos,
+            Duration.ofNanos(newestCall.getDeadlineNanos() - newestCall.startNanos),
             (abort, outcome) -> onAbortEnded(entry, outcome)));
   }
 

@@ -15,7 +15,8 @@ public record MirrorStatistics(long clientId, Latencies source, Latencies target
    * @param failedNodeId the node of one of those
    * @param meanDelayMicros by how much the others' mean latency exceeds their lowest
    */
-  public record Latencies(int requestCount, int failedCount, int failedNodeId, long meanDelayMicros) {
+  public record Latencies(
+      int requestCount, int failedCount, int failedNodeId, long meanDelayMicros) {
     /** Returns whether the 99th percentile is within the limit. */
     public boolean isWithinLimit() {
       return failedCount <= requestCount / 100;

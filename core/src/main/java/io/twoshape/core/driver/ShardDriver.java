@@ -78,8 +78,11 @@ public interface ShardDriver {
    */
   void restoreShapeUsage(List<ShapeUsage> usages);
 
-  /** Has app servers mirror their requests, and count those slower than {@code latencyMax}. */
-  Mirroring startMirroring(Duration latencyMax);
+  /**
+   * Has app servers mirror their requests, and count those that take over {@code delayMax} more
+   * than the link's round trip.
+   */
+  Mirroring startMirroring(Duration delayMax);
 
   /** Returns the sum over all nodes. It drops when a node restarts. */
   TrafficTotals getTraffic();

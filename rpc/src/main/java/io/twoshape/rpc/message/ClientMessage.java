@@ -1,9 +1,9 @@
 package io.twoshape.rpc.message;
 
-import io.twoshape.core.driver.MirrorStatistics;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.codec.Tag;
+import io.twoshape.core.driver.MirrorStatistics;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.runtime.Peer;
@@ -50,8 +50,15 @@ public sealed interface ClientMessage {
    */
   @Tag(2)
   record Reply(
-      long callId, EpochSummary epoch, int otherSiteLeaderId, long mapVersion, int mirrorLatencyMaxMillis, Result result) implements ClientMessage {
-    public Reply(long callId, EpochSummary epoch, int otherSiteLeaderId, long mapVersion, Result result) {
+      long callId,
+      EpochSummary epoch,
+      int otherSiteLeaderId,
+      long mapVersion,
+      int mirrorLatencyMaxMillis,
+      Result result)
+      implements ClientMessage {
+    public Reply(
+        long callId, EpochSummary epoch, int otherSiteLeaderId, long mapVersion, Result result) {
       this(callId, epoch, otherSiteLeaderId, mapVersion, 0, result);
     }
   }

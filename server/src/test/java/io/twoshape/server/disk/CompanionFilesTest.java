@@ -1,19 +1,18 @@
 package io.twoshape.server.disk;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-import io.twoshape.server.Posix;
-import org.jspecify.annotations.Nullable;
-import io.twoshape.store.storage.NotCachedException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.plan.record.RecordSplitter;
 import io.twoshape.plan.record.RecordSplitter.Role;
 import io.twoshape.rpc.loop.NettyEventLoop;
+import io.twoshape.server.Posix;
 import io.twoshape.store.lsm.LsmSettings;
 import io.twoshape.store.lsm.LsmStores;
+import io.twoshape.store.storage.NotCachedException;
 import io.twoshape.store.storage.SortedStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
@@ -106,8 +106,14 @@ final class CompanionFilesTest {
     writeRun(KEY_COUNT, MAIN_PART);
     assertThat(store.get(key)).isEqualTo(MAIN_PART);
     assertThat(store.getCached(key, false)).isEqualTo(MAIN_PART);
-    String newestRun = new FileDisk(directory).listFiles().stream().filter(name -> name.matches("store\\.\\d\\.run")).toList().getLast();
- assumeTrue(Posix.evictFromPageCache(directory.resolve(newestRun)), "the file system is in memory");
+    String newestRun =
+        new FileDisk(directory)
+            .listFiles().stream()
+                .filter(name -> name.matches("store\\.\\d\\.run"))
+                .toList()
+                .getLast();
+    assumeTrue(
+        Posix.evictFromPageCache(directory.resolve(newestRun)), "the file system is in memory");
 
     assertThatThrownBy(() -> store.getCached(key, false)).isInstanceOf(NotCachedException.class);
 
@@ -141,7 +147,9 @@ final class CompanionFilesTest {
 
   private void assertValues(byte[]... allowedValues) {
     for (int index = 0; index < KEY_COUNT; index++) {
-      assertThat(readValue(formatKey(index))).isIn(Arrays.asList(allowedValues)); } }
+      assertThat(readValue(formatKey(index))).isIn(Arrays.asList(allowedValues));
+    }
+  }
 
   /** Reads as the event loop does, through the mapping if possible. */
   private byte @Nullable [] readValue(byte[] key) {

@@ -1,11 +1,11 @@
 package io.twoshape.simulator.invariant;
 
-import io.twoshape.store.shard.ShardContext;
 import io.twoshape.raft.Incarnations;
 import io.twoshape.simulator.cluster.Coverage;
 import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.ReplicaObserver;
 import io.twoshape.simulator.cluster.SimNode;
+import io.twoshape.store.shard.ShardContext;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;

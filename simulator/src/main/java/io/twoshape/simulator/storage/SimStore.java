@@ -1,9 +1,9 @@
 package io.twoshape.simulator.storage;
 
-import io.twoshape.store.storage.NotCachedException;
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.row.Bytes;
 import io.twoshape.plan.record.RecordSplitter;
+import io.twoshape.store.storage.NotCachedException;
 import io.twoshape.store.storage.SortedStore;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;

@@ -162,8 +162,11 @@ public final class MigrationOperator {
       return new Command.Rollback(
           Draws.pickOne(random, PHASES.subList(0, PHASES.indexOf(epoch.phase()))), true);
     }
-    return new Command.Advance(null, true, drawAllowSaturated(), false); }
+    return new Command.Advance(null, true, drawAllowSaturated(), false);
+  }
 
   /** Most faults close the mirror gate, and cutovers must also overlap them. */
-  private boolean drawAllowSaturated() { return random.nextInt(3) > 0; }
+  private boolean drawAllowSaturated() {
+    return random.nextInt(3) > 0;
+  }
 }

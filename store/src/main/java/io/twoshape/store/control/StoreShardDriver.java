@@ -1,7 +1,5 @@
 package io.twoshape.store.control;
 
-import io.twoshape.store.mirror.MirrorPoller;
-import io.twoshape.store.mirror.MirrorMessage;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
@@ -21,6 +19,8 @@ import io.twoshape.store.control.ControlMessage.Fetch;
 import io.twoshape.store.control.ControlMessage.Heartbeat;
 import io.twoshape.store.control.ControlMessage.Report;
 import io.twoshape.store.control.ControlMessage.ShardReport;
+import io.twoshape.store.mirror.MirrorMessage;
+import io.twoshape.store.mirror.MirrorPoller;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -48,7 +48,7 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
     this.loop = loop;
     this.network = network;
     network.register(ControlMessage.PROTOCOL, this::onMessage);
- network.register(MirrorMessage.PROTOCOL, this::onMirrorMessage);
+    network.register(MirrorMessage.PROTOCOL, this::onMirrorMessage);
   }
 
   @Override
@@ -64,7 +64,11 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
   }
 
   @Override
-  public void endTerm() { if (mirroring != null) { mirroring.stop(); mirroring = null; }
+  public void endTerm() {
+    if (mirroring != null) {
+      mirroring.stop();
+      mirroring = null;
+    }
     getTerm().orders().close();
     term = null;
     preparation = null;
@@ -177,7 +181,13 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
 
   @Override
   public Mirroring startMirroring(Duration latencyMax) {
-    mirroring = new MirrorPoller(loop, network, () -> storeNodes.stream().filter(node -> !getReports().isOverdue(node.id())).toList(), epoch.primarySite(), latencyMax);
+    mirroring =
+        new MirrorPoller(
+            loop,
+            network,
+            () -> storeNodes.stream().filter(node -> !getReports().isOverdue(node.id())).toList(),
+            epoch.primarySite(),
+            latencyMax);
     return mirroring;
   }
 

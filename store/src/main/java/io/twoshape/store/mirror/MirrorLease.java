@@ -14,9 +14,9 @@ import java.util.Map;
  */
 public final class MirrorLease {
   private static final Duration DURATION = Duration.ofSeconds(1);
-  
-/** Longer than a stall of overloaded clients, which must not look like an idle cluster. */
-private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Longer than a stall of overloaded clients, which must not look like an idle cluster. */
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(2);
 
   private static final int REPORT_COUNT_MAX = 4096;
 
@@ -56,7 +56,10 @@ private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(2);
     expiry = loop.schedule(DURATION, this::expireLease);
     boolean serving = loop.nanoTime() - lastRequestNanos < IDLE_TIMEOUT.toNanos();
     network.send(
-        senderId, MirrorMessage.PROTOCOL, new MirrorMessage.Reports(serving, List.copyOf(reportsByClient.values())));
+        senderId,
+        MirrorMessage.PROTOCOL,
+        new MirrorMessage.Reports(
+            poll.sentNanos(), serving, List.copyOf(reportsByClient.values())));
     reportsByClient.clear();
   }
 

@@ -10,7 +10,11 @@ import java.util.List;
 /** The messages about mirroring between nodes. */
 public sealed interface MirrorMessage {
   Protocol<MirrorMessage> PROTOCOL =
-      new Protocol<>(13, Codecs.derive(MirrorMessage.class), Peer.Role.NODE, Protocol.TrafficClass.INTERACTIVE);
+      new Protocol<>(
+          13,
+          Codecs.derive(MirrorMessage.class),
+          Peer.Role.NODE,
+          Protocol.TrafficClass.INTERACTIVE);
 
   /**
    * Asks a store node for its clients' reports.
@@ -18,7 +22,7 @@ public sealed interface MirrorMessage {
    * @param latencyMaxMillis unless it is 0, the node asks its clients to mirror for another second
    */
   @Tag(1)
-  record Poll(int latencyMaxMillis) implements MirrorMessage {}
+  record Poll(long sentNanos, int latencyMaxMillis) implements MirrorMessage {}
 
   /**
    * Answers {@link Poll} with the reports since the previous one.
@@ -26,5 +30,6 @@ public sealed interface MirrorMessage {
    * @param serving whether the node has recently had a client's request
    */
   @Tag(2)
-  record Reports(boolean serving, List<MirrorReport> reports) implements MirrorMessage {}
+  record Reports(long pollSentNanos, boolean serving, List<MirrorReport> reports)
+      implements MirrorMessage {}
 }

@@ -7,13 +7,14 @@ import io.twoshape.core.driver.ShardDriver;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Renews every store node's {@link MirrorLease} from the control leader, and keeps the reports. */
@@ -32,24 +33,30 @@ public final class MirrorPoller implements ShardDriver.Mirroring {
   private final Network network;
   private final Supplier<List<NodeInfo>> liveNodes;
   private final Site source;
-  private final int latencyMaxMillis;
+  private final Duration delayMax;
+  private final Map<Integer, Long> roundTripNanosByNode = new HashMap<>();
   private final Map<Long, Entry> entriesByClient = new LinkedHashMap<>();
   private final Set<Integer> idleNodeIds = new HashSet<>();
   private EventLoop.Timer timer = () -> {};
   private long lastReportNanos;
 
   public MirrorPoller(
-      EventLoop loop, Network network, Supplier<List<NodeInfo>> liveNodes, Site source, Duration latencyMax) {
+      EventLoop loop,
+      Network network,
+      Supplier<List<NodeInfo>> liveNodes,
+      Site source,
+      Duration delayMax) {
     this.loop = loop;
     this.network = network;
     this.liveNodes = liveNodes;
     this.source = source;
-    latencyMaxMillis = Math.toIntExact(latencyMax.toMillis());
+    this.delayMax = delayMax;
     lastReportNanos = loop.nanoTime();
     pollNodes();
   }
 
   public void onReports(int nodeId, MirrorMessage.Reports message) {
+    roundTripNanosByNode.merge(nodeId, loop.nanoTime() - message.pollSentNanos(), Math::min);
     if (message.serving()) {
       idleNodeIds.remove(nodeId);
     } else {
@@ -79,17 +86,39 @@ public final class MirrorPoller implements ShardDriver.Mirroring {
   }
 
   private List<Integer> listSourceNodeIds() {
-    return liveNodes.get().stream().filter(node -> node.site() == source).map(NodeInfo::id).toList();
+    return liveNodes.get().stream()
+        .filter(node -> node.site() == source)
+        .map(NodeInfo::id)
+        .toList();
   }
 
   private void pollNodes() {
-    entriesByClient.values().removeIf(entry -> loop.nanoTime() - entry.arrivalNanos >= REPORT_AGE_MAX.toNanos());
+    entriesByClient
+        .values()
+        .removeIf(entry -> loop.nanoTime() - entry.arrivalNanos >= REPORT_AGE_MAX.toNanos());
+    int latencyMaxMillis =
+        (int)
+            delayMax
+                .plusNanos(Math.max(findRoundTripNanos(Site.A), findRoundTripNanos(Site.B)))
+                .toMillis();
     // A client reports to a node of the target if that is its relay.
-    liveNodes.get().forEach(node -> sendPoll(node.id(), node.site() == source ? latencyMaxMillis : 0));
+    liveNodes
+        .get()
+        .forEach(node -> sendPoll(node.id(), node.site() == source ? latencyMaxMillis : 0));
     timer = loop.schedule(POLL_INTERVAL, this::pollNodes);
   }
 
+  /** Returns the shortest round trip to {@code site}, or 0 before the first. */
+  private long findRoundTripNanos(Site site) {
+    return liveNodes.get().stream()
+        .filter(node -> node.site() == site)
+        .flatMap(node -> Stream.ofNullable(roundTripNanosByNode.get(node.id())))
+        .min(Long::compare)
+        .orElse(0L);
+  }
+
   private void sendPoll(int nodeId, int limitMillis) {
-    network.send(nodeId, MirrorMessage.PROTOCOL, new MirrorMessage.Poll(limitMillis));
+    network.send(
+        nodeId, MirrorMessage.PROTOCOL, new MirrorMessage.Poll(loop.nanoTime(), limitMillis));
   }
 }

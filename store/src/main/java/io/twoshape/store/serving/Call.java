@@ -7,7 +7,6 @@ import io.twoshape.rpc.message.ClientMessage;
 import io.twoshape.rpc.message.Operation;
 import io.twoshape.rpc.message.Result;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +19,9 @@ public record Call(
     Peer client,
     ClientMessage.Request request,
     long arrivalNanos,
-    Origin origin, PreparedPuts preparedPuts, boolean prefetched) {
+    Origin origin,
+    PreparedPuts preparedPuts,
+    boolean prefetched) {
   /** Where a call entered the node. */
   public interface Origin {
     void sendReply(Call call, Result result);
@@ -32,15 +33,13 @@ public record Call(
   /** The objects of a decoded request, or of one mutation, without their text and column bytes. */
   private static final int OVERHEAD_BYTES = 300;
 
-  public Call(
-      Peer client,
-      ClientMessage.Request request,
-      long arrivalNanos,
-      Origin origin) { this(client, request, arrivalNanos, origin, PreparedPuts.NONE, false);
+  public Call(Peer client, ClientMessage.Request request, long arrivalNanos, Origin origin) {
+    this(client, request, arrivalNanos, origin, PreparedPuts.NONE, false);
   }
 
   Call withPreparedPuts(PreparedPuts puts) {
-    return new Call(client, request, arrivalNanos, origin, puts, prefetched); }
+    return new Call(client, request, arrivalNanos, origin, puts, prefetched);
+  }
 
   Call markPrefetched() {
     return new Call(client, request, arrivalNanos, origin, preparedPuts, true);
@@ -50,7 +49,8 @@ public record Call(
     origin.restartAfterPrefetch(this);
   }
 
-  public void reply(Result result) { origin.sendReply(this, result);
+  public void reply(Result result) {
+    origin.sendReply(this, result);
   }
 
   public void replyRetry(ErrorCode code, int leaderId) {

@@ -13,10 +13,11 @@ import io.twoshape.store.shard.ShardContext;
 public final class MirrorHandler {
   private static final long UNCONFIRMED_BYTES_MAX = 4 << 20;
 
- private final ShardContext shard;
+  private final ShardContext shard;
   private final LeaderLog log;
   private final WriteHandler writes;
-  private final ReadHandler reads; private long unconfirmedBytes;
+  private final ReadHandler reads;
+  private long unconfirmedBytes;
 
   public MirrorHandler(ShardContext shard) {
     this.shard = shard;
@@ -30,25 +31,34 @@ public final class MirrorHandler {
   public void handleCall(Call call) {
     long epoch = shard.state().getEpoch().number();
     if (call.request().epoch() != epoch) {
-      refuseCall(call, call.request().epoch() < epoch ? ErrorCode.STALE_EPOCH : ErrorCode.EPOCH_AHEAD);
+      refuseCall(
+          call, call.request().epoch() < epoch ? ErrorCode.STALE_EPOCH : ErrorCode.EPOCH_AHEAD);
       return;
     }
     switch (call.request().operation()) {
       case Operation.Get _ -> reads.execute(call);
       case Operation.Write write -> evaluateWrite(call, write);
-      case Operation.Scan _ -> call.reply(new Result.Refused(ErrorCode.BAD_REQUEST, "a scan cannot be mirrored", 0));
+      case Operation.Scan _ ->
+          call.reply(new Result.Refused(ErrorCode.BAD_REQUEST, "a scan cannot be mirrored", 0));
     }
   }
 
-  /** As {@link #handleCall}, after the round trip to a quorum that a real request would wait for. */
+  /**
+   * As {@link #handleCall}, after the round trip to a quorum that a real request would wait for.
+   */
   public void handleCallAsLeader(Call call) {
- if (unconfirmedBytes >= UNCONFIRMED_BYTES_MAX || log.isOverloaded()) { refuseCall(call, ErrorCode.OVERLOADED); return; }
- int bytes = call.estimateHeapBytes(); unconfirmedBytes += bytes;
+    if (unconfirmedBytes >= UNCONFIRMED_BYTES_MAX || log.isOverloaded()) {
+      refuseCall(call, ErrorCode.OVERLOADED);
+      return;
+    }
+    int bytes = call.estimateHeapBytes();
+    unconfirmedBytes += bytes;
     shard
         .group()
         .confirmRead(
             confirmed -> {
-              unconfirmedBytes -= bytes; if (confirmed) {
+              unconfirmedBytes -= bytes;
+              if (confirmed) {
                 handleCall(call);
               } else {
                 refuseCall(call, ErrorCode.NOT_LEADER);

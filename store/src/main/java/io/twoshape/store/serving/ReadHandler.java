@@ -1,12 +1,12 @@
 package io.twoshape.store.serving;
 
-import io.twoshape.store.storage.NotCachedException;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.rpc.message.Operation;
 import io.twoshape.rpc.message.Result;
 import io.twoshape.store.shard.ShardContext;
+import io.twoshape.store.storage.NotCachedException;
 import io.twoshape.store.storage.TableStorage;
 import io.twoshape.store.storage.TableView;
 
@@ -38,7 +38,10 @@ final class ReadHandler {
         case Operation.Write _ -> throw new IllegalArgumentException("call is a write");
       }
     } catch (RefusalException refusal) {
-      call.reply(Target.toResult(refusal)); } catch (NotCachedException _) { call.restartAfterPrefetch(); }
+      call.reply(Target.toResult(refusal));
+    } catch (NotCachedException _) {
+      call.restartAfterPrefetch();
+    }
   }
 
   private static Result readRow(Target target, TableStorage table, String key, boolean cachedOnly) {

@@ -1,12 +1,10 @@
 package io.twoshape.store.serving;
 
-import java.util.Objects;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.schema.Table;
 import io.twoshape.rpc.message.Operation;
 import io.twoshape.store.shard.ShardContext;
-import io.twoshape.store.storage.TableStorage;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -37,13 +35,17 @@ public final class RowPrefetcher {
     int bytes = call.estimateHeapBytes();
     pendingKeyCount += keys.size();
     pendingBytes += bytes;
-    shard.state().getStorage().getTable(table.id()).prefetchRows(
-        keys,
-        () -> {
-          pendingKeyCount -= keys.size();
-          pendingBytes -= bytes;
-          onLoaded.accept(call.markPrefetched());
-        });
+    shard
+        .state()
+        .getStorage()
+        .getTable(table.id())
+        .prefetchRows(
+            keys,
+            () -> {
+              pendingKeyCount -= keys.size();
+              pendingBytes -= bytes;
+              onLoaded.accept(call.markPrefetched());
+            });
   }
 
   private static List<String> listKeys(Operation operation) {

@@ -60,8 +60,7 @@ final class WriteEvaluator {
                 + Limits.BATCH_ROW_COUNT_MAX);
       }
       for (int index = 0; index < mutations.size(); index++) {
-        Result.Refused refusal =
-            applyMutation(target, call, index, mutations.get(index));
+        Result.Refused refusal = applyMutation(target, call, index, mutations.get(index));
         if (refusal != null) {
           return Evaluation.refuse(refusal);
         }
@@ -82,7 +81,10 @@ final class WriteEvaluator {
     String key = mutation.key();
     target.mapper().validateKey(key);
     Change.RowChange earlier = rows.get(key);
-    byte[] previous = earlier != null ? earlier.record() : log.getRecord(target.tableId(), key, !call.prefetched());
+    byte[] previous =
+        earlier != null
+            ? earlier.record()
+            : log.getRecord(target.tableId(), key, !call.prefetched());
     long previousVersion = previous == null ? Mutation.ABSENT : target.readVisibleVersion(previous);
     if (mutation.expectedVersion() != Mutation.ANY_VERSION
         && mutation.expectedVersion() != previousVersion) {

@@ -1,6 +1,5 @@
 package io.twoshape.store.serving;
 
-import io.twoshape.store.storage.NotCachedException;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.rpc.message.Operation;
@@ -10,6 +9,7 @@ import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
 import io.twoshape.store.state.Change;
 import io.twoshape.store.state.SessionTable;
+import io.twoshape.store.storage.NotCachedException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -85,7 +85,10 @@ final class WriteHandler {
     }
     WriteEvaluator.Evaluation evaluation;
     try {
-      evaluation = write.abort() ? ABORTED : new WriteEvaluator(log, shard.node().getSite()).evaluate(call, write.mutations());
+      evaluation =
+          write.abort()
+              ? ABORTED
+              : new WriteEvaluator(log, shard.node().getSite()).evaluate(call, write.mutations());
     } catch (NotCachedException _) {
       call.restartAfterPrefetch();
       return;

@@ -94,7 +94,9 @@ public final class LeaderLog {
   /** Returns the row's record after every appended change. */
   public byte @Nullable [] getRecord(int tableId, String key, boolean cachedOnly) {
     Change.RowChange pending = pendingRows.findRow(tableId, key);
-    return pending != null ? pending.record() : state.getStorage().getTable(tableId).get(key, cachedOnly);
+    return pending != null
+        ? pending.record()
+        : state.getStorage().getTable(tableId).get(key, cachedOnly);
   }
 
   public void append(Change change) {
@@ -194,6 +196,9 @@ public final class LeaderLog {
               encodeValue(
                   Command.CODEC,
                   new Command.Changes(
-                      getPosition() - unproposed.size() + 1, trimThrough, unproposed))); } unproposed.clear(); unproposedBytes = 0;
+                      getPosition() - unproposed.size() + 1, trimThrough, unproposed)));
+    }
+    unproposed.clear();
+    unproposedBytes = 0;
   }
 }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class TableStorage {
   private final GenerationRegistry registry;
   private final EventLoop loop;
-  
+
   private TableLayout layout;
   private List<RecordRewriter> rewriters;
   private @Nullable RewriteStep runningStep;
@@ -35,7 +35,7 @@ public final class TableStorage {
     this.layout = layout;
     this.registry = registry;
     this.loop = loop;
-    
+
     this.rewriters = layout.rewrites().stream().map(RecordRewriter::compile).toList();
     registry.retain(layout.listGenerations());
   }
@@ -54,7 +54,10 @@ public final class TableStorage {
    * As {@link #get}, but may leave out cells that {@code mapper} does not need to read {@code
    * shape}.
    */
-  public byte @Nullable [] getForRead(String key, RecordMapper mapper, String shape, boolean cachedOnly) { return findRecord(key, mapper.getTargetAttempt(shape), cachedOnly); }
+  public byte @Nullable [] getForRead(
+      String key, RecordMapper mapper, String shape, boolean cachedOnly) {
+    return findRecord(key, mapper.getTargetAttempt(shape), cachedOnly);
+  }
 
   /** Reads the rows on another thread, so that {@link #get} finds them in memory. */
   public void prefetchRows(List<String> keys, Runnable onLoaded) {

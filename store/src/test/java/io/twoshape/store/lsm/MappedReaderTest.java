@@ -1,9 +1,9 @@
 package io.twoshape.store.lsm;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.twoshape.store.storage.NotCachedException;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twoshape.store.storage.NotCachedException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -41,7 +41,8 @@ final class MappedReaderTest {
   @Test
   void extendedFileIsMappedAgain() {
     assertThat(readLastByteRepeatedly(first, 60)).isTrue();
-    assertThatThrownBy(() -> first.tryReadCached(99, new byte[1])).isInstanceOf(NotCachedException.class);
+    assertThatThrownBy(() -> first.tryReadCached(99, new byte[1]))
+        .isInstanceOf(NotCachedException.class);
 
     assertThat(readLastByteRepeatedly(first, 100)).isTrue();
   }
@@ -56,7 +57,7 @@ final class MappedReaderTest {
   /** Returns whether the mapping served the last read. */
   private static boolean readLastByteRepeatedly(MappedReader reader, int fileBytes) {
     reader.mapFile(fileBytes);
-IntStream.range(0, 300).forEach(_ -> reader.tryReadCached(fileBytes - 1, new byte[1]));
+    IntStream.range(0, 300).forEach(_ -> reader.tryReadCached(fileBytes - 1, new byte[1]));
     byte[] target = new byte[1];
     boolean mapped = reader.tryReadCached(fileBytes - 1, target);
     assertThat(target).containsExactly(mapped ? fileBytes - 1 : 0);

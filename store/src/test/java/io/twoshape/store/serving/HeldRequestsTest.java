@@ -1,6 +1,5 @@
 package io.twoshape.store.serving;
 
-import io.twoshape.rpc.message.Result;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
@@ -10,6 +9,7 @@ import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.rpc.message.ClientMessage;
 import io.twoshape.rpc.message.Operation;
+import io.twoshape.rpc.message.Result;
 import io.twoshape.rpc.message.SessionId;
 import io.twoshape.simruntime.SimWorld;
 import java.time.Duration;

@@ -195,7 +195,8 @@ final class ShardStorageTest {
     assertThat(getTable().getForRead("b", RecordMappers.create(DUAL), "v2", false))
         .asString(StandardCharsets.ISO_8859_1)
         .doesNotContain(OLD_VALUE);
-    assertThat(getTable().getForRead("a", RecordMappers.create(DUAL), "v1", false)).isEqualTo(whole);
+    assertThat(getTable().getForRead("a", RecordMappers.create(DUAL), "v1", false))
+        .isEqualTo(whole);
     assertThat(getTable().getForRead("a", RecordMappers.create(secondAttempt), "v2", false))
         .isEqualTo(whole);
   }

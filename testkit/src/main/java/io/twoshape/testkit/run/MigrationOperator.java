@@ -35,7 +35,8 @@ final class MigrationOperator {
   private final FenceProber prober;
   private final RunRecorder recorder;
   private final RunListener listener;
-  private EpochSummary epoch; private volatile boolean switchAccepted;
+  private EpochSummary epoch;
+  private volatile boolean switchAccepted;
 
   /**
    * Whether an attempt from before this run is retained, so that even the first start raises
@@ -134,7 +135,8 @@ final class MigrationOperator {
     Status status = operator.getStatus();
     prober.startProbing(status, epoch);
     EpochWatch watch = new EpochWatch(probeClient, status);
-    switchAccepted = false; GateWatch gates = new GateWatch(() -> hasClosedGate(command));
+    switchAccepted = false;
+    GateWatch gates = new GateWatch(() -> hasClosedGate(command));
     long sentMicros = RunClock.readMicros();
     EpochSummary after = epoch;
     try (watch;
