@@ -203,6 +203,9 @@ final class StatusBuilder {
                     && (shard.site() == epoch.primarySite() || epoch.replicating()))
         .limit(PROBLEM_COUNT_MAX)
         .forEach(shard -> problems.add(describeStoppedShard(shard)));
+    LinkProblems.describeLinks(context.nodes().listBrokenLinks())
+        .limit(PROBLEM_COUNT_MAX)
+        .forEach(problems::add);
     return problems;
   }
 

@@ -11,6 +11,7 @@ import io.twoshape.simulator.cluster.Draws;
 import io.twoshape.simulator.cluster.SimCluster;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.fault.FaultInjector;
+import io.twoshape.simulator.fault.PermanentLinkFault;
 import io.twoshape.simulator.invariant.Invariant;
 import io.twoshape.simulator.invariant.VoterInvariants;
 import io.twoshape.simulator.workload.AppClient;
@@ -33,11 +34,21 @@ public final class Simulation {
   private final RandomGenerator random;
   private final RandomLoad load;
   private final int planCount;
+
+  /** Whether the seed has one permanent fault, under which every promise must hold. */
+  private final boolean singleFault;
+
   private int contractedPlanCount;
 
   private Simulation(SimWorld world) {
     random = world.getRandom().split();
-    harness = new Harness(world, ClusterSettings.draw(random), Shipments.drawPlans(random));
+    singleFault = random.nextInt(10) == 0;
+    ClusterSettings settings = ClusterSettings.draw(random);
+    harness =
+        new Harness(
+            world,
+            singleFault ? settings.withDefaultCutoverTimeouts() : settings,
+            Shipments.drawPlans(random));
     load =
         new RandomLoad(
             harness.cluster,
@@ -111,7 +122,12 @@ public final class Simulation {
         new MigrationOperator(
             cluster, harness.epochs, harness.coverage, harness.plans.subList(0, planCount));
     NodeReplacer replacer = new NodeReplacer(cluster, harness.coverage);
-    faults.start();
+    if (singleFault) {
+      harness.history.enablePauseLimit();
+      new PermanentLinkFault(cluster, harness.coverage).start(harness.epochs);
+    } else {
+      faults.start();
+    }
     operator.start();
     replacer.start(Draws.pickOne(random, List.of(0, 0, 1, 2)));
     harness.world.tryRunUntil(

@@ -2,7 +2,6 @@ package io.twoshape.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twoshape.checker.history.Outcome;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.epoch.Phase;
@@ -236,19 +235,6 @@ class CutoverScheduleTest extends ScriptedCluster {
     }
     assertThat(getShardEpoch(Site.B, 0).summarize())
         .isEqualTo(new EpochSummary(sealNumber + 3, Phase.SITE_CUTOVER, Site.B, false));
-  }
-
-  private void assertWritesCompleteWithin(long millis) {
-    load.stop();
-    runMillis(2000);
-    assertThat(listRoutedWrites())
-        .allSatisfy(
-            write -> {
-              assertThat(write.outcome()).isNotInstanceOf(Outcome.Unanswered.class);
-              assertThat(write.completedMicros() - write.sentMicros())
-                  .as("simulated microseconds")
-                  .isLessThan(millis * 1000);
-            });
   }
 
   private Submission runCutoverTo(Step step) {

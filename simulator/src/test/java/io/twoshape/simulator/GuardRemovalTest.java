@@ -76,6 +76,11 @@ class GuardRemovalTest {
         "discarded && !operations.isEmpty()",
         "false",
         "VALID_HISTORY.*"),
+    NODE_RELAY(
+        "rpc.relay.RelayingNetwork",
+        "relayId = link.getRelayId();",
+        "relayId = 0;",
+        "(PROGRESS|VALID_HISTORY).*"),
     READ_INDEX(
         "raft.consensus.Replica",
         "leader.confirmRead(onConfirmed);",

@@ -3,6 +3,7 @@ package io.twoshape.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.checker.history.Event;
+import io.twoshape.checker.history.Outcome;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
@@ -262,5 +263,18 @@ abstract class ScriptedCluster {
         Invariant.PROGRESS,
         () ->
             condition.getAsBoolean() ? Optional.empty() : Optional.of("the condition stays false"));
+  }
+
+  void assertWritesCompleteWithin(long millis) {
+    load.stop();
+    runMillis(2000);
+    assertThat(listRoutedWrites())
+        .allSatisfy(
+            write -> {
+              assertThat(write.outcome()).isNotInstanceOf(Outcome.Unanswered.class);
+              assertThat(write.completedMicros() - write.sentMicros())
+                  .as("simulated microseconds")
+                  .isLessThan(millis * 1000);
+            });
   }
 }

@@ -1,5 +1,6 @@
 package io.twoshape.core.driver;
 
+import io.twoshape.core.cluster.BrokenLink;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
@@ -68,4 +69,9 @@ public interface NodeDriver {
 
   /** Opens and closes a new connection to a node, and calls back only if that succeeds. */
   void probeConnection(int nodeId, Runnable onConnected);
+
+  /** Returns the broken links that this node and the live store nodes have observed. */
+  default List<BrokenLink> listBrokenLinks() {
+    return List.of();
+  }
 }

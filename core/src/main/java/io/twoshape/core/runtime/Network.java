@@ -1,5 +1,6 @@
 package io.twoshape.core.runtime;
 
+import io.twoshape.core.cluster.BrokenLink;
 import io.twoshape.core.cluster.NodeInfo;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -51,5 +52,15 @@ public interface Network {
   /** Returns the time since no client input was waiting to be handled; 0 if none is waiting now. */
   default long getClientBacklogNanos() {
     return 0;
+  }
+
+  /** Returns the links in use whose peer has not answered directly for about a second. */
+  default List<BrokenLink> listBrokenLinks() {
+    return List.of();
+  }
+
+  /** Returns whether {@code nodeId} has stopped answering on every route. It is a hint only. */
+  default boolean isUnreachable(int nodeId) {
+    return false;
   }
 }

@@ -13,4 +13,8 @@ public record Peer(int id, Role role, String name) {
     OPERATOR,
     NODE
   }
+
+  public static Peer createNode(int nodeId) {
+    return new Peer(nodeId, Role.NODE, "node-" + nodeId);
+  }
 }

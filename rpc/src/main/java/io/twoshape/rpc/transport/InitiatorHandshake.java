@@ -3,6 +3,7 @@ package io.twoshape.rpc.transport;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.RefusalException;
+import io.twoshape.core.runtime.Peer;
 import io.twoshape.core.runtime.Protocol;
 import io.twoshape.rpc.transport.TransportMessage.Claims;
 import java.util.function.Consumer;
@@ -48,7 +49,7 @@ final class InitiatorHandshake extends Handshake {
             new Transcript(Step.CONFIRM, claims, welcome.processId(), welcome.nonce())
                 .computeProof(token)));
     return new Remote(
-        NettyNetwork.createNodePeer(target.id()),
+        Peer.createNode(target.id()),
         target.site(),
         claims.trafficClass(),
         welcome.processId(),

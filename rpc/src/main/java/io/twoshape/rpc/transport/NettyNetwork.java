@@ -115,7 +115,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
             new LocalIdentity(
                 credentials.clusterId(),
                 self.id(),
-                createNodePeer(self.id()).name(),
+                Peer.createNode(self.id()).name(),
                 self.site(),
                 credentials.toClientCredentials(Peer.Role.NODE)));
     network.serverChannel = Acceptor.bind(network.group, self, network.self, credentials);
@@ -133,10 +133,6 @@ public final class NettyNetwork implements Network, AutoCloseable {
     }
     return new NettyNetwork(
         loop, List.of(), new LocalIdentity("", NodeInfo.NO_NODE, clientName, site, credentials));
-  }
-
-  static Peer createNodePeer(int nodeId) {
-    return new Peer(nodeId, Peer.Role.NODE, "node-" + nodeId);
   }
 
   /** Starts to accept connections. Register the handlers first. */
@@ -188,7 +184,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
         getClientWorker(peerId).send(peerId, frame);
       }
     } else if (peerId == self.nodeId()) {
-      loop.execute(protocols.decodeDelivery(createNodePeer(peerId), frame));
+      loop.execute(protocols.decodeDelivery(Peer.createNode(peerId), frame));
     } else {
       getRoute(peerId, protocol.trafficClass()).send(frame);
     }

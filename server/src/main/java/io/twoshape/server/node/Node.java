@@ -6,10 +6,12 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.core.runtime.Network;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.raft.MultiRaft;
 import io.twoshape.raft.RaftSettings;
 import io.twoshape.rpc.loop.NettyEventLoop;
+import io.twoshape.rpc.relay.RelayingNetwork;
 import io.twoshape.rpc.security.NodeCredentials;
 import io.twoshape.rpc.transport.NettyNetwork;
 import io.twoshape.server.affinity.CoreLayout;
@@ -58,7 +60,7 @@ public final class Node {
   public static void start(ClusterDirectory directory, int nodeId) {
     NodeRuntime runtime = openRuntime(directory, nodeId);
     Node node = new Node(runtime);
-    runtime.loop().execute(runtime.network()::startAccepting);
+    runtime.loop().execute(runtime.transport()::startAccepting);
     node.startHttpServer();
     // A change since the first load could not be delivered over HTTP.
     runtime.links().loadConditions();
@@ -94,10 +96,11 @@ public final class Node {
             nodeId,
             config.getNodeInfos());
     NettyEventLoop loop = new NettyEventLoop("node", FatalErrors::haltNode);
-    NettyNetwork network =
+    NettyNetwork transport =
         NettyNetwork.listen(loop, createIoLoops(self, loop), self.toNodeInfo(), credentials);
     LinkEmulation links = new LinkEmulation(directory);
-    links.addNetwork(loop, network);
+    links.addNetwork(loop, transport);
+    Network network = loop.call(() -> new RelayingNetwork(nodeId, loop, transport));
 
     boolean founding = data.hasMarker(DataDirectory.Marker.BOOTSTRAP);
     // This marker goes before the node sends anything, so no later copy of its disk has it.
@@ -112,7 +115,7 @@ public final class Node {
     MultiRaft raft =
         loop.call(
             () -> {
-              network.configureNodes(config.getNodeInfos());
+              transport.configureNodes(config.getNodeInfos());
               return MultiRaft.open(
                   nodeId,
                   raftSettings,
@@ -130,7 +133,17 @@ public final class Node {
                         () -> data.consumeMarker(DataDirectory.Marker.BOOTSTRAP),
                         _ -> {})));
     return new NodeRuntime(
-        directory, config, self, credentials, data, founding, loop, network, raft, links);
+        directory,
+        config,
+        self,
+        credentials,
+        data,
+        founding,
+        loop,
+        transport,
+        network,
+        raft,
+        links);
   }
 
   /** Sockets cost more CPU than the protocol, so a node with cores to spare gives them threads. */

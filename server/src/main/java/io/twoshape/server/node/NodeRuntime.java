@@ -2,6 +2,7 @@ package io.twoshape.server.node;
 
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.runtime.Disk;
+import io.twoshape.core.runtime.Network;
 import io.twoshape.raft.RaftHost;
 import io.twoshape.rpc.loop.NettyEventLoop;
 import io.twoshape.rpc.security.NodeCredentials;
@@ -25,7 +26,8 @@ record NodeRuntime(
     DataDirectory data,
     boolean founding,
     NettyEventLoop loop,
-    NettyNetwork network,
+    NettyNetwork transport,
+    Network network,
     RaftHost raft,
     LinkEmulation links) {
 

@@ -15,6 +15,7 @@ import io.twoshape.raft.MultiRaft;
 import io.twoshape.raft.RaftHost;
 import io.twoshape.raft.RaftSettings;
 import io.twoshape.rpc.loop.NettyEventLoop;
+import io.twoshape.rpc.relay.RelayingNetwork;
 import io.twoshape.rpc.security.NodeCredentials;
 import io.twoshape.rpc.transport.LinkConditions;
 import io.twoshape.rpc.transport.NettyNetwork;
@@ -80,7 +81,7 @@ final class RehearsalCluster {
         (node, network) -> {
           network.updateNodes(map.nodes());
           network.setLinkConditions(link);
-          startNode(node, network, map, tables);
+          startNode(node, new RelayingNetwork(node.id(), loop, network), map, tables);
           network.startAccepting();
         });
   }

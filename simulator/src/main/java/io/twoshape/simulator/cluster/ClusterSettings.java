@@ -55,4 +55,26 @@ public record ClusterSettings(
             random.nextInt(4) == 0 ? ControlSettings.DEFAULTS.switchInterval() : Duration.ZERO,
             Duration.ofSeconds(Draws.pickOne(random, List.of(1, 2, 60)))));
   }
+
+  /**
+   * Returns these settings with the default timeouts of a cutover, which the bound on its write
+   * pause assumes.
+   */
+  public ClusterSettings withDefaultCutoverTimeouts() {
+    return new ClusterSettings(
+        shardCount,
+        replicationFactor,
+        storeNodesPerSite,
+        controlNodesPerSite,
+        siteRoundTrip,
+        offloadLatencyMax,
+        raft,
+        store,
+        new ControlSettings(
+            control.quietPeriod(),
+            control.cutoverLagMax(),
+            ControlSettings.DEFAULTS.drainTimeout(),
+            ControlSettings.DEFAULTS.switchInterval(),
+            control.deadNodeTimeout()));
+  }
 }

@@ -8,6 +8,7 @@ import io.twoshape.orchestrator.ControlNode;
 import io.twoshape.raft.GroupStatus;
 import io.twoshape.raft.MultiRaft;
 import io.twoshape.raft.RaftHost;
+import io.twoshape.rpc.relay.RelayingNetwork;
 import io.twoshape.simruntime.SimDisk;
 import io.twoshape.simruntime.SimProcess;
 import io.twoshape.simulator.storage.SimStores;
@@ -63,7 +64,7 @@ public final class SimNode {
   private void openNode(boolean founding) {
     ClusterSettings settings = cluster.getSettings();
     EventLoop loop = process.getLoop();
-    Network network = process.getNetwork();
+    Network network = new RelayingNetwork(info.id(), loop, process.getNetwork());
     MultiRaft host =
         MultiRaft.open(info.id(), settings.raft(), loop, network, disk.getDirectory("log"));
     if (isFounder()) {

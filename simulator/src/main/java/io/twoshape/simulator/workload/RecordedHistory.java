@@ -29,6 +29,7 @@ public final class RecordedHistory {
   private final List<Event> events = new ArrayList<>();
   private final Queue<Long> commitTimesMicros = new ArrayDeque<>();
   private int startedPlanCount;
+  private CheckOptions options = CheckOptions.DEFAULT.withPauseLimit(Duration.ofDays(1));
   private int auditCount;
 
   /** Records each epoch as one step, from its commit to its activation. */
@@ -43,18 +44,18 @@ public final class RecordedHistory {
     return Collections.unmodifiableList(events);
   }
 
-  /**
-   * Checks every promise except the bound on the write pause, which arbitrary faults can exceed.
-   */
+  /** Also checks the bound on the write pause, which arbitrary faults can exceed. */
+  public void enablePauseLimit() {
+    options = CheckOptions.DEFAULT;
+  }
+
   public void requireValid() {
     // Clients also name the shapes of plans that never started.
     Stream<String> unstartedPlans = plans.stream().skip(startedPlanCount);
     HistoryHeader header =
         new HistoryHeader(
             Shipments.SCHEMA, Stream.concat(attemptedPlans.stream(), unstartedPlans).toList(), 0);
-    CheckReport report =
-        HistoryChecker.checkEvents(
-            header, events, CheckOptions.DEFAULT.withPauseLimit(Duration.ofDays(1)));
+    CheckReport report = HistoryChecker.checkEvents(header, events, options);
     Invariant.VALID_HISTORY.require(
         report.isPassed(), () -> report.violations() + " " + report.undecidedReasons());
   }

@@ -1,5 +1,6 @@
 package io.twoshape.store.control;
 
+import io.twoshape.core.cluster.BrokenLink;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.codec.Tag;
@@ -90,6 +91,7 @@ public sealed interface ControlMessage {
       long mapVersion,
       Map<String, List<Integer>> translatorVersions,
       List<NodeDriver.Recovery> recoveries,
+      List<BrokenLink> brokenLinks,
       Usage usage,
       TrafficTotals traffic,
       long requestDelayMillis) {}

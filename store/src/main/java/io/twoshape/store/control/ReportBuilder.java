@@ -98,6 +98,7 @@ final class ReportBuilder {
         map.version(),
         Translators.getVersions(),
         recoveries,
+        network.listBrokenLinks(),
         usageSampler.sampleUsage(node.getShapeUsage(), siteNodeCount),
         traffic,
         delayMeter.sampleDelayMillis(

@@ -1,5 +1,6 @@
 package io.twoshape.store.control;
 
+import io.twoshape.core.cluster.BrokenLink;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
@@ -249,6 +250,16 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
     return isLive(nodeId)
         ? getReports().findHeartbeat(nodeId).orElseThrow().recoveries()
         : List.of();
+  }
+
+  @Override
+  public List<BrokenLink> listBrokenLinks() {
+    List<BrokenLink> links = new ArrayList<>(network.listBrokenLinks());
+    storeNodes.stream()
+        .filter(node -> isLive(node.id()))
+        .flatMap(node -> getReports().findHeartbeat(node.id()).stream())
+        .forEach(heartbeat -> links.addAll(heartbeat.brokenLinks()));
+    return links;
   }
 
   private void onMessage(Peer sender, ControlMessage message) {

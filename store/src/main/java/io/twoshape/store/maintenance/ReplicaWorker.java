@@ -223,6 +223,12 @@ public final class ReplicaWorker {
   }
 
   private void sendProgress() {
+    // A replica that is cut off from its group cannot finish. If it answered, it would be waited
+    // for.
+    int leaderId = shard.group().getLeaderId();
+    if (leaderId == NodeInfo.NO_NODE || node.network().isUnreachable(leaderId)) {
+      return;
+    }
     boolean rewritten = shard.state().getStorage().isFullyRewritten();
     node.network()
         .send(
