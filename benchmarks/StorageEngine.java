@@ -40,7 +40,7 @@ final class StorageEngine {
   private static final RecordSplitter SPLITTER =
       new RecordSplitter(
           1,
-          IntStream.range(0, COLUMN_COUNT)
+          IntStream.rangeClosed(0, COLUMN_COUNT)
               .mapToObj(id -> id == REMOVED_COLUMN_ID ? Role.REMOVED : Role.KEPT)
               .toList());
 
@@ -68,7 +68,7 @@ final class StorageEngine {
     try (NettyEventLoop loop = new NettyEventLoop("engine", Throwable::printStackTrace)) {
       LsmSettings settings =
           LsmSettings.forMemory(memoryBytes / 2, memoryBytes / 2)
-              .withMappedBytesMax(Long.parseLong(arguments[4]) << 20);
+              .withMappedBytesMax(() -> Long.parseLong(arguments[4]) << 20);
       SortedStores engine = loop.call(() -> new LsmStores(disk, loop, settings));
       int storeCount = Integer.parseInt(arguments[1]);
       new StorageEngine(disk, engine, storeCount, Integer.parseInt(arguments[2])).runPhases();
@@ -97,7 +97,7 @@ final class StorageEngine {
   private static byte[] createRecord() {
     ByteWriter record = new ByteWriter();
     record.writeRaw(new byte[] {1, 1, 1}, 0, 3);
-    for (int columnId = 0; columnId < COLUMN_COUNT; columnId++) {
+    for (int columnId = 1; columnId <= COLUMN_COUNT; columnId++) {
       int length = columnId == REMOVED_COLUMN_ID ? 45 : 19;
       record.writeVarInt(columnId << 1);
       record.writeVarInt(length + 1);

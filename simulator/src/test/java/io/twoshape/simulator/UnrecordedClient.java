@@ -39,15 +39,25 @@ final class UnrecordedClient {
         table, shape, mutations, CallOptions.DEFAULT, outcome -> onResult.accept(outcome.result()));
   }
 
-  /** Returns the rows of one page from each shard. */
+  /** Returns the rows of all pages of each shard. */
   List<VersionedRow> scanShards(String table, String shape, Operation.Scan scan) {
     List<VersionedRow> rows = new ArrayList<>();
     for (int shard : IntStream.range(0, harness.cluster.getSettings().shardCount()).toArray()) {
-      Outcome outcome =
-          harness.awaitCallback(
-              onOutcome -> router.scan(table, shape, shard, scan, CallOptions.DEFAULT, onOutcome));
-      rows.addAll(((Result.Page) outcome.result()).rows());
+      for (String afterKey = scan.afterKey(); afterKey != null; ) {
+        Operation.Scan next =
+            new Operation.Scan(afterKey, scan.limit(), scan.unparsedOnly(), scan.problem());
+        Result.Page page = scanPage(table, shape, shard, next);
+        rows.addAll(page.rows());
+        afterKey = page.resumeAfterKey();
+      }
     }
     return rows;
+  }
+
+  Result.Page scanPage(String table, String shape, int shard, Operation.Scan scan) {
+    Outcome outcome =
+        harness.awaitCallback(
+            onOutcome -> router.scan(table, shape, shard, scan, CallOptions.DEFAULT, onOutcome));
+    return (Result.Page) outcome.result();
   }
 }

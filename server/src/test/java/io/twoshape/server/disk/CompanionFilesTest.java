@@ -37,9 +37,9 @@ import org.junit.jupiter.api.io.TempDir;
 final class CompanionFilesTest {
   private static final int KEY_COUNT = 1000;
   private static final RecordSplitter SPLITTER =
-      new RecordSplitter(7, List.of(Role.KEPT, Role.REMOVED));
-  private static final byte[] MAIN_PART = {1, 1, 7, 0, 2, 'k'};
-  private static final byte[] RECORD = {1, 1, 7, 0, 2, 'k', 2, 2, 'r'};
+      new RecordSplitter(7, List.of(Role.UNKNOWN, Role.KEPT, Role.REMOVED));
+  private static final byte[] MAIN_PART = {1, 1, 7, 2, 2, 'k'};
+  private static final byte[] RECORD = {1, 1, 7, 2, 2, 'k', 4, 2, 'r'};
 
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
   private final NettyEventLoop loop = new NettyEventLoop("test", failures::add);
@@ -102,18 +102,21 @@ final class CompanionFilesTest {
 
   @Test
   void cachedLookupRefusesAPageThatWasEvicted() {
+    // A second run in the same store would race with its compaction.
+    store.close();
+    store = stores.create("other");
     byte[] key = formatKey(0);
     writeRun(KEY_COUNT, MAIN_PART);
     assertThat(store.get(key)).isEqualTo(MAIN_PART);
     assertThat(store.getCached(key, false)).isEqualTo(MAIN_PART);
-    String newestRun =
+    String runFile =
         new FileDisk(directory)
             .listFiles().stream()
-                .filter(name -> name.matches("store\\.\\d\\.run"))
+                .filter(name -> name.matches("other\\.\\d\\.run"))
                 .toList()
                 .getLast();
     assumeTrue(
-        Posix.evictFromPageCache(directory.resolve(newestRun)), "the file system is in memory");
+        Posix.evictFromPageCache(directory.resolve(runFile)), "the file system is in memory");
 
     assertThatThrownBy(() -> store.getCached(key, false)).isInstanceOf(NotCachedException.class);
 

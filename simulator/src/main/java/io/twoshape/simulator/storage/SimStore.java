@@ -84,9 +84,17 @@ final class SimStore implements SortedStore {
         requireOpen();
         return snapshot.scan(
             afterKey,
-            (key, value) -> {
-              stores.countScannedEntry();
-              return visitor.visit(key, value);
+            new SortedStore.Visitor() {
+              @Override
+              public boolean visit(ByteSlice key, ByteSlice value) {
+                stores.countScannedEntry();
+                return visitor.visit(key, value);
+              }
+
+              @Override
+              public boolean tryStopAfter(ByteSlice key) {
+                return visitor.tryStopAfter(key);
+              }
             });
       }
 

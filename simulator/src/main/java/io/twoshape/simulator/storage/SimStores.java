@@ -164,7 +164,8 @@ public final class SimStores implements SortedStores {
                   random.nextInt(1 << 10, 16 << 10),
                   () -> 32 << 10,
                   random.nextInt(1, 16),
-                  random.nextInt(128, 2048),
+                  // Sections of a few bytes divide these few rows into several fragments.
+                  random.nextInt(4) == 0 ? random.nextInt(1, 4) : random.nextInt(128, 2048),
                   random.nextInt(256, 1024)));
     }
     return engine;

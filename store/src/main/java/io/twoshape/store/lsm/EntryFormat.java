@@ -32,6 +32,10 @@ final class EntryFormat {
     }
   }
 
+  static int computeEntryBytes(ByteSlice key, @Nullable ByteSlice value) {
+    return HEADER_BYTES + key.getLength() + (value == null ? 0 : value.getLength());
+  }
+
   /** Appends an entry, which is a tombstone if {@code value} is null. */
   static void writeEntry(ByteWriter output, ByteSlice key, @Nullable ByteSlice value, int salt) {
     int offset = output.size();

@@ -24,6 +24,11 @@ final class Keys {
     return HASH.hash(key.getArray(), key.getOffset(), key.getLength(), seed);
   }
 
+  /** Returns the smallest key after {@code key}. */
+  static byte[] createSuccessor(byte[] key) {
+    return Arrays.copyOf(key, key.length + 1);
+  }
+
   /** Maps the high half of {@code hash} to an index below {@code slotCount}, keeping its order. */
   static int computeSlotIndex(long hash, int slotCount) {
     return (int) (((hash >>> Integer.SIZE) * slotCount) >>> Integer.SIZE);

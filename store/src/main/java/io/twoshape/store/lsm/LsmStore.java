@@ -26,7 +26,7 @@ final class LsmStore implements SortedStore {
             name,
             () -> new Memtable(shared.slabs(), shared.flushes()::removeBytes),
             files.getDurableRuns());
-    snapshots = new OpenSnapshots(current, files);
+    snapshots = new OpenSnapshots(current, files, shared.settings().sectionBytes());
     reservations = new RunReservations(current);
     compactor = new Compactor(shared, files, current, reservations);
     compactor.requestCompaction();
@@ -211,9 +211,9 @@ final class LsmStore implements SortedStore {
             frozen.stream()
                 .map(memtable -> memtable.openCursor(Keys.START, memtable.getEndAddress()))
                 .toList());
-    try (RunWriter writer = shared.flushes().paceWriter(files.beginRun(), () -> false)) {
+    try (RunWriter writer = shared.flushes().paceWriter(files.beginRun(0), () -> false)) {
       writer.copyEntries(cursor);
-      current.replaceFrozenMemtables(writer.finishRun());
+      current.replaceFrozenMemtables(Run.joinFragments(writer.finishFragments()));
     }
   }
 
@@ -233,17 +233,17 @@ final class LsmStore implements SortedStore {
     }
     // A later spill would write a snapshot's whole values to a main file.
     snapshots.spillSnapshots();
-    current.replaceRuns(runs, runs.stream().map(run -> run.withCompanion(null)).toList());
+    current.replaceRuns(runs, runs.stream().map(Run::dropCompanions).toList());
     files.setSplitter(null);
     files.saveRunList(current);
     return true;
   }
 
-  /** Extends the oldest run, so any number of loads make one file and need no compaction. */
+  /** Extends the oldest run, so any number of loads make one run and need no compaction. */
   private final class AppendingLoad implements SortedStore.BulkLoad {
     private final List<Run> oldest = reservations.reserveOldest(1);
     private final RunWriter writer =
-        oldest.isEmpty() ? files.beginLargeRun() : files.continueRun(oldest.getFirst());
+        files.continueRun(oldest.isEmpty() ? List.of() : oldest.getFirst().getFragments());
 
     @Override
     public void add(ByteSlice key, ByteSlice value) {
@@ -252,7 +252,7 @@ final class LsmStore implements SortedStore {
 
     @Override
     public void commit() {
-      current.replaceRuns(oldest, writer.finishRun());
+      current.replaceRuns(oldest, Run.joinFragments(writer.finishFragments()));
     }
 
     @Override

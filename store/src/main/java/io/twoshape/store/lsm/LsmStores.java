@@ -106,7 +106,7 @@ public final class LsmStores implements SortedStores {
       return imported;
     }
     StoreFiles files = StoreFiles.open(directory, name, shared.settings().sectionBytes());
-    return files == null || (verifying && !files.verifyRuns(Run::verifyChecksums))
+    return files == null || (verifying && !files.verifyFragments(Fragment::verifyChecksums))
         ? null
         : loadStore(name, files);
   }

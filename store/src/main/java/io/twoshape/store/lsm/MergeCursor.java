@@ -11,6 +11,7 @@ final class MergeCursor extends Cursor {
 
   private int start;
   private boolean started;
+  private long skippedBytes;
 
   /** Takes {@code sources} newest first. */
   MergeCursor(List<Cursor> sources) {
@@ -30,6 +31,9 @@ final class MergeCursor extends Cursor {
       onCurrentKey =
           start + 1 < order.length
               && Keys.compare(sources[order[start]].key, sources[order[start + 1]].key) == 0;
+      if (onCurrentKey) {
+        countSkippedEntry(sources[order[start + 1]]);
+      }
       advanceFirstSource();
     }
     started = true;
@@ -37,7 +41,19 @@ final class MergeCursor extends Cursor {
       return false;
     }
     wrapEntry(sources[order[start]]);
+    if (tombstone) {
+      countSkippedEntry(this);
+    }
     return true;
+  }
+
+  /** Returns the size of the tombstones and the replaced entries that it has passed. */
+  long getSkippedBytes() {
+    return skippedBytes;
+  }
+
+  private void countSkippedEntry(Cursor source) {
+    skippedBytes += EntryFormat.computeEntryBytes(source.key, source.value);
   }
 
   private void advanceFirstSource() {

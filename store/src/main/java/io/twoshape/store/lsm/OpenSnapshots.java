@@ -14,13 +14,17 @@ import org.jspecify.annotations.Nullable;
  * lock, so no I/O runs under it.
  */
 final class OpenSnapshots {
+  private static final long SKIPPED_SECTION_COUNT_MAX = 16;
+
+  private final long skippedBytesMax;
   private final CurrentVersion current;
   private final StoreFiles files;
 
   /** Holds a reference to the version of each view. */
   private final Map<Snapshot, VersionView> views = new LinkedHashMap<>();
 
-  OpenSnapshots(CurrentVersion current, StoreFiles files) {
+  OpenSnapshots(CurrentVersion current, StoreFiles files, int sectionBytes) {
+    skippedBytesMax = SKIPPED_SECTION_COUNT_MAX * sectionBytes;
     this.current = current;
     this.files = files;
   }
@@ -48,10 +52,13 @@ final class OpenSnapshots {
       if (view == null) {
         continue;
       }
-      try (RunWriter writer = files.beginRun()) {
+      try (RunWriter writer = files.beginRun(0)) {
         writer.copyEntries(new MergeCursor(view.openMemtableCursors(Keys.START)));
         List<Run> runs =
-            Stream.concat(writer.finishRun().stream(), view.version.runs.stream()).toList();
+            Stream.concat(
+                    Run.joinFragments(writer.finishFragments()).stream(),
+                    view.version.runs.stream())
+                .toList();
         replaceView(snapshot, new VersionView(new StoreVersion(List.of(), runs)));
       } finally {
         view.version.references.release();
@@ -98,9 +105,12 @@ final class OpenSnapshots {
     public boolean scan(byte[] afterKey, SortedStore.Visitor visitor) {
       VersionView view = requireOpen(retainView(this));
       try {
-        Cursor cursor = view.openCursor(afterKey);
+        MergeCursor cursor = view.openCursor(afterKey);
         while (cursor.advance()) {
           if (!cursor.tombstone && !visitor.visit(cursor.key, cursor.value)) {
+            return false;
+          }
+          if (cursor.getSkippedBytes() >= skippedBytesMax && visitor.tryStopAfter(cursor.key)) {
             return false;
           }
         }

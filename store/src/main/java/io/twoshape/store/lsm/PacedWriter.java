@@ -55,8 +55,8 @@ final class PacedWriter implements RunWriter {
   }
 
   @Override
-  public List<Run> finishRun() {
-    return writer.finishRun();
+  public List<Fragment> finishFragments() {
+    return writer.finishFragments();
   }
 
   @Override

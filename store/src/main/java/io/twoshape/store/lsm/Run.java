@@ -1,148 +1,104 @@
 package io.twoshape.store.lsm;
 
-import io.twoshape.core.codec.ByteSlice;
-import io.twoshape.core.codec.ByteWriter;
-import io.twoshape.plan.record.RecordSplitter;
-import java.util.Arrays;
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** An immutable, nonempty sequence of entries in key order: sections of one file. */
+/**
+ * An immutable, nonempty sequence of entries in key order. Each of its key ranges is a file of its
+ * own, so a compaction replaces and frees one range at a time.
+ */
 final class Run {
-  /**
-   * The companion parts of a run's values, under the same keys. See {@link RecordSplitter}.
-   *
-   * @param hasWholeValue whether a value may have an empty main part
-   */
-  record Companion(Run run, boolean hasWholeValue) {}
-
-  private final RunFile file;
-  private final Section[] sections;
+  private final List<Fragment> fragments;
   private final SectionLocator locator;
-  private final @Nullable Companion companion;
-  private final long dataBytes;
-  private final long entryCount;
-  private final long tombstoneCount;
 
-  Run(RunFile file, List<Section> sections) {
-    this(file, sections, null);
+  /** Null unless it is the only one. It saves a lookup the locator's cache misses. */
+  private final @Nullable Fragment soleFragment;
+
+  private Run(List<Fragment> fragments) {
+    this.fragments = List.copyOf(fragments);
+    locator =
+        new SectionLocator(
+            fragments.stream()
+                .map(fragment -> fragment.listSections().getLast())
+                .toArray(Section[]::new));
+    soleFragment = fragments.size() == 1 ? fragments.getFirst() : null;
   }
 
-  private Run(RunFile file, List<Section> sections, @Nullable Companion companion) {
-    this.companion = companion;
-    this.file = file;
-    this.sections = sections.toArray(Section[]::new);
-    locator = new SectionLocator(this.sections);
-    List<Section.Extent> extents = listExtents();
-    dataBytes = extents.stream().mapToLong(Section.Extent::dataBytes).sum();
-    entryCount = extents.stream().mapToLong(Section.Extent::entryCount).sum();
-    tombstoneCount = extents.stream().mapToLong(Section.Extent::tombstoneCount).sum();
+  /** Returns the run of {@code fragments}, which are in key order, or no run if there are none. */
+  static List<Run> joinFragments(List<Fragment> fragments) {
+    return fragments.isEmpty() ? List.of() : List.of(new Run(fragments));
   }
 
-  /** Combines two results of {@link RunWriter#finishRun}. */
-  static List<Run> attachCompanion(List<Run> main, List<Run> companion, boolean hasWholeValue) {
-    return companion.isEmpty()
-        ? main
-        : List.of(
-            main.getFirst().withCompanion(new Companion(companion.getFirst(), hasWholeValue)));
-  }
-
-  Run withCompanion(@Nullable Companion newCompanion) {
-    return new Run(file, listSections(), newCompanion);
+  static long sumDataBytes(List<Run> runs) {
+    return runs.stream().mapToLong(Run::getDataBytes).sum();
   }
 
   /** Returns the key's value, {@link StoreVersion#TOMBSTONE}, or null if it has no entry. */
   byte @Nullable [] findValue(byte[] key, long hash, Lookup lookup) {
-    byte[] main = findStoredValue(key, hash, lookup);
-    if (companion == null
-        || main == null
-        || StoreVersion.isTombstone(main)
-        || (lookup.mainPartOnly && main.length > 0)) {
-      return main;
+    if (soleFragment != null) {
+      return soleFragment.findValue(key, hash, lookup);
     }
-    byte[] companionPart = companion.run.findStoredValue(key, hash, lookup);
-    if (companionPart == null) {
-      return main;
-    }
-    ByteWriter joined = new ByteWriter(main.length + companionPart.length);
-    RecordSplitter.joinParts(ByteSlice.of(main), ByteSlice.of(companionPart), joined);
-    return joined.toByteArray();
+    int index = findFragmentIndex(key);
+    return index == fragments.size() ? null : fragments.get(index).findValue(key, hash, lookup);
+  }
+
+  /**
+   * Returns the index of the first fragment that does not end before {@code key}, or their count.
+   */
+  int findFragmentIndex(byte[] key) {
+    return locator.findIndex(key);
   }
 
   Cursor openCursor(byte[] afterKey) {
-    Cursor main =
-        new RunCursor(
-            file, listSections().subList(locator.findIndex(afterKey), sections.length), afterKey);
-    return companion == null ? main : new JoinCursor(main, companion.run.openCursor(afterKey));
+    return soleFragment != null
+        ? soleFragment.openCursor(afterKey)
+        : new FragmentsCursor(listFragmentsAfter(afterKey), afterKey);
   }
 
-  /** Reads every entry and index, and throws if one is corrupt. */
-  void verifyChecksums() {
-    Cursor cursor = openCursor(Keys.START);
-    while (cursor.advance()) {
-      // Advancing verifies the entry.
+  /** Returns this run without its keys up to {@code key}, or no run if it has no other. */
+  List<Run> dropThrough(byte[] key) {
+    List<Fragment> kept = new ArrayList<>(listFragmentsAfter(key));
+    if (!kept.isEmpty()) {
+      kept.set(0, kept.getFirst().dropThrough(key).getFirst());
     }
-    streamParts().flatMap(part -> part.listSections().stream()).forEach(Section::loadIndex);
+    return joinFragments(kept);
   }
 
-  /** Throws unless each file holds its last section, which an older copy of it does not. */
-  void verifyLastSections() {
-    streamParts().forEach(part -> part.listSections().getLast().loadIndex());
-  }
-
-  RunFile getFile() {
-    return file;
-  }
-
-  @Nullable Companion getCompanion() {
-    return companion;
-  }
-
-  boolean hasWholeValueInCompanion() {
-    return companion != null && companion.hasWholeValue;
+  List<Fragment> getFragments() {
+    return fragments;
   }
 
   Stream<RunFile> streamFiles() {
-    return streamParts().map(Run::getFile);
+    return fragments.stream().flatMap(Fragment::streamFiles);
   }
 
-  List<Section> listSections() {
-    return Collections.unmodifiableList(Arrays.asList(sections));
+  boolean hasWholeValueInCompanion() {
+    return fragments.stream().anyMatch(Fragment::hasWholeValueInCompanion);
   }
 
-  /** Returns the sections that end before {@code key}. */
-  List<Section> listSectionsBefore(byte[] key) {
-    return listSections().subList(0, locator.findIndex(key));
-  }
-
-  List<Section.Extent> listExtents() {
-    return Arrays.stream(sections).map(Section::getExtent).toList();
+  Run dropCompanions() {
+    return new Run(fragments.stream().map(fragment -> fragment.withCompanion(null)).toList());
   }
 
   boolean hasKeyAfter(byte[] key) {
-    return Arrays.compareUnsigned(sections[sections.length - 1].getExtent().lastKey(), key) > 0;
+    return fragments.getLast().hasKeyAfter(key);
   }
 
   long getDataBytes() {
-    return dataBytes + (companion == null ? 0 : companion.run.dataBytes);
+    return Fragment.sumDataBytes(fragments);
   }
 
   long getEntryCount() {
-    return entryCount;
+    return fragments.stream().mapToLong(Fragment::getEntryCount).sum();
   }
 
   long getTombstoneCount() {
-    return tombstoneCount;
+    return fragments.stream().mapToLong(Fragment::getTombstoneCount).sum();
   }
 
-  private Stream<Run> streamParts() {
-    return companion == null ? Stream.of(this) : Stream.of(this, companion.run);
-  }
-
-  private byte @Nullable [] findStoredValue(byte[] key, long hash, Lookup lookup) {
-    int index = locator.findIndex(key);
-    return index == sections.length ? null : sections[index].findValue(key, hash, lookup);
+  private List<Fragment> listFragmentsAfter(byte[] key) {
+    return fragments.subList(findFragmentIndex(Keys.createSuccessor(key)), fragments.size());
   }
 }

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * The append-only file of a {@link Run}. One thread appends at a time, and any number read. It is
- * deleted when its last reference is released.
+ * The append-only file of a {@link Fragment}. One thread appends at a time, and any number read. It
+ * is deleted when its last reference is released.
  */
 final class RunFile {
   /** Whether a file holds a run or its companion. */

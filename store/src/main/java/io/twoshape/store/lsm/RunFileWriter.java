@@ -34,7 +34,7 @@ final class RunFileWriter implements RunWriter {
   private int entryCount;
   private int tombstoneCount;
 
-  /** Starts a run with {@code sections}, which {@code file} already holds. */
+  /** Starts a fragment with {@code sections}, which {@code file} already holds. */
   RunFileWriter(
       RunFile file,
       List<Section> sections,
@@ -54,11 +54,15 @@ final class RunFileWriter implements RunWriter {
     sectionSalt = file.createSalt();
   }
 
+  static IllegalArgumentException createOrderError(RunFile file) {
+    return new IllegalArgumentException("key does not follow the last key of " + file.getName());
+  }
+
   @Override
   public void addEntry(ByteSlice key, @Nullable ByteSlice value) {
     EntryFormat.requireKeyLength(key.getLength());
     if (Keys.compare(lastKey, key) >= 0) {
-      throw new IllegalArgumentException("key does not follow the last key of " + file.getName());
+      throw createOrderError(file);
     }
     int offset = output.size();
     writeEntry(key, value);
@@ -72,12 +76,12 @@ final class RunFileWriter implements RunWriter {
   }
 
   @Override
-  public List<Run> finishRun() {
+  public List<Fragment> finishFragments() {
     if (entryCount > 0) {
       finishSection();
     }
     writeOutput(output.size());
-    return sections.isEmpty() ? List.of() : List.of(new Run(file, sections));
+    return sections.isEmpty() ? List.of() : List.of(new Fragment(file, sections));
   }
 
   @Override

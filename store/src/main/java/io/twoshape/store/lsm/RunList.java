@@ -13,33 +13,44 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hashSeed random, so that no client can choose keys that collide
  * @param splitter null unless new runs get companions
- * @param runs newest first
+ * @param fragments those of the newest run first, and each run's in key order
  * @param checkpointIds the last checkpoints that these runs continue, oldest first
  */
 record RunList(
     long hashSeed,
     @Nullable RecordSplitter splitter,
-    List<StoredRun> runs,
+    List<StoredFragment> fragments,
     @Since(3) List<Long> checkpointIds) {
   static final int OLDEST_VERSION = 2;
   static final int FORMAT_VERSION = 3;
   static final Codec<RunList> CODEC = Codecs.derive(RunList.class);
 
-  /** See {@link Run.Companion} for {@code hasWholeValue}. */
-  record StoredRun(StoredFile main, @Nullable StoredFile companion, boolean hasWholeValue) {
-    static StoredRun of(Run run) {
-      Run.Companion companion = run.getCompanion();
-      return new StoredRun(
-          StoredFile.of(run),
-          companion == null ? null : StoredFile.of(companion.run()),
-          run.hasWholeValueInCompanion());
+  /**
+   * See {@link Fragment} and {@link Fragment.Companion}.
+   *
+   * @param continuesRun whether it belongs to the same run as its predecessor
+   */
+  record StoredFragment(
+      StoredFile main,
+      @Nullable StoredFile companion,
+      boolean hasWholeValue,
+      @Since(3) boolean continuesRun,
+      @Since(3) byte @Nullable [] lowerBound) {
+    static StoredFragment of(Fragment fragment, Run run) {
+      Fragment.Companion companion = fragment.getCompanion();
+      return new StoredFragment(
+          StoredFile.of(fragment),
+          companion == null ? null : StoredFile.of(companion.fragment()),
+          fragment.hasWholeValueInCompanion(),
+          !fragment.equals(run.getFragments().getFirst()),
+          fragment.getLowerBound());
     }
   }
 
   /** The sections of one file, in key order. */
   record StoredFile(long number, List<Section.Extent> sections) {
-    static StoredFile of(Run run) {
-      return new StoredFile(run.getFile().getNumber(), run.listExtents());
+    static StoredFile of(Fragment fragment) {
+      return new StoredFile(fragment.getFile().getNumber(), fragment.listExtents());
     }
   }
 }

@@ -7,6 +7,7 @@ import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Lets only one compaction, bulk load or truncation at a time replace a given run. */
@@ -22,15 +23,16 @@ final class RunReservations {
   }
 
   /**
-   * Reserves a selection of the runs that are newer than every reserved one, without waiting. The
-   * selector is also told whether those are all of the store's runs.
+   * Reserves the selected runs without waiting, or none if one is reserved. The selector gets the
+   * store's runs, and a test for the reserved ones.
    */
-  List<Run> reserveNewest(BiFunction<List<Run>, Boolean, List<Run>> selector) {
+  List<Run> tryReserve(BiFunction<List<Run>, Predicate<Run>, List<Run>> selector) {
     return callLocked(
         () -> {
           List<Run> runs = stopped ? List.of() : current.peekVersion().runs;
-          List<Run> free = runs.stream().takeWhile(run -> !reservedRuns.contains(run)).toList();
-          return addReservation(selector.apply(free, free.size() == runs.size()));
+          List<Run> selected = selector.apply(runs, reservedRuns::contains);
+          return addReservation(
+              Collections.disjoint(selected, reservedRuns) ? selected : List.of());
         });
   }
 

@@ -19,8 +19,11 @@ interface RunWriter extends AutoCloseable {
     addEntry(source.key, source.tombstone ? null : source.value);
   }
 
-  /** Returns the run, or an empty list if it has no entry. Its end may not be durable yet. */
-  List<Run> finishRun();
+  /**
+   * Returns the fragments in key order, or none if there is no entry. Their ends may not be durable
+   * yet.
+   */
+  List<Fragment> finishFragments();
 
   @Override
   void close();

@@ -40,8 +40,9 @@ final class SplittingWriter implements RunWriter {
   }
 
   @Override
-  public List<Run> finishRun() {
-    return Run.attachCompanion(main.finishRun(), companion.finishRun(), hasWholeValue);
+  public List<Fragment> finishFragments() {
+    return Fragment.attachCompanion(
+        main.finishFragments(), companion.finishFragments(), hasWholeValue);
   }
 
   @Override

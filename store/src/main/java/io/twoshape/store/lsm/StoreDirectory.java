@@ -98,7 +98,7 @@ final class StoreDirectory {
     return file;
   }
 
-  Run openRun(String storeName, RunFile.Kind kind, RunList.StoredFile stored) {
+  Fragment openFragment(String storeName, RunFile.Kind kind, RunList.StoredFile stored) {
     RunFile file =
         new RunFile(
             this,
@@ -106,7 +106,7 @@ final class StoreDirectory {
             kind,
             stored.number(),
             stored.sections().getLast().computeEndPosition());
-    return new Run(file, stored.sections().stream().map(file::addSection).toList());
+    return new Fragment(file, stored.sections().stream().map(file::addSection).toList());
   }
 
   /** Makes the next start of the node discard the store. */

@@ -54,8 +54,7 @@ final class StoreFiles {
     if (runList == null || directory.isMarkedCorrupt(storeName)) {
       return null;
     }
-    List<Run> runs =
-        runList.runs().stream().map(run -> openRun(directory, storeName, run)).toList();
+    List<Run> runs = openRuns(directory, storeName, runList);
     List<String> unlistedFiles = new ArrayList<>(directory.runFiles.listFiles(storeName));
     for (RunFile file : listFiles(runs)) {
       if (directory.runFiles.measureBytes(file.getName()) < file.getEndPosition()) {
@@ -65,7 +64,7 @@ final class StoreFiles {
     }
 
     StoreFiles files = new StoreFiles(directory, storeName, sectionBytes, runList.hashSeed(), runs);
-    if (!files.verifyRuns(Run::verifyLastSections)) {
+    if (!files.verifyFragments(Fragment::verifyLastSections)) {
       return null;
     }
     unlistedFiles.forEach(directory::deleteInBackground);
@@ -101,10 +100,10 @@ final class StoreFiles {
     return durable.runs;
   }
 
-  /** Returns whether {@code check} finds every durable run intact. */
-  boolean verifyRuns(Consumer<Run> check) {
+  /** Returns whether {@code check} finds every durable fragment intact. */
+  boolean verifyFragments(Consumer<Fragment> check) {
     try {
-      getDurableRuns().forEach(check);
+      getDurableRuns().forEach(run -> run.getFragments().forEach(check));
       return true;
     } catch (CorruptFileException e) {
       LOG.warn("store {} is corrupt: {}", storeName, e.getMessage());
@@ -113,32 +112,52 @@ final class StoreFiles {
     }
   }
 
-  RunWriter beginRun() {
-    return addCompanionWriter(beginFile(RunFile.Kind.MAIN), null);
-  }
-
-  /** As {@link #beginRun}, but overwrites a spare file if there is one. */
-  RunWriter beginLargeRun() {
-    RunFile file = directory.createRunFile(storeName, RunFile.Kind.MAIN);
-    directory.runFiles.reuseSpare(file.getName());
-    return addCompanionWriter(createWriter(file, List.of()), null);
-  }
-
-  /** Begins a run that starts with the entries of {@code run}, in the same files. */
-  RunWriter continueRun(Run run) {
-    return addCompanionWriter(continueFile(run, run.listSections()), run.getCompanion());
+  /** Begins a run whose fragments suit a store of {@code storeBytes}, or of the run's own size. */
+  RunWriter beginRun(long storeBytes) {
+    return new FragmentingWriter(
+        this, new CompactionPolicy(sectionBytes), List.of(), storeBytes, false);
   }
 
   /**
-   * Returns {@code run} without its keys after {@code lastKey}, or an empty list if it has no
-   * other.
+   * Begins a run that starts with {@code fragments}. It overwrites spare files if there are any.
    */
+  RunWriter continueRun(List<Fragment> fragments) {
+    return new FragmentingWriter(this, new CompactionPolicy(sectionBytes), fragments, 0, true);
+  }
+
+  RunWriter beginFragment(boolean recycling) {
+    RunFile file = directory.createRunFile(storeName, RunFile.Kind.MAIN);
+    if (recycling) {
+      directory.runFiles.reuseSpare(file.getName());
+    }
+    return addCompanionWriter(createWriter(file, List.of()), null);
+  }
+
+  /** Begins a fragment that starts with the entries of {@code fragment}, in the same files. */
+  RunWriter continueFragment(Fragment fragment) {
+    return addCompanionWriter(
+        continueFile(fragment, fragment.listSections()), fragment.getCompanion());
+  }
+
+  /** Returns {@code run} without its keys after {@code lastKey}, or no run if it has no other. */
   List<Run> truncateRun(Run run, byte[] lastKey) {
-    Run.Companion companion = run.getCompanion();
-    return Run.attachCompanion(
-        truncateFile(run.withCompanion(null), lastKey),
-        companion == null ? List.of() : truncateFile(companion.run(), lastKey),
-        run.hasWholeValueInCompanion());
+    int index = run.findFragmentIndex(lastKey);
+    Fragment cut = run.getFragments().get(index);
+    Fragment.Companion companion = cut.getCompanion();
+    List<Fragment> kept = new ArrayList<>(run.getFragments().subList(0, index));
+    for (Fragment truncated :
+        Fragment.attachCompanion(
+            truncateFile(cut.withCompanion(null), lastKey),
+            companion == null ? List.of() : truncateFile(companion.fragment(), lastKey),
+            cut.hasWholeValueInCompanion())) {
+      kept.add(restoreLowerBound(truncated, cut.getLowerBound()));
+    }
+    return Run.joinFragments(kept);
+  }
+
+  /** Runs {@code task} once the files that have been released so far are deleted. */
+  void runAfterDeletions(Runnable task) {
+    directory.deletions.submit(task);
   }
 
   /** Makes the current runs durable. */
@@ -150,10 +169,16 @@ final class StoreFiles {
       if (!listFiles(durable.runs).containsAll(listFiles(next.runs))) {
         directory.disk.syncDirectory();
       }
-      List<RunList.StoredRun> runs = next.runs.stream().map(RunList.StoredRun::of).toList();
+      List<RunList.StoredFragment> fragments =
+          next.runs.stream()
+              .flatMap(
+                  run ->
+                      run.getFragments().stream()
+                          .map(fragment -> RunList.StoredFragment.of(fragment, run)))
+              .toList();
       directory
           .getRunListFile(storeName)
-          .write(new RunList(hashSeed, splitter, runs, checkpointIds));
+          .write(new RunList(hashSeed, splitter, fragments, checkpointIds));
       headerSaved = true;
       atCheckpoint = false;
     }
@@ -187,19 +212,19 @@ final class StoreFiles {
     listFiles(getDurableRuns()).forEach(RunFile::unload);
   }
 
-  private List<Run> truncateFile(Run run, byte[] lastKey) {
-    List<Section> kept = run.listSectionsBefore(lastKey);
+  private List<Fragment> truncateFile(Fragment fragment, byte[] lastKey) {
+    List<Section> kept = fragment.listSectionsBefore(lastKey);
     Cursor cursor =
-        run.openCursor(kept.isEmpty() ? Keys.START : kept.getLast().getExtent().lastKey());
-    try (RunWriter writer = continueFile(run, kept)) {
+        fragment.openCursor(kept.isEmpty() ? Keys.START : kept.getLast().getExtent().lastKey());
+    try (RunWriter writer = continueFile(fragment, kept)) {
       while (cursor.advance() && cursor.key.compareUnsigned(lastKey) <= 0) {
         writer.copyEntry(cursor);
       }
-      return writer.finishRun();
+      return writer.finishFragments();
     }
   }
 
-  private RunWriter addCompanionWriter(RunWriter main, Run.@Nullable Companion existing) {
+  private RunWriter addCompanionWriter(RunWriter main, Fragment.@Nullable Companion existing) {
     RecordSplitter current = splitter;
     if (current == null) {
       return main;
@@ -209,7 +234,7 @@ final class StoreFiles {
         : new SplittingWriter(
             current,
             main,
-            continueFile(existing.run(), existing.run().listSections()),
+            continueFile(existing.fragment(), existing.fragment().listSections()),
             existing.hasWholeValue());
   }
 
@@ -217,24 +242,39 @@ final class StoreFiles {
     return createWriter(directory.createRunFile(storeName, kind), List.of());
   }
 
-  /** Begins a run in the file of {@code run}, with some of its sections. It overwrites none. */
-  private RunWriter continueFile(Run run, List<Section> sections) {
-    run.getFile().references.retain();
-    return createWriter(run.getFile(), sections);
+  /**
+   * Begins a fragment in the file of {@code fragment}, with some of its sections. It overwrites
+   * none.
+   */
+  private RunWriter continueFile(Fragment fragment, List<Section> sections) {
+    fragment.getFile().references.retain();
+    return createWriter(fragment.getFile(), sections);
   }
 
   private RunWriter createWriter(RunFile file, List<Section> sections) {
     return new RunFileWriter(file, sections, sectionBytes, hashSeed, directory.idleWriteBuffers);
   }
 
-  private static Run openRun(StoreDirectory directory, String storeName, RunList.StoredRun stored) {
-    Run main = directory.openRun(storeName, RunFile.Kind.MAIN, stored.main());
-    return stored.companion() == null
-        ? main
-        : main.withCompanion(
-            new Run.Companion(
-                directory.openRun(storeName, RunFile.Kind.COMPANION, stored.companion()),
-                stored.hasWholeValue()));
+  private static List<Run> openRuns(StoreDirectory directory, String storeName, RunList runList) {
+    List<List<Fragment>> runs = new ArrayList<>();
+    for (RunList.StoredFragment stored : runList.fragments()) {
+      Fragment fragment = directory.openFragment(storeName, RunFile.Kind.MAIN, stored.main());
+      if (stored.companion() != null) {
+        Fragment companion =
+            directory.openFragment(storeName, RunFile.Kind.COMPANION, stored.companion());
+        fragment =
+            fragment.withCompanion(new Fragment.Companion(companion, stored.hasWholeValue()));
+      }
+      if (!stored.continuesRun()) {
+        runs.add(new ArrayList<>());
+      }
+      runs.getLast().add(restoreLowerBound(fragment, stored.lowerBound()));
+    }
+    return runs.stream().flatMap(fragments -> Run.joinFragments(fragments).stream()).toList();
+  }
+
+  private static Fragment restoreLowerBound(Fragment fragment, byte @Nullable [] lowerBound) {
+    return lowerBound == null ? fragment : fragment.dropThrough(lowerBound).getFirst();
   }
 
   private static List<RunFile> listFiles(List<Run> runs) {

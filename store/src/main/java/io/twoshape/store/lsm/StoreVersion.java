@@ -53,7 +53,7 @@ final class StoreVersion {
   }
 
   long estimateBytes() {
-    return getMemtableBytes() + runs.stream().mapToLong(Run::getDataBytes).sum();
+    return getMemtableBytes() + Run.sumDataBytes(runs);
   }
 
   /** Counts a key once for each memtable and run that has it. */

@@ -17,7 +17,7 @@ final class VersionView {
   }
 
   /** Opens a cursor that also returns tombstones. */
-  Cursor openCursor(byte[] afterKey) {
+  MergeCursor openCursor(byte[] afterKey) {
     List<Cursor> sources = openMemtableCursors(afterKey);
     version.runs.forEach(run -> sources.add(run.openCursor(afterKey)));
     return new MergeCursor(sources);

@@ -10,6 +10,7 @@ import io.twoshape.core.row.VersionedRow;
 import io.twoshape.core.schema.RecordMapper;
 import io.twoshape.rpc.message.Operation;
 import io.twoshape.rpc.message.Result;
+import io.twoshape.store.storage.SortedStore;
 import io.twoshape.store.storage.TableView;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -17,7 +18,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Collects one page of a scan, bounded in rows, bytes and work. */
-final class PageScan {
+final class PageScan implements SortedStore.Visitor {
   private static final int PAGE_BYTES_MAX = 512 << 10;
   private static final int EXAMINED_COUNT_MAX = 20_000;
 
@@ -41,7 +42,7 @@ final class PageScan {
 
   Result readPage(TableView view) {
     try {
-      boolean reachedEnd = view.scan(lastKey.getBytes(StandardCharsets.UTF_8), this::addRow);
+      boolean reachedEnd = view.scan(lastKey.getBytes(StandardCharsets.UTF_8), this);
       return new Result.Page(
           target.shape(), target.shapeDefinitionId(), rows, reachedEnd ? null : lastKey);
     } catch (RefusalException refusal) {
@@ -50,7 +51,14 @@ final class PageScan {
     }
   }
 
-  private boolean addRow(ByteSlice key, ByteSlice value) {
+  @Override
+  public boolean tryStopAfter(ByteSlice key) {
+    lastKey = key.decodeUtf8();
+    return true;
+  }
+
+  @Override
+  public boolean visit(ByteSlice key, ByteSlice value) {
     if (rows.size() >= scan.limit()
         || pageBytes >= PAGE_BYTES_MAX
         || examinedCount++ >= EXAMINED_COUNT_MAX) {

@@ -17,6 +17,14 @@ public interface SortedStore extends AutoCloseable {
   interface Visitor {
     /** Returns whether the scan continues. Both slices are valid during this call only. */
     boolean visit(ByteSlice key, ByteSlice value);
+
+    /**
+     * Returns whether the scan stops after {@code key}, which may be a deleted one. It is asked at
+     * each key once the scan has passed about 4 MiB of deleted and replaced entries.
+     */
+    default boolean tryStopAfter(ByteSlice key) {
+      return false;
+    }
   }
 
   /** The entries at one moment. Opening and closing it does not block. */

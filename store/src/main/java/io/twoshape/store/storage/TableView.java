@@ -41,9 +41,18 @@ public final class TableView implements AutoCloseable {
       byte[] start =
           Arrays.compareUnsigned(afterKey, range.afterKey) > 0 ? afterKey : range.afterKey;
       SortedStore.Visitor rewriting =
-          (key, record) ->
-              range.endsBefore(key)
+          new SortedStore.Visitor() {
+            @Override
+            public boolean visit(ByteSlice key, ByteSlice record) {
+              return range.endsBefore(key)
                   || visitor.visit(key, RecordRewriter.applyAll(range.rewriters, record));
+            }
+
+            @Override
+            public boolean tryStopAfter(ByteSlice key) {
+              return !range.endsBefore(key) && visitor.tryStopAfter(key);
+            }
+          };
       if (!range.snapshot.scan(start, rewriting)) {
         return false;
       }

@@ -8,7 +8,9 @@ import static io.twoshape.store.lsm.Entries.writeValue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.store.storage.SortedStore;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,10 +18,13 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The bounds on memory, disk space and file count. */
 final class LsmBoundsTest {
   private static final int MEMTABLE_BYTES_MAX = 300 << 10;
+  private static final int LARGE_ROW_COUNT = 20_000;
   private static final String VALUE = "v".repeat(200);
 
   private final SimulatedNode node =
@@ -68,6 +73,79 @@ final class LsmBoundsTest {
       assertThat(node.measureRunFileBytes()).isLessThan(liveBytes * 21 / 10);
       assertThat(node.listRunFiles()).hasSizeLessThanOrEqualTo(12);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {30, 100})
+  void filesStayUnderOneAndAHalfTimesTheirCompactedSize(int uniformPercent) {
+    loadLargeStore();
+    long liveBytes = node.measureRunFileBytes();
+    SplittableRandom random = new SplittableRandom(1);
+    for (int round = 0; round < 300; round++) {
+      for (int count = 0; count < 100; count++) {
+        long index =
+            random.nextInt(100) < uniformPercent
+                ? random.nextInt(LARGE_ROW_COUNT)
+                : ((long) Math.pow(LARGE_ROW_COUNT, random.nextDouble())) * 7919 % LARGE_ROW_COUNT;
+        writeValue(store, formatKey(index), VALUE);
+      }
+      store.flush();
+
+      // The condition is tested after each task, so before a step's inputs are deleted.
+      assertThat(
+              node.world.tryRunUntil(
+                  () -> node.measureRunFileBytes() > liveBytes * 3 / 2, Duration.ofSeconds(10)))
+          .as("the bound is exceeded in round %d", round)
+          .isFalse();
+    }
+  }
+
+  @Test
+  void compactionRewritesOnlyTheKeyRangeThatChanged() {
+    loadLargeStore();
+    List<String> loadedFiles = node.listRunFiles();
+    long loadedBytes = node.measureRunFileBytes();
+
+    IntStream.range(0, LARGE_ROW_COUNT / 10)
+        .forEach(index -> writeValue(store, formatKey(index), null));
+    writeValue(store, formatKey(LARGE_ROW_COUNT - 1), "new");
+    store.flush();
+    node.finishBackgroundTasks();
+
+    assertThat(node.measureRunFileBytes()).isLessThan(loadedBytes * 92 / 100);
+    assertThat(loadedFiles)
+        .filteredOn(node.disk::exists)
+        .hasSize(loadedFiles.size() - 1)
+        .isNotEmpty();
+    node.restartProcess();
+    assertThat(scanEntries(node.stores.open("store")))
+        .hasSize(LARGE_ROW_COUNT / 10 * 9)
+        .containsEntry(formatKey(LARGE_ROW_COUNT - 1), "new");
+  }
+
+  @Test
+  void scanCanStopInsideADeletedRange() {
+    loadLargeStore();
+    IntStream.range(0, 1000).forEach(index -> writeValue(store, formatKey(index), null));
+    List<String> keys = new ArrayList<>();
+
+    try (SortedStore.Snapshot snapshot = store.openSnapshot()) {
+      snapshot.scan(
+          Keys.START,
+          new SortedStore.Visitor() {
+            @Override
+            public boolean visit(ByteSlice key, ByteSlice value) {
+              return keys.add(key.decodeUtf8());
+            }
+
+            @Override
+            public boolean tryStopAfter(ByteSlice key) {
+              return keys.add(key.decodeUtf8());
+            }
+          });
+    }
+
+    assertThat(keys).singleElement().asString().isLessThan(formatKey(200));
   }
 
   @Test
@@ -142,6 +220,18 @@ final class LsmBoundsTest {
     assertThat(slots)
         .extracting(FifoCache.Slot::getCachedValue)
         .containsExactly(null, null, "c", "d");
+  }
+
+  private void loadLargeStore() {
+    try (SortedStore.BulkLoad load = store.beginBulkLoad()) {
+      IntStream.range(0, LARGE_ROW_COUNT).forEach(index -> addEntry(load, formatKey(index), VALUE));
+      load.commit();
+    }
+    store.flush();
+  }
+
+  private static String formatKey(long index) {
+    return "key" + (100_000 + index);
   }
 
   private void writeRange(int keyCount, String value) {

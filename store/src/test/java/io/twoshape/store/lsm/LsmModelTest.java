@@ -101,7 +101,7 @@ final class LsmModelTest {
                   random.nextInt(8 << 10),
                   () -> 16 << 10,
                   random.nextInt(1, 8),
-                  1 << random.nextInt(1, 13),
+                  1 << random.nextInt(random.nextBoolean() ? 2 : 13),
                   random.nextInt(16, 2048)));
       store = node.stores.create(NAME);
       flushStore();
@@ -155,7 +155,7 @@ final class LsmModelTest {
       RunList runList =
           new VersionedFile<>(node.disk, NAME + ".runs", RunList.FORMAT_VERSION, RunList.CODEC)
               .read();
-      assertThat(node.listRunFiles()).hasSameSizeAs(runList.runs());
+      assertThat(node.listRunFiles()).hasSameSizeAs(runList.fragments());
       store.close();
       node.stores.delete(NAME);
       node.deleteSpareFiles();

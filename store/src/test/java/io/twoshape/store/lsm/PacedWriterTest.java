@@ -23,7 +23,7 @@ final class PacedWriterTest {
       long ingestedBytesPerSleep, boolean urgent, long expectedSleepCount) {
     try (RunWriter writer =
         new PacedWriter(
-            files.beginRun(),
+            files.beginRun(0),
             _ -> sleepCount++,
             () -> sleepCount * ingestedBytesPerSleep,
             () -> urgent)) {

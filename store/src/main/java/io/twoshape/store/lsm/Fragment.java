@@ -1,0 +1,196 @@
+package io.twoshape.store.lsm;
+
+import io.twoshape.core.codec.ByteSlice;
+import io.twoshape.core.codec.ByteWriter;
+import io.twoshape.plan.record.RecordSplitter;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One key range of a {@link Run}: immutable sections of one file, with at least one entry. */
+final class Fragment {
+  /**
+   * The companion parts of a fragment's values, under the same keys. See {@link RecordSplitter}.
+   *
+   * @param hasWholeValue whether a value may have an empty main part
+   */
+  record Companion(Fragment fragment, boolean hasWholeValue) {}
+
+  private final RunFile file;
+  private final Section[] sections;
+  private final SectionLocator locator;
+  private final @Nullable Companion companion;
+
+  /** The entries up to this key have been merged into an older run, and are ignored. */
+  private final byte @Nullable [] lowerBound;
+
+  private final long dataBytes;
+  private final long entryCount;
+  private final long tombstoneCount;
+
+  Fragment(RunFile file, List<Section> sections) {
+    this(file, sections, null, null);
+  }
+
+  private Fragment(
+      RunFile file,
+      List<Section> sections,
+      @Nullable Companion companion,
+      byte @Nullable [] lowerBound) {
+    this.lowerBound = lowerBound;
+    this.companion = companion;
+    this.file = file;
+    this.sections = sections.toArray(Section[]::new);
+    locator = new SectionLocator(this.sections);
+    List<Section.Extent> extents = listExtents();
+    dataBytes = extents.stream().mapToLong(Section.Extent::dataBytes).sum();
+    entryCount = extents.stream().mapToLong(Section.Extent::entryCount).sum();
+    tombstoneCount = extents.stream().mapToLong(Section.Extent::tombstoneCount).sum();
+  }
+
+  /** Combines two results of {@link RunWriter#finishFragments}. */
+  static List<Fragment> attachCompanion(
+      List<Fragment> main, List<Fragment> companion, boolean hasWholeValue) {
+    return companion.isEmpty()
+        ? main
+        : List.of(
+            main.getFirst().withCompanion(new Companion(companion.getFirst(), hasWholeValue)));
+  }
+
+  static long sumDataBytes(List<Fragment> fragments) {
+    return fragments.stream().mapToLong(Fragment::getDataBytes).sum();
+  }
+
+  Fragment withCompanion(@Nullable Companion newCompanion) {
+    return new Fragment(file, listSections(), newCompanion, lowerBound);
+  }
+
+  /** Returns this fragment without its keys up to {@code key}, or none if it has no other. */
+  List<Fragment> dropThrough(byte[] key) {
+    if (!hasKeyAfter(key)) {
+      return List.of();
+    }
+    return attachCompanion(
+        List.of(new Fragment(file, listSectionsAfter(key), null, applyLowerBound(key))),
+        companion == null ? List.of() : companion.fragment.dropThrough(key),
+        hasWholeValueInCompanion());
+  }
+
+  /** Returns the key's value, {@link StoreVersion#TOMBSTONE}, or null if it has no entry. */
+  byte @Nullable [] findValue(byte[] key, long hash, Lookup lookup) {
+    if (isBelowBound(key)) {
+      return null;
+    }
+    byte[] main = findStoredValue(key, hash, lookup);
+    if (companion == null
+        || main == null
+        || StoreVersion.isTombstone(main)
+        || (lookup.mainPartOnly && main.length > 0)) {
+      return main;
+    }
+    byte[] companionPart = companion.fragment.findStoredValue(key, hash, lookup);
+    if (companionPart == null) {
+      return main;
+    }
+    ByteWriter joined = new ByteWriter(main.length + companionPart.length);
+    RecordSplitter.joinParts(ByteSlice.of(main), ByteSlice.of(companionPart), joined);
+    return joined.toByteArray();
+  }
+
+  Cursor openCursor(byte[] afterKey) {
+    byte[] start = applyLowerBound(afterKey);
+    Cursor main = new RunCursor(file, listSectionsAfter(start), start);
+    return companion == null ? main : new JoinCursor(main, companion.fragment.openCursor(start));
+  }
+
+  /** Reads every entry and index, and throws if one is corrupt. */
+  void verifyChecksums() {
+    Cursor cursor = openCursor(Keys.START);
+    while (cursor.advance()) {
+      // Advancing verifies the entry.
+    }
+    streamParts().flatMap(part -> part.listSections().stream()).forEach(Section::loadIndex);
+  }
+
+  /** Throws unless each file holds its last section, which an older copy of it does not. */
+  void verifyLastSections() {
+    streamParts().forEach(part -> part.listSections().getLast().loadIndex());
+  }
+
+  RunFile getFile() {
+    return file;
+  }
+
+  byte @Nullable [] getLowerBound() {
+    return lowerBound;
+  }
+
+  byte[] getLastKey() {
+    return sections[sections.length - 1].getExtent().lastKey();
+  }
+
+  @Nullable Companion getCompanion() {
+    return companion;
+  }
+
+  boolean hasWholeValueInCompanion() {
+    return companion != null && companion.hasWholeValue;
+  }
+
+  Stream<RunFile> streamFiles() {
+    return streamParts().map(Fragment::getFile);
+  }
+
+  List<Section> listSections() {
+    return Collections.unmodifiableList(Arrays.asList(sections));
+  }
+
+  /** Returns the sections that end before {@code key}. */
+  List<Section> listSectionsBefore(byte[] key) {
+    return listSections().subList(0, locator.findIndex(key));
+  }
+
+  List<Section.Extent> listExtents() {
+    return Arrays.stream(sections).map(Section::getExtent).toList();
+  }
+
+  boolean hasKeyAfter(byte[] key) {
+    return Arrays.compareUnsigned(getLastKey(), key) > 0;
+  }
+
+  long getDataBytes() {
+    return dataBytes + (companion == null ? 0 : companion.fragment.dataBytes);
+  }
+
+  long getEntryCount() {
+    return entryCount;
+  }
+
+  long getTombstoneCount() {
+    return tombstoneCount;
+  }
+
+  private boolean isBelowBound(byte[] key) {
+    return lowerBound != null && Arrays.compareUnsigned(key, lowerBound) <= 0;
+  }
+
+  private byte[] applyLowerBound(byte[] key) {
+    return lowerBound != null && isBelowBound(key) ? lowerBound : key;
+  }
+
+  /** Returns the sections that end after {@code key}. */
+  private List<Section> listSectionsAfter(byte[] key) {
+    return listSections().subList(locator.findIndex(Keys.createSuccessor(key)), sections.length);
+  }
+
+  private Stream<Fragment> streamParts() {
+    return companion == null ? Stream.of(this) : Stream.of(this, companion.fragment);
+  }
+
+  private byte @Nullable [] findStoredValue(byte[] key, long hash, Lookup lookup) {
+    int index = locator.findIndex(key);
+    return index == sections.length ? null : sections[index].findValue(key, hash, lookup);
+  }
+}

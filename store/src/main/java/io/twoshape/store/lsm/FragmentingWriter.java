@@ -1,0 +1,93 @@
+package io.twoshape.store.lsm;
+
+import io.twoshape.core.codec.ByteSlice;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Writes a run, and starts a new fragment whenever one is full. */
+final class FragmentingWriter implements RunWriter {
+  private final StoreFiles files;
+  private final CompactionPolicy policy;
+  private final List<Fragment> fragments;
+  private final List<RunFile> retainedFiles = new ArrayList<>();
+  private final boolean recycling;
+  private long storeBytes;
+  private long remainingBytes;
+  private @Nullable RunWriter writer;
+
+  /**
+   * Continues after {@code fragments}, in a store of {@code storeBytes}. With {@code recycling}, it
+   * overwrites spare files.
+   */
+  FragmentingWriter(
+      StoreFiles files,
+      CompactionPolicy policy,
+      List<Fragment> fragments,
+      long storeBytes,
+      boolean recycling) {
+    this.recycling = recycling;
+    this.files = files;
+    this.policy = policy;
+    this.fragments = new ArrayList<>(fragments);
+    this.storeBytes = storeBytes;
+  }
+
+  @Override
+  public void addEntry(ByteSlice key, @Nullable ByteSlice value) {
+    if (writer == null) {
+      writer = beginFragment(key);
+    }
+    writer.addEntry(key, value);
+    remainingBytes -= EntryFormat.computeEntryBytes(key, value);
+    if (remainingBytes <= 0) {
+      finishFragment();
+    }
+  }
+
+  @Override
+  public List<Fragment> finishFragments() {
+    finishFragment();
+    return fragments;
+  }
+
+  @Override
+  public void close() {
+    if (writer != null) {
+      writer.close();
+    }
+    retainedFiles.forEach(file -> file.references.release());
+  }
+
+  private RunWriter beginFragment(ByteSlice firstKey) {
+    storeBytes = Math.max(storeBytes, Fragment.sumDataBytes(fragments));
+    remainingBytes = policy.computeFragmentBytesMax(storeBytes);
+    if (fragments.isEmpty()) {
+      return files.beginFragment(recycling);
+    }
+    Fragment last = fragments.getLast();
+    if (firstKey.compareUnsigned(last.getLastKey()) <= 0) {
+      throw RunFileWriter.createOrderError(last.getFile());
+    }
+    // The limit grows with the store, so a fragment that was full may be just below it.
+    if (last.getDataBytes() >= remainingBytes - remainingBytes / 8
+        || last.getLowerBound() != null) {
+      return files.beginFragment(recycling);
+    }
+    remainingBytes -= last.getDataBytes();
+    return files.continueFragment(fragments.removeLast());
+  }
+
+  private void finishFragment() {
+    if (writer != null) {
+      Fragment finished = writer.finishFragments().getFirst();
+      for (RunFile file : finished.streamFiles().toList()) {
+        file.references.retain();
+        retainedFiles.add(file);
+      }
+      fragments.add(finished);
+      writer.close();
+      writer = null;
+    }
+  }
+}
