@@ -7,10 +7,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends chunk streams between nodes, in order, checksummed and with a bounded window. */
 public interface FileTransfer {
+  /** A receiver's sink, and the {@code reply} that tells the sender where to start. */
+  record Acceptance(ChunkSink sink, byte[] reply) {}
+
   /** Decides whether to receive a transfer. */
   interface Acceptor {
-    /** Returns the sink, or null to refuse. A transfer that stalls is aborted. */
-    @Nullable ChunkSink accept(int senderId, byte[] header);
+    /** Returns null to refuse. A transfer that stalls is aborted. */
+    @Nullable Acceptance accept(int senderId, byte[] header);
   }
 
   /** A running outbound transfer. */
@@ -28,9 +31,20 @@ public interface FileTransfer {
    */
   int countInbound(int kind);
 
+  /** Limits the rate of all outbound transfers together, except forwarded ones. 0 is no limit. */
+  void limitRate(long bytesPerSecond);
+
   /**
-   * Sends and then closes {@code source}. Calls back later with true once the sink has finished, or
-   * false on refusal or timeout.
+   * Sends and then closes {@code source}.
+   *
+   * @param onAccepted gets the receiver's reply before the first read, and may cancel the transfer
+   * @param onDone gets true once the sink has finished, or false on refusal or timeout
    */
-  Handle send(int nodeId, int kind, byte[] header, ChunkSource source, Consumer<Boolean> onDone);
+  Handle send(
+      int nodeId,
+      int kind,
+      byte[] header,
+      ChunkSource source,
+      Consumer<byte[]> onAccepted,
+      Consumer<Boolean> onDone);
 }

@@ -1,7 +1,6 @@
 package io.twoshape.raft;
 
 import io.twoshape.core.driver.DiskStatus;
-import io.twoshape.core.runtime.ChunkSink;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
@@ -185,7 +184,7 @@ public final class MultiRaft implements RaftHost {
     }
   }
 
-  private @Nullable ChunkSink acceptSnapshot(int senderId, byte[] encodedHeader) {
+  private FileTransfer.@Nullable Acceptance acceptSnapshot(int senderId, byte[] encodedHeader) {
     if (fileTransfer.countInbound(SnapshotHeader.TRANSFER_KIND) >= INBOUND_SNAPSHOTS_MAX) {
       return null;
     }

@@ -13,6 +13,9 @@ public interface StateMachine {
   /** The state after the last applied command: a header of at most 8 MiB, and bulk data. */
   record Snapshot(byte[] header, ChunkSource chunks) {}
 
+  /** A snapshot whose bulk data is stored up to {@code cursor}; see {@link ChunkSource#seek}. */
+  record PartialSnapshot(byte[] raftMetadata, byte[] cursor) {}
+
   /**
    * Returns the metadata of the last durable checkpoint or installed snapshot, or null if there is
    * none. Replay starts after it.
@@ -43,8 +46,16 @@ public interface StateMachine {
   Snapshot createSnapshot();
 
   /**
+   * Returns the interrupted snapshot that the chunks of a later one, with {@code header}, can
+   * complete; or null. Applying the entries after the interrupted one must then repair its state.
+   */
+  default @Nullable PartialSnapshot findPartialSnapshot(byte[] header) {
+    return null;
+  }
+
+  /**
    * Returns a sink whose finish durably replaces the state. Nothing is applied while that finish
-   * runs.
+   * runs. With the {@code raftMetadata} of the partial snapshot, it completes that one.
    */
   ChunkSink installSnapshot(byte[] raftMetadata, byte[] header);
 }

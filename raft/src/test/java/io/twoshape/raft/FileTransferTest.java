@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 
 class FileTransferTest {
   private static final int KIND = 1;
+  private static final byte[] REPLY = {7};
 
   private final SimWorld world = new SimWorld(1);
   private final SimProcess sender = world.startNode(1, Site.A);
@@ -26,6 +27,7 @@ class FileTransferTest {
   private final byte[] content = new byte[2000];
   private final List<byte[]> receivedContents = new ArrayList<>();
   private final List<MemoryChunks.Sink> sinks = new ArrayList<>();
+  private final List<byte[]> replies = new ArrayList<>();
   private final List<Boolean> results = new ArrayList<>();
 
   @Test
@@ -39,6 +41,7 @@ class FileTransferTest {
 
     assertThat(results).hasSize(30).containsOnly(true);
     assertThat(receivedContents).hasSize(30).containsOnly(content);
+    assertThat(replies).hasSize(30).containsOnly(REPLY);
     assertThat(sources).allMatch(source -> source.closeCount == 1);
   }
 
@@ -84,11 +87,47 @@ class FileTransferTest {
     receiver.crash();
     SimProcess restarted = world.startNode(2, Site.B);
     createTransfer(restarted)
-        .register(KIND, (_, _) -> new MemoryChunks.Sink(restarted.getLoop(), (_, _) -> {}));
+        .register(
+            KIND,
+            (_, _) ->
+                new FileTransfer.Acceptance(
+                    new MemoryChunks.Sink(restarted.getLoop(), (_, _) -> {}), REPLY));
     resend(sent.getFirst().protocol(), sent.getFirst().bytes());
     world.runFor(Duration.ofSeconds(1));
 
     assertThat(results).containsExactly(false);
+  }
+
+  /** Its second reply may name an earlier cursor than the one from which the source started. */
+  @Test
+  void receiverThatAcceptsAHeaderAgainRefusesTheChunksForItsFirstReply() {
+    List<Envelope> sent = new ArrayList<>();
+    world.getNetwork().observe(sent::add);
+    acceptTransfers();
+    startTransfer();
+    world.runUntil(() -> !replies.isEmpty(), TestCluster.TIMEOUT);
+    receiver.crash();
+    SimProcess restarted = world.startNode(2, Site.B);
+    MemoryChunks.Sink sink =
+        new MemoryChunks.Sink(restarted.getLoop(), (_, onDurable) -> onDurable.run());
+    createTransfer(restarted)
+        .register(KIND, (_, _) -> new FileTransfer.Acceptance(sink, new byte[0]));
+    resend(sent.getFirst().protocol(), sent.getFirst().bytes());
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(results).containsExactly(false);
+    assertThat(sink.aborted).isTrue();
+  }
+
+  @Test
+  void rateLimitIsSharedByAllTransfers() {
+    outbound.limitRate(content.length / 10);
+    acceptTransfers();
+    startTransfer();
+    startTransfer();
+    world.runFor(Duration.ofSeconds(18));
+    assertThat(results).hasSizeLessThan(2);
+    world.runFor(Duration.ofSeconds(4));
+    assertThat(results).containsExactly(true, true);
   }
 
   private <M> void resend(Protocol<M> protocol, byte[] message) {
@@ -110,13 +149,13 @@ class FileTransferTest {
                     receivedContents.add(received);
                     onDurable.run();
                   }));
-          return sinks.getLast();
+          return new FileTransfer.Acceptance(sinks.getLast(), REPLY);
         });
   }
 
   private MemoryChunks.Source startTransfer() {
     MemoryChunks.Source source = new MemoryChunks.Source(sender.getLoop(), content, 20);
-    outbound.send(2, KIND, new byte[0], source, results::add);
+    outbound.send(2, KIND, new byte[0], source, replies::add, results::add);
     return source;
   }
 

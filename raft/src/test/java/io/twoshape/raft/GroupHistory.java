@@ -9,6 +9,9 @@ import java.util.Map;
 
 /** Everything that any replica of one group has done, checked against Raft's safety properties. */
 final class GroupHistory {
+  /** The bulk data of every snapshot. */
+  byte[] snapshotContent = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11};
+
   private final Map<Long, Integer> leadersByTerm = new HashMap<>();
   private final List<Long> stateHashes = new ArrayList<>();
 

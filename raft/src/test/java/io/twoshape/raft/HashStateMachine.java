@@ -3,11 +3,13 @@ package io.twoshape.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
+import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.core.codec.Codec;
 import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.runtime.ChunkSink;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.EventLoop;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
@@ -24,15 +26,19 @@ final class HashStateMachine implements StateMachine {
   private final Queue<byte[]> proposals = new ArrayDeque<>();
   private State state = new State(0, 0);
   private boolean persisting;
+  private ReceivedSnapshot received;
   boolean installing;
   RaftGroup group;
   boolean leading;
   boolean refuseNextCommand;
   boolean awaitingSnapshot;
+  int begunSnapshotCount;
   int installedSnapshotCount;
   int checkpointCount;
 
   record State(int commandCount, long hash) {}
+
+  record ReceivedSnapshot(byte[] raftMetadata, State state, ByteWriter content) {}
 
   record Checkpoint(byte[] raftMetadata, State state) {}
 
@@ -134,15 +140,32 @@ final class HashStateMachine implements StateMachine {
   public Snapshot createSnapshot() {
     assertThat(installing || awaitingSnapshot).isFalse();
     return new Snapshot(
-        new byte[0], new MemoryChunks.Source(node.process.getLoop(), STATE_CODEC.encode(state), 4));
+        STATE_CODEC.encode(state),
+        new MemoryChunks.Source(node.process.getLoop(), history.snapshotContent, 4));
+  }
+
+  @Override
+  public PartialSnapshot findPartialSnapshot(byte[] header) {
+    return received == null
+        ? null
+        : new PartialSnapshot(
+            received.raftMetadata,
+            ByteBuffer.allocate(Integer.BYTES).putInt(received.content.size()).array());
   }
 
   @Override
   public ChunkSink installSnapshot(byte[] raftMetadata, byte[] header) {
+    if (received == null || !Arrays.equals(received.raftMetadata, raftMetadata)) {
+      received = new ReceivedSnapshot(raftMetadata, STATE_CODEC.decode(header), new ByteWriter());
+      begunSnapshotCount++;
+    }
+    State installed = received.state;
     return new MemoryChunks.Sink(
         node.process.getLoop(),
+        received.content,
         (content, onDurable) -> {
-          State installed = STATE_CODEC.decode(content);
+          assertThat(content).isEqualTo(history.snapshotContent);
+          received = null;
           installing = true;
           persist(
               new Checkpoint(raftMetadata, installed),

@@ -4,6 +4,7 @@ import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.core.runtime.ChunkSink;
 import io.twoshape.core.runtime.ChunkSource;
 import io.twoshape.core.runtime.EventLoop;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
@@ -28,6 +29,11 @@ final class MemoryChunks {
     }
 
     @Override
+    public void seek(byte[] cursor) {
+      offset = ByteBuffer.wrap(cursor).getInt();
+    }
+
+    @Override
     public void readNext(Consumer<Optional<byte[]>> onChunk) {
       byte[] chunk =
           Arrays.copyOfRange(content, offset, Math.min(content.length, offset + chunkBytes));
@@ -49,10 +55,16 @@ final class MemoryChunks {
   static final class Sink implements ChunkSink {
     private final EventLoop loop;
     private final BiConsumer<byte[], Runnable> onFinish;
-    private final ByteWriter content = new ByteWriter();
+    private final ByteWriter content;
     boolean aborted;
 
     Sink(EventLoop loop, BiConsumer<byte[], Runnable> onFinish) {
+      this(loop, new ByteWriter(), onFinish);
+    }
+
+    /** Appends to the {@code content} of an earlier sink. */
+    Sink(EventLoop loop, ByteWriter content, BiConsumer<byte[], Runnable> onFinish) {
+      this.content = content;
       this.loop = loop;
       this.onFinish = onFinish;
     }

@@ -2,21 +2,15 @@ package io.twoshape.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
-import io.twoshape.core.row.Bytes;
-import io.twoshape.core.row.Mutation;
 import io.twoshape.orchestrator.api.Status;
-import io.twoshape.rpc.message.Result;
 import io.twoshape.simruntime.Envelope;
 import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simulator.cluster.SimNode;
-import io.twoshape.simulator.workload.AppClient;
 import io.twoshape.store.state.Change;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,18 +18,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Interrupts the site copy of shard 0, and counts the bytes that cross the link. */
-class CopyResumeScheduleTest extends ScriptedCluster {
-  private static final int FILE_TRANSFER_PROTOCOL_ID = 3;
-  private static final int POLL_BYTES_MAX = 20;
-  private static final int VALUE_BYTES = 600;
-  private static final List<String> KEYS =
-      IntStream.iterate(10_000, index -> index + 1)
-          .mapToObj(index -> "large" + index)
-          .filter(key -> ClusterMap.computeShard(key, SETTINGS.shardCount()) == 0)
-          .limit(600)
-          .toList();
-  private static final long SHARD_BYTES = (long) KEYS.size() * VALUE_BYTES;
-
+class CopyResumeScheduleTest extends LargeShardCluster {
   enum Fault {
     SHORT_LINK_CUT,
     LONG_LINK_CUT,
@@ -47,11 +30,9 @@ class CopyResumeScheduleTest extends ScriptedCluster {
   }
 
   private long linkBytes;
-  private int changedKeyCount;
 
   @BeforeEach
   void startCopy() {
-    KEYS.forEach(key -> writeRow(createRandomPut(key)));
     network.observe(this::countLinkBytes);
     startLoad();
     advanceTo(Phase.EXPAND);
@@ -65,6 +46,19 @@ class CopyResumeScheduleTest extends ScriptedCluster {
     injectFault(fault);
 
     assertThat(finishCopy()).isLessThan(1.5);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void copyContinuesAfterAPowerLossAt(Site site) {
+    waitUntil(() -> linkBytes > SHARD_BYTES / 4);
+    changeRowsAndRun(0);
+    waitUntil(() -> linkBytes > SHARD_BYTES * 0.8);
+    assertThat(getShardEpoch(Site.B, 0).number()).isZero();
+    getStoreNodes(site).forEach(SimNode::losePower);
+    runMillis(600);
+    getStoreNodes(site).forEach(cluster::restartNode);
+    assertThat(finishCopy()).isLessThan(1.6);
   }
 
   @Test
@@ -149,32 +143,6 @@ class CopyResumeScheduleTest extends ScriptedCluster {
     network.heal();
   }
 
-  private void pauseNode(SimNode node) {
-    node.getProcess().pause();
-    changeRowsAndRun(600);
-    node.getProcess().resume();
-  }
-
-  private void restartNode(SimNode node) {
-    node.findReplica(0).group().requestCheckpoint();
-    runMillis(50);
-    node.losePower();
-    changeRowsAndRun(600);
-    cluster.restartNode(node);
-  }
-
-  /** Changes and deletes rows on both sides of the copy's cursor. */
-  private void changeRowsAndRun(long millis) {
-    // The load evicts the session of an idle client.
-    AppClient writer = harness.startClient(Site.A);
-    for (int index = changedKeyCount; index < KEYS.size(); index += 100) {
-      awaitResult(startWrite(writer, createRandomPut(KEYS.get(index))), Result.Written.class);
-      awaitResult(startWrite(writer, createDelete(KEYS.get(index + 1))), Result.Written.class);
-    }
-    changedKeyCount += 2;
-    runMillis(millis);
-  }
-
   /** Requires equal rows at both sites, and returns how many times the shard crossed the link. */
   private double finishCopy() {
     pollUntil(() -> getStatus().work().copy().state() == Status.Progress.State.DONE);
@@ -190,13 +158,6 @@ class CopyResumeScheduleTest extends ScriptedCluster {
         .flatMap(node -> node.getStores().listNames().stream())
         .filter(name -> name.startsWith("shard-0-"))
         .toList();
-  }
-
-  // Random bytes do not compress.
-  private Mutation createRandomPut(String key) {
-    byte[] value = new byte[VALUE_BYTES];
-    world.getRandom().nextBytes(value);
-    return createPut(key, "label", Bytes.copyOf(value));
   }
 
   private void countLinkBytes(Envelope message) {

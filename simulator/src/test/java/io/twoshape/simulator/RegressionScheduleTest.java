@@ -19,8 +19,12 @@ import io.twoshape.simulator.workload.Shipments;
 import io.twoshape.simulator.workload.Submission;
 import io.twoshape.store.control.ControlMessage;
 import io.twoshape.store.maintenance.MaintenanceMessage;
+import io.twoshape.store.replication.ReceivedCopy;
 import io.twoshape.store.replication.StreamChannel;
-import io.twoshape.store.storage.ShardStorage;
+import io.twoshape.store.state.ShardState;
+import io.twoshape.store.storage.CopyCompression;
+import io.twoshape.store.storage.CopyKind;
+import io.twoshape.store.storage.ShardCopies;
 import io.twoshape.store.storage.TableView;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -252,9 +256,12 @@ class RegressionScheduleTest extends ScriptedCluster {
 
   /** Writes every chunk of a copy of shard 0 to {@code node}, and returns the unfinished sink. */
   private ChunkSink stageUnfinishedCopy(SimNode node) {
-    ShardStorage storage = node.findReplica(0).state().getStorage();
-    ChunkSource source = storage.exportCopy();
-    ChunkSink sink = storage.stageCopy(1, 0);
+    ShardState state = node.findReplica(0).state();
+    ShardCopies copies = state.getStorage().getCopies();
+    ChunkSource source =
+        copies.exportTables(CopyKind.SITE_COPY, state::getPosition, () -> CopyCompression.NONE);
+    copies.beginImport(CopyKind.SITE_COPY, ReceivedCopy.createBase(state.createImage()));
+    ChunkSink sink = copies.stageSiteCopy(0, () -> {});
     for (Optional<byte[]> chunk = harness.awaitCallback(source::readNext);
         chunk.isPresent();
         chunk = harness.awaitCallback(source::readNext)) {

@@ -1,7 +1,7 @@
 package io.twoshape.store;
 
-import io.twoshape.core.runtime.ChunkSink;
 import io.twoshape.core.runtime.Disk;
+import io.twoshape.raft.FileTransfer;
 import io.twoshape.raft.Membership;
 import io.twoshape.store.maintenance.MaintenanceMessage;
 import io.twoshape.store.pacing.LatencyGovernor;
@@ -189,11 +189,11 @@ final class LocalReplicas {
     }
   }
 
-  private @Nullable ChunkSink acceptCopy(int senderId, byte[] encodedHeader) {
+  private FileTransfer.@Nullable Acceptance acceptCopy(int senderId, byte[] encodedHeader) {
     CopyHeader header = CopyHeader.CODEC.decode(encodedHeader);
     ShardReplica replica = find(header.shard());
     int runningCount = node.raft().getFileTransfer().countInbound(CopyHeader.TRANSFER_KIND);
-    return replica == null || runningCount >= (header.relayed() ? 2 : 1) * INBOUND_COPIES_MAX
+    return replica == null || runningCount >= (header.relay() != null ? 2 : 1) * INBOUND_COPIES_MAX
         ? null
         : replica.acceptCopy(senderId, header);
   }

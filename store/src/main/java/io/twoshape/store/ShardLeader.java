@@ -3,10 +3,10 @@ package io.twoshape.store;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.epoch.Epoch;
-import io.twoshape.core.runtime.ChunkSink;
+import io.twoshape.raft.FileTransfer;
 import io.twoshape.store.maintenance.ReplicaWorker;
 import io.twoshape.store.maintenance.WorkCoordinator;
-import io.twoshape.store.replication.CopyStart;
+import io.twoshape.store.replication.CopyHeader;
 import io.twoshape.store.replication.ReceivedCopy;
 import io.twoshape.store.replication.ReplicationServices;
 import io.twoshape.store.replication.RetainedChanges;
@@ -152,8 +152,8 @@ final class ShardLeader {
     peerId = stream.getPeerId();
   }
 
-  @Nullable ChunkSink acceptCopy(CopyStart start) {
-    return stream instanceof StreamReceiver receiver ? receiver.acceptCopy(start) : null;
+  FileTransfer.@Nullable Acceptance acceptCopy(CopyHeader header) {
+    return stream instanceof StreamReceiver receiver ? receiver.acceptCopy(header) : null;
   }
 
   boolean hasCopyProgress() {

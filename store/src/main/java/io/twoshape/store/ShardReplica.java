@@ -8,6 +8,7 @@ import io.twoshape.core.codec.Since;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.runtime.ChunkSink;
 import io.twoshape.core.runtime.Disk;
+import io.twoshape.raft.FileTransfer;
 import io.twoshape.raft.Membership;
 import io.twoshape.raft.StateMachine;
 import io.twoshape.store.maintenance.ReplicaWorker;
@@ -24,7 +25,12 @@ import io.twoshape.store.state.Change;
 import io.twoshape.store.state.Command;
 import io.twoshape.store.state.ShardImage;
 import io.twoshape.store.state.ShardState;
+import io.twoshape.store.storage.CopyCompression;
+import io.twoshape.store.storage.CopyCursor;
+import io.twoshape.store.storage.CopyImport;
+import io.twoshape.store.storage.CopyKind;
 import io.twoshape.store.storage.ShardStorage;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -136,27 +142,55 @@ public final class ShardReplica implements StateMachine {
   public Snapshot createSnapshot() {
     return new Snapshot(
         SNAPSHOT_CODEC.encode(new SnapshotImage(state.createImage(), retained.createImage())),
-        storage.exportCopy());
+        storage
+            .getCopies()
+            .exportTables(CopyKind.SNAPSHOT, state::getPosition, () -> CopyCompression.NONE));
+  }
+
+  @Override
+  public @Nullable PartialSnapshot findPartialSnapshot(byte[] header) {
+    CopyImport partial = storage.getCopies().findImport(CopyKind.SNAPSHOT);
+    if (partial == null) {
+      return null;
+    }
+    ShardImage offered = SNAPSHOT_CODEC.decode(header).image;
+    return partial.getBase().acceptsRowsFrom(offered.position(), offered.rewritePosition())
+        ? new PartialSnapshot(
+            decodeBase(partial).raftMetadata, CopyCursor.CODEC.encode(partial.getCursor()))
+        : null;
   }
 
   @Override
   public ChunkSink installSnapshot(byte[] raftMetadata, byte[] header) {
-    SnapshotImage snapshot = SNAPSHOT_CODEC.decode(header);
-    ShardImage image = snapshot.image;
+    CopyImport partial = storage.getCopies().findImport(CopyKind.SNAPSHOT);
+    if (partial == null || !Arrays.equals(decodeBase(partial).raftMetadata, raftMetadata)) {
+      SnapshotImage snapshot = SNAPSHOT_CODEC.decode(header);
+      Checkpoint offered = new Checkpoint(raftMetadata, snapshot.image, snapshot.retained);
+      partial =
+          storage
+              .getCopies()
+              .beginImport(
+                  CopyKind.SNAPSHOT, offered.image.toCopyBase(CHECKPOINT_CODEC.encode(offered)));
+    }
+    Checkpoint base = decodeBase(partial);
     // A crash just after the snapshot is durable would skip the request in restoreImage.
-    eraseLogIfPurged(state.getEpoch(), image.epoch());
-    return storage.installCopy(
-        image.position(),
-        CHECKPOINT_CODEC.encode(new Checkpoint(raftMetadata, image, snapshot.retained)),
-        () -> {
-          restoreImage(image);
-          retained.restoreImage(snapshot.retained, image.position());
-        });
+    eraseLogIfPurged(state.getEpoch(), base.image.epoch());
+    return storage
+        .getCopies()
+        .installSnapshot(
+            () -> {
+              restoreImage(base.image);
+              retained.restoreImage(base.retained, base.image.position());
+            });
   }
 
   void tick() {
     retained.trimToLog();
     worker.getCoverage().sendNoticeIfDue();
+    storage
+        .getCopies()
+        .deleteObsoleteImports(state.getPosition(), shard.node().control().getEpoch());
+    receivedCopy.deleteIfObsolete();
     if (leader != null) {
       leader.tick();
     }
@@ -168,7 +202,7 @@ public final class ShardReplica implements StateMachine {
 
   /**
    * Steers the group toward its placement. The preferred leader waits for the end of a site copy,
-   * because a restart has lost its part of the copy.
+   * because it may lack a part of the copy.
    */
   void followPlacement() {
     ClusterMap map = shard.node().control().getClusterMap();
@@ -193,12 +227,12 @@ public final class ShardReplica implements StateMachine {
     return worker;
   }
 
-  @Nullable ChunkSink acceptCopy(int senderId, CopyHeader header) {
-    if (!header.relayed()) {
-      return leader == null ? null : leader.acceptCopy(header.start());
+  FileTransfer.@Nullable Acceptance acceptCopy(int senderId, CopyHeader header) {
+    if (header.relay() == null) {
+      return leader == null ? null : leader.acceptCopy(header);
     }
     return senderId == shard.group().getLeaderId()
-        ? receivedCopy.acceptCopy(header.start(), header.standbyPosition())
+        ? receivedCopy.acceptRelay(header.image(), header.relay())
         : null;
   }
 
@@ -207,7 +241,6 @@ public final class ShardReplica implements StateMachine {
     onLeadershipLost();
     worker.dropDigest();
     retained.reset(0);
-    receivedCopy.forgetCopyThrough(Long.MAX_VALUE);
     eraseLogIfPurged(state.getEpoch(), shard.node().control().getEpoch());
     shard.node().raft().deleteGroup(shard.index(), () -> storage.destroy(onDestroyed));
   }
@@ -249,6 +282,7 @@ public final class ShardReplica implements StateMachine {
   }
 
   private void activateCopy(ShardImage image) {
+    receivedCopy.deleteThrough(image.position());
     if (storage.activateCopy(image.position())) {
       restoreImage(image);
       shard.group().requestCheckpoint();
@@ -261,7 +295,6 @@ public final class ShardReplica implements StateMachine {
     Epoch previousEpoch = state.getEpoch();
     state.restoreImage(image);
     retained.reset(image.position());
-    receivedCopy.forgetCopyThrough(image.position());
     worker.onRestored();
     eraseLogIfPurged(previousEpoch, state.getEpoch());
   }
@@ -271,6 +304,10 @@ public final class ShardReplica implements StateMachine {
     if (next.number() > previous.number() && next.hasPurgedColumnOf(previous)) {
       shard.node().raft().eraseLogHistory();
     }
+  }
+
+  private static Checkpoint decodeBase(CopyImport snapshot) {
+    return CHECKPOINT_CODEC.decode(snapshot.getBase().metadata());
   }
 
   private @Nullable Checkpoint loadCheckpoint() {

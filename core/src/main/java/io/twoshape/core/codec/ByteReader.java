@@ -106,6 +106,12 @@ public final class ByteReader {
     return ByteSlice.of(buffer, skip(length), length);
   }
 
+  /** As {@link #readSlice()}, without an allocation. */
+  public void readSlice(ByteSlice target) {
+    int length = readLength();
+    target.wrap(buffer, skip(length), length);
+  }
+
   public String readString() {
     int length = readLength();
     return new String(buffer, skip(length), length, StandardCharsets.UTF_8);

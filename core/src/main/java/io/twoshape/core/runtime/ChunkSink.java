@@ -11,8 +11,8 @@ public interface ChunkSink {
   void finish(Runnable onDurable);
 
   /**
-   * Discards what was written. It may be called while a write is outstanding, whose callback is
-   * then dropped.
+   * Ends the transfer; a resumable sink keeps what was written. It may be called while a write is
+   * outstanding, whose callback is then dropped.
    */
   void abort();
 }

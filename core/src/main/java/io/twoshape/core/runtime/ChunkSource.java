@@ -3,11 +3,11 @@ package io.twoshape.core.runtime;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/**
- * A point-in-time snapshot, read as opaque chunks of at most 1 MiB. Callbacks run on the event
- * loop.
- */
+/** Bulk data, read as opaque chunks of up to about 1 MiB. Callbacks run on the event loop. */
 public interface ChunkSource {
+  /** Leaves out what the receiver has stored, up to its {@code cursor}. It precedes every read. */
+  default void seek(byte[] cursor) {}
+
   /** Delivers the next chunk, or empty at the end. One read is outstanding at a time. */
   void readNext(Consumer<Optional<byte[]>> onChunk);
 

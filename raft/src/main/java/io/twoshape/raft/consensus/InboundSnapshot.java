@@ -1,11 +1,13 @@
 package io.twoshape.raft.consensus;
 
 import io.twoshape.core.runtime.ChunkSink;
+import io.twoshape.raft.log.LogSummary;
 import org.jspecify.annotations.Nullable;
 
 /** A snapshot that is being received. After {@link #abort} it discards the remaining chunks. */
 final class InboundSnapshot implements ChunkSink {
-  private final SnapshotHeader header;
+  private final long leaderTerm;
+  private final LogSummary base;
   private final ChunkSink sink;
   private final Applier applier;
   private final Runnable onEnded;
@@ -18,8 +20,10 @@ final class InboundSnapshot implements ChunkSink {
     ENDED
   }
 
-  InboundSnapshot(SnapshotHeader header, ChunkSink sink, Applier applier, Runnable onEnded) {
-    this.header = header;
+  InboundSnapshot(
+      long leaderTerm, LogSummary base, ChunkSink sink, Applier applier, Runnable onEnded) {
+    this.leaderTerm = leaderTerm;
+    this.base = base;
     this.sink = sink;
     this.applier = applier;
     this.onEnded = onEnded;
@@ -27,7 +31,7 @@ final class InboundSnapshot implements ChunkSink {
 
   /** A later leader's snapshot replaces this one, whose sender may be dead. */
   boolean canBeReplacedBy(SnapshotHeader other) {
-    return state == State.RECEIVING && other.term() > header.term();
+    return state == State.RECEIVING && other.term() > leaderTerm;
   }
 
   @Override
@@ -48,7 +52,7 @@ final class InboundSnapshot implements ChunkSink {
     }
     state = State.INSTALLING;
     applier.installSnapshot(
-        header.summary(),
+        base,
         sink,
         () -> {
           endSnapshot();

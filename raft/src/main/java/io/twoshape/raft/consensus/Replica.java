@@ -1,7 +1,7 @@
 package io.twoshape.raft.consensus;
 
-import io.twoshape.core.runtime.ChunkSink;
 import io.twoshape.raft.CommittedLog;
+import io.twoshape.raft.FileTransfer;
 import io.twoshape.raft.GroupStatus;
 import io.twoshape.raft.Incarnations;
 import io.twoshape.raft.Membership;
@@ -228,8 +228,8 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
     }
   }
 
-  /** Returns the sink for an offered snapshot, or null to refuse it. */
-  public @Nullable ChunkSink acceptSnapshot(int senderId, SnapshotHeader header) {
+  /** Returns null to refuse the offered snapshot. */
+  public FileTransfer.@Nullable Acceptance acceptSnapshot(int senderId, SnapshotHeader header) {
     observeIncarnation(Incarnations.computeIncarnation(header.term()));
     if (obsolete) {
       return null;

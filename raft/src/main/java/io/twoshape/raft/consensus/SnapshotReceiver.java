@@ -1,7 +1,9 @@
 package io.twoshape.raft.consensus;
 
 import io.twoshape.core.runtime.ChunkSink;
+import io.twoshape.raft.FileTransfer;
 import io.twoshape.raft.StateMachine;
+import io.twoshape.raft.log.LogSummary;
 import org.jspecify.annotations.Nullable;
 
 /** Receives one replica's snapshots, one at a time. */
@@ -15,19 +17,34 @@ final class SnapshotReceiver {
     this.applier = applier;
   }
 
-  /** Returns the sink for an offered snapshot, or null to refuse it. */
-  @Nullable ChunkSink acceptSnapshot(SnapshotHeader header) {
+  /**
+   * Continues a partial snapshot if possible, or begins the offered one. Returns null to refuse.
+   */
+  FileTransfer.@Nullable Acceptance acceptSnapshot(SnapshotHeader header) {
     if (!applier.canInstall(header.summary())
         || (current != null && !current.canBeReplacedBy(header))) {
       return null;
     }
     discardSnapshot();
+    LogSummary base = header.summary();
+    byte[] cursor = null;
+    StateMachine.PartialSnapshot partial =
+        stateMachine.findPartialSnapshot(header.stateMachineHeader());
+    if (partial != null) {
+      LogSummary partialBase = LogSummary.decodeMetadata(partial.raftMetadata());
+      if (applier.canInstall(partialBase) && header.canComplete(partialBase.position())) {
+        base = partialBase;
+        cursor = partial.cursor();
+      }
+    }
     ChunkSink sink =
-        stateMachine.installSnapshot(
-            header.summary().encodeMetadata(), header.stateMachineHeader());
+        stateMachine.installSnapshot(base.encodeMetadata(), header.stateMachineHeader());
     // The sink references its buffers and the snapshot's decoded header.
-    current = new InboundSnapshot(header, sink, applier, () -> current = null);
-    return current;
+    InboundSnapshot inbound =
+        new InboundSnapshot(header.term(), base, sink, applier, () -> current = null);
+    current = inbound;
+    return new FileTransfer.Acceptance(
+        inbound, SnapshotReply.CODEC.encode(new SnapshotReply(base.position(), cursor)));
   }
 
   void discardSnapshot() {

@@ -1,6 +1,7 @@
 package io.twoshape.raft.transfer;
 
 import io.twoshape.core.runtime.ChunkSink;
+import io.twoshape.raft.FileTransfer;
 import io.twoshape.raft.transfer.TransferMessage.Chunk;
 import io.twoshape.raft.transfer.TransferMessage.Receipt;
 import java.util.HashMap;
@@ -12,7 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class InboundTransfer {
   private final long transferId;
   private final int kind;
-  private final Consumer<Receipt> reply;
+  private final long acceptanceId;
+  private final byte[] reply;
+  private final Consumer<Receipt> sender;
   private final Map<Long, Chunk> unwrittenChunks = new HashMap<>();
 
   /** Null once the transfer has ended, which releases the sink's buffers. */
@@ -24,11 +27,17 @@ final class InboundTransfer {
   private boolean finishing;
   private int silentTicks;
 
-  InboundTransfer(long transferId, int kind, @Nullable ChunkSink sink, Consumer<Receipt> reply) {
-    this.transferId = transferId;
-    this.kind = kind;
-    this.sink = sink;
-    this.reply = reply;
+  InboundTransfer(
+      Chunk header,
+      long acceptanceId,
+      FileTransfer.@Nullable Acceptance acceptance,
+      Consumer<Receipt> sender) {
+    this.acceptanceId = acceptanceId;
+    this.sender = sender;
+    transferId = header.transferId();
+    kind = header.kind();
+    sink = acceptance == null ? null : acceptance.sink();
+    reply = acceptance == null ? new byte[0] : acceptance.reply();
   }
 
   boolean isRunning(int expectedKind) {
@@ -37,6 +46,9 @@ final class InboundTransfer {
 
   void onChunk(Chunk chunk) {
     silentTicks = 0;
+    if (chunk.sequence() > 0 && chunk.acceptanceId() != acceptanceId) {
+      abort();
+    }
     if (sink == null
         || chunk.sequence() < receivedCount
         || chunk.sequence() >= writtenCount + TransferMessage.WINDOW_CHUNKS) {
@@ -97,8 +109,14 @@ final class InboundTransfer {
   }
 
   private void sendReceipt() {
-    reply.accept(
+    sender.accept(
         new Receipt(
-            transferId, pollNumber, receivedCount, writtenCount, sink == null && !finishing));
+            transferId,
+            pollNumber,
+            receivedCount,
+            writtenCount,
+            sink == null && !finishing,
+            acceptanceId,
+            writtenCount == 1 ? reply : new byte[0]));
   }
 }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /** Reads one source, and keeps each chunk for retransmission until the receiver has written it. */
 final class OutboundTransfer implements FileTransfer.Handle {
@@ -19,8 +20,10 @@ final class OutboundTransfer implements FileTransfer.Handle {
   private final int kind;
   private final ChunkSource source;
   private final Consumer<TransferMessage> sender;
+  private final Consumer<byte[]> onAccepted;
   private final Consumer<Boolean> onDone;
   private final NavigableMap<Long, SentChunk> window = new TreeMap<>();
+  private long acceptanceId;
   private long nextSequence;
   private long pollNumber;
   private long writtenCount;
@@ -38,12 +41,14 @@ final class OutboundTransfer implements FileTransfer.Handle {
       int kind,
       ChunkSource source,
       Consumer<TransferMessage> sender,
+      Consumer<byte[]> onAccepted,
       Consumer<Boolean> onDone) {
     this.loop = loop;
     this.transferId = transferId;
     this.kind = kind;
     this.source = source;
     this.sender = sender;
+    this.onAccepted = onAccepted;
     this.onDone = onDone;
   }
 
@@ -52,6 +57,7 @@ final class OutboundTransfer implements FileTransfer.Handle {
         new Chunk(
             transferId,
             kind,
+            acceptanceId,
             nextSequence++,
             exhausted,
             payload,
@@ -77,15 +83,21 @@ final class OutboundTransfer implements FileTransfer.Handle {
         && window.size() < congestion.getChunkCount();
   }
 
-  void readChunk(Runnable onSent) {
+  boolean isForwarding() {
+    return source.isForwarding();
+  }
+
+  /** Calls back with the size of the chunk. */
+  void readChunk(IntConsumer onSent) {
     reading = true;
     source.readNext(
         payload -> {
           reading = false;
           if (!closed) {
             exhausted = payload.isEmpty();
-            sendPayload(payload.orElse(new byte[0]));
-            onSent.run();
+            byte[] content = payload.orElse(new byte[0]);
+            sendPayload(content);
+            onSent.accept(content.length);
           }
         });
   }
@@ -97,6 +109,10 @@ final class OutboundTransfer implements FileTransfer.Handle {
     if (closed || receipt.refused() || receiverRestarted) {
       finish(false);
       return;
+    }
+    if (!isAccepted() && receipt.writtenCount() > 0) {
+      acceptanceId = receipt.acceptanceId();
+      onAccepted.accept(receipt.reply());
     }
     if (receipt.writtenCount() > writtenCount) {
       writtenCount = receipt.writtenCount();

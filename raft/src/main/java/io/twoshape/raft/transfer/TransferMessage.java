@@ -16,19 +16,40 @@ sealed interface TransferMessage {
 
   long transferId();
 
-  /** Chunk 0 holds the header, and the {@code last} chunk is empty. */
+  /**
+   * Chunk 0 holds the header, and the {@code last} chunk is empty.
+   *
+   * @param acceptanceId that of the reply from which the source started. A restarted receiver can
+   *     accept a duplicate of the header again, with another reply.
+   */
   @Tag(1)
-  record Chunk(long transferId, int kind, long sequence, boolean last, byte[] payload, int checksum)
+  record Chunk(
+      long transferId,
+      int kind,
+      long acceptanceId,
+      long sequence,
+      boolean last,
+      byte[] payload,
+      int checksum)
       implements TransferMessage {}
 
   /** Asks for a {@link Receipt}. A missing chunk that was sent before the poll counts as lost. */
   @Tag(2)
   record Poll(long transferId, long pollNumber) implements TransferMessage {}
 
-  /** The receiver's progress, with the number of the latest poll that it has seen. */
+  /**
+   * The receiver's progress, with the number of the latest poll that it has seen. {@code reply} is
+   * repeated until chunk 1 is written.
+   */
   @Tag(3)
   record Receipt(
-      long transferId, long pollNumber, long receivedCount, long writtenCount, boolean refused)
+      long transferId,
+      long pollNumber,
+      long receivedCount,
+      long writtenCount,
+      boolean refused,
+      long acceptanceId,
+      byte[] reply)
       implements TransferMessage {}
 
   @Tag(4)

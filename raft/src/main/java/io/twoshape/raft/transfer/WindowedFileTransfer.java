@@ -1,7 +1,6 @@
 package io.twoshape.raft.transfer;
 
 import io.twoshape.core.codec.Checksums;
-import io.twoshape.core.runtime.ChunkSink;
 import io.twoshape.core.runtime.ChunkSource;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
@@ -34,6 +33,8 @@ public final class WindowedFileTransfer implements FileTransfer {
   /** In round-robin order. */
   private final Map<Long, OutboundTransfer> outbound = new LinkedHashMap<>();
 
+  private final ByteAllowance allowance = new ByteAllowance();
+
   public WindowedFileTransfer(EventLoop loop, Network network) {
     this.loop = loop;
     this.network = network;
@@ -54,12 +55,28 @@ public final class WindowedFileTransfer implements FileTransfer {
   }
 
   @Override
+  public void limitRate(long bytesPerSecond) {
+    allowance.setBytesPerTick(Math.ceilDiv(bytesPerSecond * POLL_INTERVAL.toMillis(), 1000));
+  }
+
+  @Override
   public Handle send(
-      int nodeId, int kind, byte[] header, ChunkSource source, Consumer<Boolean> onDone) {
+      int nodeId,
+      int kind,
+      byte[] header,
+      ChunkSource source,
+      Consumer<byte[]> onAccepted,
+      Consumer<Boolean> onDone) {
     long transferId = loop.getRandom().nextLong();
     OutboundTransfer transfer =
         new OutboundTransfer(
-            loop, transferId, kind, source, message -> sendMessage(nodeId, message), onDone);
+            loop,
+            transferId,
+            kind,
+            source,
+            message -> sendMessage(nodeId, message),
+            onAccepted,
+            onDone);
     outbound.put(transferId, transfer);
     transfer.sendPayload(header);
     return transfer;
@@ -72,7 +89,9 @@ public final class WindowedFileTransfer implements FileTransfer {
       case Receipt receipt -> onReceipt(receipt);
       case TransferMessage.Poll poll -> {
         if (transfer == null) {
-          sendMessage(senderId, new Receipt(poll.transferId(), poll.pollNumber(), 0, 0, false));
+          sendMessage(
+              senderId,
+              new Receipt(poll.transferId(), poll.pollNumber(), 0, 0, false, 0, new byte[0]));
         } else {
           transfer.onPoll(poll.pollNumber());
         }
@@ -92,10 +111,13 @@ public final class WindowedFileTransfer implements FileTransfer {
     InboundTransfer transfer = inbound.get(chunk.transferId());
     if (transfer == null && chunk.sequence() == 0) {
       Acceptor acceptor = acceptors.get(chunk.kind());
-      ChunkSink sink = acceptor == null ? null : acceptor.accept(senderId, chunk.payload());
+      Acceptance acceptance = acceptor == null ? null : acceptor.accept(senderId, chunk.payload());
       transfer =
           new InboundTransfer(
-              chunk.transferId(), chunk.kind(), sink, receipt -> sendMessage(senderId, receipt));
+              chunk,
+              loop.getRandom().nextLong(),
+              acceptance,
+              receipt -> sendMessage(senderId, receipt));
       inbound.put(chunk.transferId(), transfer);
     }
     if (transfer != null) {
@@ -116,16 +138,23 @@ public final class WindowedFileTransfer implements FileTransfer {
         outbound.values().stream().mapToInt(OutboundTransfer::countOutstandingChunks).sum();
     for (Long transferId : List.copyOf(outbound.keySet())) {
       OutboundTransfer transfer = Objects.requireNonNull(outbound.get(transferId));
-      if (outstandingCount < OUTSTANDING_CHUNKS_MAX && transfer.canReadChunk()) {
+      if (outstandingCount < OUTSTANDING_CHUNKS_MAX
+          && transfer.canReadChunk()
+          && (transfer.isForwarding() || allowance.isAvailable())) {
         outstandingCount++;
         outbound.remove(transferId);
         outbound.put(transferId, transfer);
-        transfer.readChunk(() -> loop.execute(this::readChunks));
+        transfer.readChunk(
+            byteCount -> {
+              allowance.consumeBytes(transfer.isForwarding() ? 0 : byteCount);
+              loop.execute(this::readChunks);
+            });
       }
     }
   }
 
   private void onTick() {
+    allowance.onTick();
     inbound.values().removeIf(transfer -> transfer.checkTimeout(TIMEOUT_TICKS));
     List.copyOf(outbound.values()).forEach(transfer -> transfer.pollReceiver(TIMEOUT_TICKS));
     outbound.values().removeIf(OutboundTransfer::isClosed);

@@ -23,6 +23,8 @@ import java.util.Map;
  * @param switchIntervalMs how long writes stay open between two cutovers, at least
  * @param electionTimeoutMs how long a follower waits for a silent leader
  * @param deadNodeTimeoutMs how long a store node is silent before its replicas are rebuilt
+ * @param transferKibPerSecond the rate at which one node sends snapshots and site copies; 0 for no
+ *     limit
  * @param linkEmulation whether the operator token may delay and cut links, for drills; a local
  *     cluster always allows it
  * @param pinThreads whether threads are pinned to cores; {@code CoreLayout} says when that helps
@@ -38,6 +40,7 @@ public record NodeSettings(
     long switchIntervalMs,
     long electionTimeoutMs,
     long deadNodeTimeoutMs,
+    int transferKibPerSecond,
     boolean linkEmulation,
     boolean pinThreads,
     String jvmOptions) {
@@ -54,6 +57,7 @@ public record NodeSettings(
           ControlSettings.DEFAULTS.switchInterval().toMillis(),
           RaftSettings.DEFAULTS.electionTimeout().toMillis(),
           ControlSettings.DEFAULTS.deadNodeTimeout().toMillis(),
+          0,
           false,
           false,
           "");
@@ -62,6 +66,8 @@ public record NodeSettings(
     ConfigurationException.requireRange("memory_mib", memoryMib, 512, 1 << 22);
     ConfigurationException.requireRange("log_retention_mib", logRetentionMib, 0, 1 << 22);
     ConfigurationException.requireRange("http_threads", httpThreads, 1, 64);
+    ConfigurationException.requireRange(
+        "transfer_kib_per_second", transferKibPerSecond, 0, Integer.MAX_VALUE);
     ConfigurationException.requireRange("quiet_period_ms", quietPeriodMs, 0, DURATION_MILLIS_MAX);
     ConfigurationException.requireRange("cutover_lag_max_ms", cutoverLagMaxMs, 1, 60_000);
     ConfigurationException.requireRange("drain_timeout_ms", drainTimeoutMs, 50, 60_000);

@@ -124,6 +124,8 @@ public final class Node {
                   new FileDisk(data.createSubdirectory("log")));
             });
     loop.execute(
+        () -> raft.getFileTransfer().limitRate(1024L * config.settings().transferKibPerSecond()));
+    loop.execute(
         () ->
             raft.guardBootstrap(
                 IntStream.rangeClosed(1, config.foundingNodeCount()).boxed().toList(),

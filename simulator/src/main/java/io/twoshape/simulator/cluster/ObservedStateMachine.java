@@ -42,6 +42,11 @@ record ObservedStateMachine(
   }
 
   @Override
+  public @Nullable PartialSnapshot findPartialSnapshot(byte[] header) {
+    return target.findPartialSnapshot(header);
+  }
+
+  @Override
   public ChunkSink installSnapshot(byte[] raftMetadata, byte[] header) {
     ChunkSink sink = target.installSnapshot(raftMetadata, header);
     return new ChunkSink() {

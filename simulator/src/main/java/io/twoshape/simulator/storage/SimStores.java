@@ -52,11 +52,6 @@ public final class SimStores implements SortedStores {
   }
 
   @Override
-  public SortedStores.Import beginImport(String name) {
-    return getEngine().beginImport(name);
-  }
-
-  @Override
   public void delete(String name) {
     requireClosed(name);
     getEngine().delete(name);

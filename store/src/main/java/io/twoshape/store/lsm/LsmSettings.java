@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
  * @param mappedBytesMax the size of the run files that are mapped into memory, which may change
  * @param openFileCountMax the cached file descriptors
  * @param sectionBytes the size at which a section takes no more entries
- * @param exportChunkBytes the size of the largest chunk of an export
+ * @param exportChunkBytes the size at which a chunk of an export takes no more entries
  */
 public record LsmSettings(
     long memtableBytesMax,

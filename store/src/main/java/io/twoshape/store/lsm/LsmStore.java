@@ -134,8 +134,7 @@ final class LsmStore implements SortedStore {
   public SortedStore.Export beginExport(byte[] afterKey) {
     // An export may stay open for hours, so it must keep no memtable.
     flush();
-    return new StoreExport(
-        current.retainRuns(), afterKey, files.getSplitter(), shared.settings().exportChunkBytes());
+    return new StoreExport(current.retainRuns(), afterKey, shared.settings().exportChunkBytes());
   }
 
   @Override

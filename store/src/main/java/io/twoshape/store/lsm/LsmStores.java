@@ -16,7 +16,6 @@ public final class LsmStores implements SortedStores {
   private final SharedResources shared;
   private final long hashSeed;
 
-  /** Includes the stores of imports, so that opening one finds its indexes cached. */
   private final NavigableMap<String, LsmStore> loadedStores = new ConcurrentSkipListMap<>();
 
   /**
@@ -65,16 +64,7 @@ public final class LsmStores implements SortedStores {
   }
 
   @Override
-  public SortedStores.Import beginImport(String name) {
-    return new StoreImport(create(name));
-  }
-
-  @Override
   public void delete(String name) {
-    LsmStore imported = loadedStores.get(name);
-    if (imported != null) {
-      imported.close();
-    }
     directory.deleteStore(name);
   }
 
@@ -101,10 +91,6 @@ public final class LsmStores implements SortedStores {
   }
 
   private @Nullable SortedStore openStore(String name, boolean verifying) {
-    LsmStore imported = loadedStores.get(name);
-    if (imported != null) {
-      return imported;
-    }
     StoreFiles files = StoreFiles.open(directory, name, shared.settings().sectionBytes());
     return files == null || (verifying && !files.verifyFragments(Fragment::verifyChecksums))
         ? null

@@ -79,7 +79,11 @@ public final class ReplicaWorker {
     switch (change) {
       case Change.BeginVerification _ -> {
         dropDigest();
-        digestScan = new DigestScan(shard.state(), node.loop(), coordinating);
+        // Before that position, some copied rows are from after this mark.
+        if (shard.state().getPosition()
+            >= shard.state().getStorage().getCopies().getConsistentPosition()) {
+          digestScan = new DigestScan(shard.state(), node.loop(), coordinating);
+        }
         digestNeededNanos = node.loop().nanoTime();
       }
       case Change.FinishVerification finish -> {

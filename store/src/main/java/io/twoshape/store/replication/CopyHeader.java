@@ -2,15 +2,33 @@ package io.twoshape.store.replication;
 
 import io.twoshape.core.codec.Codec;
 import io.twoshape.core.codec.Codecs;
+import io.twoshape.store.state.ShardImage;
+import io.twoshape.store.storage.CopyCursor;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Announces a site copy to a standby replica.
+ * Offers a site copy to a standby replica, which answers with a {@link Reply}.
  *
- * @param relayed false from the primary to the standby's leader; true from that leader to its
- *     followers
- * @param standbyPosition in a relayed copy, the position of the standby's leader
+ * @param image the sender's state
+ * @param basePositionMin the earliest interrupted copy that the sender can complete instead
+ * @param relay null from the primary to the standby's leader
  */
-public record CopyHeader(int shard, CopyStart start, boolean relayed, long standbyPosition) {
+public record CopyHeader(int shard, ShardImage image, long basePositionMin, @Nullable Relay relay) {
+  /**
+   * Describes a transfer from the standby's leader, at {@code leaderPosition}, to a follower.
+   *
+   * @param start the rows before it are not sent
+   */
+  public record Relay(long leaderPosition, CopyCursor start) {}
+
+  /**
+   * The receiver needs the rows after {@code cursor}, and then the changes after {@code
+   * basePosition}.
+   */
+  record Reply(long basePosition, byte[] cursor) {
+    static final Codec<Reply> CODEC = Codecs.derive(Reply.class);
+  }
+
   public static final int TRANSFER_KIND = 1;
   public static final Codec<CopyHeader> CODEC = Codecs.derive(CopyHeader.class);
 }

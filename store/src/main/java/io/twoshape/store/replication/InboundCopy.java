@@ -1,6 +1,5 @@
 package io.twoshape.store.replication;
 
-import io.twoshape.core.runtime.ChunkSink;
 import io.twoshape.core.runtime.ChunkSource;
 import io.twoshape.raft.FileTransfer;
 import io.twoshape.store.shard.LeaderLog;
@@ -8,6 +7,7 @@ import io.twoshape.store.shard.ShardContext;
 import io.twoshape.store.state.Command;
 import io.twoshape.store.state.ShardImage;
 import io.twoshape.store.storage.CopyCursor;
+import io.twoshape.store.storage.CopyImport;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Receives a site copy on the standby's leader. The rows cross the link once, and are relayed to
- * the followers as they arrive. A follower that missed them gets them from the leader's staged
+ * the followers as they arrive. A follower that missed some gets the rest from the leader's staged
  * files. Once a majority has them staged, one log entry activates them.
  */
 final class InboundCopy {
@@ -37,15 +37,9 @@ final class InboundCopy {
   }
 
   CopyStatus getStatus() {
-    ShardImage image = received.getNewestImage();
-    if (image == null) {
-      return new CopyStatus(0, isRunning(), null);
-    }
-    CopyCursor cursor =
-        isNewer(image) ? received.findResumeCursor(shard.state().getPosition()) : null;
-    return isRunning() || cursor != null
-        ? new CopyStatus(image.position(), isRunning(), cursor)
-        : CopyStatus.NONE;
+    ShardImage image = received.findImage();
+    return new CopyStatus(
+        image != null && (isRunning() || isNewer(image)) ? image.position() : 0, isRunning());
   }
 
   private boolean isRunning() {
@@ -60,22 +54,31 @@ final class InboundCopy {
     return proposedPosition > shard.state().getPosition();
   }
 
-  @Nullable ChunkSink accept(CopyStart start) {
-    ShardImage image =
-        start instanceof CopyStart.Initial initial ? initial.image() : received.getNewestImage();
-    ChunkSink staging =
-        isRunning() || image == null || !isNewer(image)
-            ? null
-            : received.acceptCopy(start, shard.state().getPosition());
-    if (staging == null) {
+  /**
+   * Continues the interrupted copy if possible, or begins the offered one. Returns null to refuse.
+   */
+  FileTransfer.@Nullable Acceptance accept(CopyHeader header) {
+    ShardImage image = header.image();
+    if (isRunning() || !isNewer(image)) {
       return null;
     }
-    stagedFollowerIds.clear();
-    ForwardingSink sink = new ForwardingSink(staging);
-    for (int nodeId : listFollowerIds()) {
-      startRelay(nodeId, start, sink.addBranch(() -> cancelRelay(nodeId)));
+    CopyCursor start = CopyCursor.START;
+    CopyImport partial = received.findImport();
+    ShardImage partialImage = received.findImage();
+    if (partial != null
+        && partialImage != null
+        && isNewer(partialImage)
+        && partialImage.position() >= header.basePositionMin()
+        && partial.getBase().acceptsRowsFrom(image.position(), image.rewritePosition())) {
+      image = partialImage;
+      start = partial.getRewoundCursor();
     }
-    return sink;
+    stagedFollowerIds.clear();
+    ForwardingSink sink = new ForwardingSink(received.openSink(image, shard.state().getPosition()));
+    for (int nodeId : listFollowerIds()) {
+      startRelay(nodeId, image, start, sink.addBranch(() -> cancelRelay(nodeId)));
+    }
+    return ReceivedCopy.createAcceptance(sink, image, start);
   }
 
   void cancelRelays() {
@@ -93,7 +96,7 @@ final class InboundCopy {
   }
 
   private void relayStagedCopy() {
-    ShardImage image = received.getImage();
+    ShardImage image = received.findStagedImage();
     if (image == null || !isNewer(image)) {
       return;
     }
@@ -101,18 +104,18 @@ final class InboundCopy {
       ChunkSource source =
           stagedFollowerIds.contains(nodeId) || relaysByNodeId.containsKey(nodeId)
               ? null
-              : shard.state().getStorage().exportStagedCopy(image.position());
+              : shard.state().getStorage().getCopies().exportStagedCopy(image.position());
       if (source != null) {
-        startRelay(nodeId, new CopyStart.Initial(image), source);
+        startRelay(nodeId, image, CopyCursor.START, source);
       }
     }
     proposeIfStaged();
   }
 
-  private void startRelay(int nodeId, CopyStart start, ChunkSource source) {
+  private void startRelay(int nodeId, ShardImage image, CopyCursor start, ChunkSource source) {
+    var relay = new CopyHeader.Relay(shard.state().getPosition(), start);
     byte[] header =
-        CopyHeader.CODEC.encode(
-            new CopyHeader(shard.index(), start, true, shard.state().getPosition()));
+        CopyHeader.CODEC.encode(new CopyHeader(shard.index(), image, image.position(), relay));
     FileTransfer transfers = shard.node().raft().getFileTransfer();
     relaysByNodeId.put(
         nodeId,
@@ -121,7 +124,8 @@ final class InboundCopy {
             CopyHeader.TRANSFER_KIND,
             header,
             source,
-            staged -> onRelayDone(nodeId, staged)));
+            reply -> source.seek(CopyHeader.Reply.CODEC.decode(reply).cursor()),
+            staged -> onRelayDone(nodeId, staged, source.isForwarding())));
   }
 
   private void cancelRelay(int nodeId) {
@@ -131,16 +135,19 @@ final class InboundCopy {
     }
   }
 
-  private void onRelayDone(int nodeId, boolean staged) {
+  private void onRelayDone(int nodeId, boolean staged, boolean forwarded) {
     relaysByNodeId.remove(nodeId);
     if (staged) {
       stagedFollowerIds.add(nodeId);
     }
     proposeIfStaged();
+    if (forwarded && !isRunning()) {
+      relayStagedCopy();
+    }
   }
 
   private void proposeIfStaged() {
-    ShardImage image = received.getImage();
+    ShardImage image = received.findStagedImage();
     if (image == null || !relaysByNodeId.isEmpty()) {
       return;
     }

@@ -5,9 +5,10 @@ import io.twoshape.core.runtime.ChunkSource;
 import io.twoshape.raft.FileTransfer;
 import io.twoshape.store.shard.NodeContext;
 import io.twoshape.store.shard.ShardContext;
+import io.twoshape.store.state.ShardState;
 import io.twoshape.store.storage.CopyCompression;
 import io.twoshape.store.storage.CopyCursor;
-import io.twoshape.store.storage.ShardStorage;
+import io.twoshape.store.storage.CopyKind;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,12 +57,6 @@ final class OutboundCopy {
   private int receiverId;
   private CopyStatus standby = CopyStatus.NONE;
 
-  /**
-   * Excludes the copies from before this leader last streamed. It may have logged a verification
-   * mark then, at which the standby must not have newer rows.
-   */
-  private long resumePositionMin;
-
   OutboundCopy(
       ShardContext shard, RetainedChanges retained, ReplicationServices services, Runnable onSent) {
     this.shard = shard;
@@ -75,6 +70,10 @@ final class OutboundCopy {
   void startIfPossible(int standbyLeaderId, boolean reachable) {
     if (stage == Stage.UNNEEDED) {
       startWaiting(START_DELAY);
+    } else if (stage == Stage.SENDING && !retained.covers(position)) {
+      LOG.warn("the copy of shard {} has outlasted the retained changes", shard.index());
+      cancelTransfer();
+      startWaiting(RETRY_DELAY);
     }
     if (stage == Stage.WAITING
         && reachable
@@ -108,7 +107,7 @@ final class OutboundCopy {
    */
   void onStandbyStatus(int standbyLeaderId, CopyStatus status) {
     standby = status;
-    boolean resumable = findResumedStart() != null;
+    boolean resumable = isStandbyCopyUsable() && !status.running();
     if (stage == Stage.SENDING && standbyLeaderId != receiverId && resumable) {
       cancelTransfer();
       startWaiting(RETRY_DELAY);
@@ -145,40 +144,44 @@ final class OutboundCopy {
     cancelTransfer();
     stage = Stage.UNNEEDED;
     standby = CopyStatus.NONE;
-    resumePositionMin = Long.MAX_VALUE;
   }
 
   private void startTransfer(int standbyLeaderId) {
-    ShardStorage storage = shard.state().getStorage();
-    CopyStart.Resumed resumed = findResumedStart();
-    CopyStart start =
-        resumed != null ? resumed : new CopyStart.Initial(shard.state().createImage());
+    ShardState state = shard.state();
     ChunkSource source =
-        resumed != null
-            ? storage.exportRemainder(resumed.cursor(), this::selectCompression)
-            : storage.exportCompressedCopy(this::selectCompression);
-    LOG.info(
-        "{} shard {} to node {}",
-        resumed != null ? "resuming the copy of" : "copying",
-        shard.index(),
-        standbyLeaderId);
+        state
+            .getStorage()
+            .getCopies()
+            .exportTables(CopyKind.SITE_COPY, state::getPosition, this::selectCompression);
     stage = Stage.SENDING;
     receiverId = standbyLeaderId;
-    position = start.position();
-    resumePositionMin = Math.min(resumePositionMin, position);
-    if (resumed == null) {
-      transferStartNanos = node.loop().nanoTime();
-      copiedBytes = 0;
-    }
+    position = isStandbyCopyUsable() ? standby.position() : state.getPosition();
     transfer =
         node.raft()
             .getFileTransfer()
             .send(
                 standbyLeaderId,
                 CopyHeader.TRANSFER_KIND,
-                CopyHeader.CODEC.encode(new CopyHeader(shard.index(), start, false, 0)),
+                CopyHeader.CODEC.encode(
+                    new CopyHeader(shard.index(), state.createImage(), position, null)),
                 new DelayedChunkSource(source, node.loop(), this::reserveChunk),
+                reply -> onAccepted(CopyHeader.Reply.CODEC.decode(reply), source),
                 this::onTransferDone);
+  }
+
+  private void onAccepted(CopyHeader.Reply reply, ChunkSource source) {
+    boolean resumed = CopyCursor.START.isBefore(CopyCursor.CODEC.decode(reply.cursor()));
+    LOG.info(
+        "{} shard {} to node {}",
+        resumed ? "resuming the copy of" : "copying",
+        shard.index(),
+        receiverId);
+    position = reply.basePosition();
+    source.seek(reply.cursor());
+    if (!resumed) {
+      transferStartNanos = node.loop().nanoTime();
+      copiedBytes = 0;
+    }
   }
 
   private boolean isStandbyCopyUsable() {
@@ -187,18 +190,6 @@ final class OutboundCopy {
         && (standby.running() || shard.state().getRewritePosition() <= standby.position())
         && standby.position() <= shard.state().getPosition()
         && retained.covers(standby.position());
-  }
-
-  /** Returns null unless this replica's rows can complete the standby's interrupted copy. */
-  private CopyStart.@Nullable Resumed findResumedStart() {
-    CopyCursor cursor = standby.resumeCursor();
-    return cursor != null
-            && isStandbyCopyUsable()
-            && !standby.running()
-            && !shard.state().getStorage().hasPendingRewrite()
-            && standby.position() >= resumePositionMin
-        ? new CopyStart.Resumed(standby.position(), cursor)
-        : null;
   }
 
   private void cancelTransfer() {

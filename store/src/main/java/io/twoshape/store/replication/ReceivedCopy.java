@@ -1,87 +1,122 @@
 package io.twoshape.store.replication;
 
+import io.twoshape.core.codec.Codec;
+import io.twoshape.core.codec.Codecs;
+import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.runtime.ChunkSink;
+import io.twoshape.raft.FileTransfer;
 import io.twoshape.store.shard.ShardContext;
 import io.twoshape.store.state.ShardImage;
+import io.twoshape.store.storage.CopyBase;
 import io.twoshape.store.storage.CopyCursor;
+import io.twoshape.store.storage.CopyImport;
+import io.twoshape.store.storage.CopyKind;
+import io.twoshape.store.storage.ShardCopies;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest site copy that a standby replica is receiving or has received, as leader or as
- * follower. It outlives a term, so an election does not repeat the transfer.
+ * The site copy that a standby replica is receiving or has received, as leader or as follower. It
+ * outlives a term and a restart.
  */
 public final class ReceivedCopy {
+  private static final Codec<ShardImage> IMAGE_CODEC =
+      Codec.addEscapedVersion(Codecs.derive(ShardImage.class), ShardImage.FORMAT_VERSION);
+
   private final ShardContext shard;
-  private @Nullable PartialCopy partial;
-  private @Nullable ShardImage image;
+  private final ShardCopies copies;
+  private @Nullable ShardImage decodedImage;
   private Runnable listener = () -> {};
 
   public ReceivedCopy(ShardContext shard) {
     this.shard = shard;
+    this.copies = shard.state().getStorage().getCopies();
   }
 
-  /**
-   * Returns the sink for a transfer, or null to refuse it. {@code leaderPosition} is the position
-   * of the standby's leader.
-   */
-  public @Nullable ChunkSink acceptCopy(CopyStart start, long leaderPosition) {
-    return switch (start) {
-      case CopyStart.Initial initial -> {
-        forgetCopy();
-        partial = new PartialCopy(shard, initial.image(), leaderPosition, this::onCopyEnded);
-        yield partial.createSink();
-      }
-      case CopyStart.Resumed resumed ->
-          partial == null ? null : partial.resumeCopy(resumed, leaderPosition);
-    };
+  public static CopyBase createBase(ShardImage image) {
+    return image.toCopyBase(IMAGE_CODEC.encode(image));
   }
 
-  /** Drops the copy if the replica's state includes it. */
-  public void forgetCopyThrough(long position) {
-    ShardImage newest = getNewestImage();
-    if (newest != null && newest.position() <= position) {
-      forgetCopy();
+  /** Accepts the copy at {@code image} from the standby's leader, or returns null. */
+  public FileTransfer.@Nullable Acceptance acceptRelay(ShardImage image, CopyHeader.Relay relay) {
+    CopyImport current = findImportAt(image.position());
+    CopyCursor cursor = current == null ? CopyCursor.START : current.getCursor();
+    return isReceiving() || cursor.isBefore(relay.start())
+        ? null
+        : createAcceptance(openSink(image, relay.leaderPosition()), image, cursor);
+  }
+
+  /** Deletes the copy if the replica's state includes it, or if no primary will complete it. */
+  public void deleteIfObsolete() {
+    CopyImport current = findImport();
+    if (current == null) {
+      decodedImage = null;
+      return;
     }
+    Epoch latest = shard.node().control().getEpoch();
+    boolean detached =
+        latest.number() > current.getBase().epoch().number() && !latest.replicating();
+    if (shard.state().getPosition() >= current.getBase().position()
+        || (detached && !current.isComplete())) {
+      deleteThrough(Long.MAX_VALUE);
+    }
+  }
+
+  /** Deletes a copy that began at or before {@code position}, unless it is being received. */
+  public void deleteThrough(long position) {
+    CopyImport current = findImport();
+    if (current != null && !current.isReceiving() && current.getBase().position() <= position) {
+      copies.deleteImport(CopyKind.SITE_COPY);
+    }
+  }
+
+  static FileTransfer.Acceptance createAcceptance(
+      ChunkSink sink, ShardImage image, CopyCursor cursor) {
+    var reply = new CopyHeader.Reply(image.position(), CopyCursor.CODEC.encode(cursor));
+    return new FileTransfer.Acceptance(sink, CopyHeader.Reply.CODEC.encode(reply));
+  }
+
+  /** Continues the copy at the position of {@code image}, or replaces another with it. */
+  ChunkSink openSink(ShardImage image, long leaderPosition) {
+    if (findImportAt(image.position()) == null) {
+      copies.beginImport(CopyKind.SITE_COPY, createBase(image));
+      decodedImage = image;
+    }
+    return copies.stageSiteCopy(leaderPosition, () -> listener.run());
+  }
+
+  @Nullable CopyImport findImport() {
+    return copies.findImport(CopyKind.SITE_COPY);
   }
 
   boolean isReceiving() {
-    return partial != null && partial.isReceiving();
+    CopyImport current = findImport();
+    return current != null && current.isReceiving();
   }
 
-  /** Returns the state of the copy if it was received completely. */
-  @Nullable ShardImage getImage() {
-    return image;
-  }
-
-  /** Returns the state of the copy, whether or not it is complete. */
-  @Nullable ShardImage getNewestImage() {
-    return partial == null ? image : partial.getImage();
-  }
-
-  @Nullable CopyCursor findResumeCursor(long leaderPosition) {
-    return partial == null ? null : partial.findResumeCursor(leaderPosition);
-  }
-
-  void setListener(Runnable onReceived) {
-    listener = onReceived;
-  }
-
-  private void forgetCopy() {
-    PartialCopy abandoned = partial;
-    partial = null;
-    image = null;
-    if (abandoned != null) {
-      abandoned.abandonCopy();
+  /** Returns the state at which the copy began. */
+  @Nullable ShardImage findImage() {
+    CopyImport current = findImport();
+    if (current == null) {
+      return null;
     }
+    if (decodedImage == null) {
+      decodedImage = IMAGE_CODEC.decode(current.getBase().metadata());
+    }
+    return decodedImage;
   }
 
-  private void onCopyEnded(PartialCopy ended) {
-    if (ended.equals(partial)) {
-      partial = null;
-      if (ended.isStaged()) {
-        image = ended.getImage();
-        listener.run();
-      }
-    }
+  /** As {@link #findImage}, if the copy is complete. */
+  @Nullable ShardImage findStagedImage() {
+    CopyImport current = findImport();
+    return current != null && current.isComplete() ? findImage() : null;
+  }
+
+  void setListener(Runnable onStaged) {
+    listener = onStaged;
+  }
+
+  private @Nullable CopyImport findImportAt(long position) {
+    CopyImport current = findImport();
+    return current != null && current.getBase().position() == position ? current : null;
   }
 }

@@ -2,7 +2,7 @@ package io.twoshape.store.replication;
 
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.driver.ShardStatus.Replication;
-import io.twoshape.core.runtime.ChunkSink;
+import io.twoshape.raft.FileTransfer;
 import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
 import org.jspecify.annotations.Nullable;
@@ -60,9 +60,9 @@ public final class StreamReceiver implements StreamEnd {
     }
   }
 
-  /** Returns the sink for a copy from the primary, or null to refuse it. */
-  public @Nullable ChunkSink acceptCopy(CopyStart start) {
-    return copy.accept(start);
+  /** Returns null to refuse the primary's copy. */
+  public FileTransfer.@Nullable Acceptance acceptCopy(CopyHeader header) {
+    return copy.accept(header);
   }
 
   /** Returns whether an uncommitted copy will replace the state, its epoch included. */

@@ -3,6 +3,7 @@ package io.twoshape.store.state;
 import io.twoshape.core.codec.Since;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.epoch.Epoch;
+import io.twoshape.store.storage.CopyBase;
 import java.util.Map;
 
 /**
@@ -37,4 +38,9 @@ public record ShardImage(
           ShardStatus.Verification.NONE,
           VersionFloors.NONE,
           LossState.NONE);
+
+  /** Describes a copy that begins at this state, which {@code metadata} encodes. */
+  public CopyBase toCopyBase(byte[] metadata) {
+    return new CopyBase(position, rewritePosition, epoch, metadata);
+  }
 }

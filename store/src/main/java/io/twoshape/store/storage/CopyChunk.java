@@ -4,23 +4,35 @@ import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.codec.Codec;
 import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.codec.Tag;
+import io.twoshape.plan.record.RecordSplitter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/**
- * A piece of a shard's export: the layouts first, and then the chunks of each generation in the
- * layouts' order.
- */
+/** A piece of a shard's copy. Tables follow in the order of their ids, and rows in key order. */
 sealed interface CopyChunk {
   Codec<CopyChunk> CODEC = Codecs.derive(CopyChunk.class);
 
+  /**
+   * Describes the rows that follow, up to the next range.
+   *
+   * @param position no row is from a later position
+   * @param rewrites those that the rows have yet to get, oldest first
+   * @param splitter that of the table after the rewrites
+   * @param counts what the sender has done of the rewrite at {@code lastRewritePosition}
+   */
   @Tag(1)
-  record Layouts(List<TableLayout> tables) implements CopyChunk {}
+  record Range(
+      int tableId,
+      long position,
+      List<PendingRewrite> rewrites,
+      @Nullable RecordSplitter splitter,
+      long lastRewritePosition,
+      RewriteCounts counts)
+      implements CopyChunk {}
 
+  /** A chunk of a {@link SortedStore.Export}. */
   @Tag(2)
   record Data(ByteSlice content) implements CopyChunk {}
-
-  @Tag(3)
-  record EndOfGeneration() implements CopyChunk {}
 
   /** {@link Data} as a Zstandard frame, for the link between the sites. */
   @Tag(4)

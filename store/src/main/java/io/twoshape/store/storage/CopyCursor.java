@@ -1,11 +1,21 @@
 package io.twoshape.store.storage;
 
-import java.util.List;
+import io.twoshape.core.codec.Codec;
+import io.twoshape.core.codec.Codecs;
+import java.util.Arrays;
 
 /**
- * The part of a shard that a copy has yet to send.
- *
- * @param tableIds the remaining tables, in the copy's order
- * @param afterKey the first table's keys up to this one have been sent
+ * A copy has the tables with ids below {@code tableId}, and that table's keys up to {@code
+ * lastKey}.
  */
-public record CopyCursor(List<Integer> tableIds, byte[] afterKey) {}
+public record CopyCursor(int tableId, byte[] lastKey) {
+  public static final Codec<CopyCursor> CODEC = Codecs.derive(CopyCursor.class);
+  public static final CopyCursor START = new CopyCursor(0, TableLayout.START);
+  static final CopyCursor END = new CopyCursor(Integer.MAX_VALUE, TableLayout.START);
+
+  public boolean isBefore(CopyCursor other) {
+    return tableId != other.tableId
+        ? tableId < other.tableId
+        : Arrays.compareUnsigned(lastKey, other.lastKey) < 0;
+  }
+}

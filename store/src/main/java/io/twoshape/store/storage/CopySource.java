@@ -1,5 +1,6 @@
 package io.twoshape.store.storage;
 
+import io.twoshape.core.codec.ByteReader;
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.core.runtime.ChunkSource;
@@ -8,70 +9,179 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Exports a shard's generations. Like the disk after a crash, they may hold writes later than the
- * layouts, which the receiver's log replay overwrites.
+ * Exports a shard one key range at a time. Each range is read when its turn comes, so a long copy
+ * keeps no compacted file, and its rows may be later than the layouts.
  */
 final class CopySource implements ChunkSource {
+  /** The keys that one generation holds, up to {@code lastKey} unless that is null. */
+  private record Part(
+      TableLayout table,
+      String generation,
+      byte @Nullable [] lastKey,
+      List<PendingRewrite> rewrites) {
+    CopyCursor getEnd() {
+      return lastKey == null
+          ? new CopyCursor(table.tableId() + 1, TableLayout.START)
+          : new CopyCursor(table.tableId(), lastKey);
+    }
+  }
+
+  /** Each range flushes the table's memtable. */
+  private static final int RANGE_CHUNK_COUNT = 256;
 
   private final List<TableLayout> layouts;
+  private final LongSupplier position;
   private final Supplier<CopyCompression> nextCompression;
   private final GenerationRegistry registry;
   private final SerialWorker worker;
-  private final Deque<Generation> remaining;
+  private final Runnable onClosed;
+  private final Deque<Part> parts = new ArrayDeque<>();
   private final ChunkCompressor compressor = new ChunkCompressor();
   private final ByteWriter output = new ByteWriter();
-  private byte[] afterKey;
-  private boolean layoutsSent;
-  private SortedStore.@Nullable Export export;
+  private boolean closed;
 
-  /** Leaves out the first generation's keys up to {@code afterKey}. */
+  // The worker's calls write these, and the event loop reads them between the calls.
+  private CopyCursor cursor = CopyCursor.START;
+  private SortedStore.@Nullable Export export;
+  private int rangeChunkCount;
+
+  /** {@code position} supplies the latest position that a row may be from. */
   CopySource(
       List<TableLayout> layouts,
-      byte[] afterKey,
+      LongSupplier position,
       Supplier<CopyCompression> nextCompression,
       GenerationRegistry registry,
-      SerialWorker worker) {
-    this.nextCompression = nextCompression;
+      SerialWorker worker,
+      Runnable onClosed) {
     this.layouts = layouts;
-    this.afterKey = afterKey;
+    this.position = position;
+    this.nextCompression = nextCompression;
     this.registry = registry;
     this.worker = worker;
-    this.remaining = new ArrayDeque<>(registry.retain(TableLayout.listGenerations(layouts)));
+    this.onClosed = onClosed;
+    registry.retain(TableLayout.listGenerations(layouts));
+    for (TableLayout table : layouts) {
+      List<PendingRewrite> rewrites = table.rewrites();
+      if (table.nextGeneration() != null) {
+        parts.add(
+            new Part(
+                table,
+                table.nextGeneration(),
+                table.cursor(),
+                rewrites.subList(table.countRewritesInPass(), rewrites.size())));
+      }
+      parts.add(new Part(table, table.generation(), null, rewrites));
+    }
+  }
+
+  @Override
+  public void seek(byte[] encodedCursor) {
+    cursor = CopyCursor.CODEC.decode(encodedCursor);
   }
 
   @Override
   public void readNext(Consumer<Optional<byte[]>> onChunk) {
-    CopyCompression compression = nextCompression.get();
-    worker.run(() -> Optional.ofNullable(readChunk(compression)).map(this::encodeChunk), onChunk);
+    parts.removeIf(part -> !cursor.isBefore(part.getEnd()));
+    Part part = parts.peekFirst();
+    if (part == null) {
+      onChunk.accept(Optional.empty());
+    } else if (export == null) {
+      openRange(part, onChunk);
+    } else {
+      readRows(part, export, onChunk);
+    }
   }
 
   @Override
   public void close() {
-    worker.close(this::closeExport, () -> registry.release(TableLayout.listGenerations(layouts)));
+    closed = true;
+    worker.runWhenIdle(
+        () ->
+            worker.offload(
+                this::closeExport,
+                () -> {
+                  registry.release(TableLayout.listGenerations(layouts));
+                  onClosed.run();
+                }));
   }
 
-  private @Nullable CopyChunk readChunk(CopyCompression compression) {
-    if (!layoutsSent) {
-      layoutsSent = true;
-      return new CopyChunk.Layouts(layouts);
+  private void openRange(Part part, Consumer<Optional<byte[]>> onChunk) {
+    if (cursor.tableId() < part.table.tableId()) {
+      cursor = new CopyCursor(part.table.tableId(), TableLayout.START);
     }
-    if (export == null) {
-      if (remaining.isEmpty()) {
-        return null;
+    Generation generation = registry.get(part.generation);
+    rangeChunkCount = 0;
+    worker.offload(
+        () -> export = generation.getStore().beginExport(cursor.lastKey()),
+        () -> {
+          if (!closed) {
+            onChunk.accept(Optional.of(encodeChunk(describeRange(part, generation.getStore()))));
+          }
+        });
+  }
+
+  private CopyChunk describeRange(Part part, SortedStore store) {
+    return new CopyChunk.Range(
+        part.table.tableId(),
+        position.getAsLong(),
+        part.rewrites,
+        part.rewrites.isEmpty() ? store.getSplitter() : part.rewrites.getLast().createSplitter(),
+        part.table.lastRewritePosition(),
+        part.table.counts());
+  }
+
+  private void readRows(Part part, SortedStore.Export range, Consumer<Optional<byte[]>> onChunk) {
+    CopyCompression compression = nextCompression.get();
+    worker.offload(
+        () ->
+            Optional.ofNullable(readEntries(part, range))
+                .map(entries -> encodeChunk(compressor.createChunk(entries, compression))),
+        chunk -> {
+          if (!closed && chunk.isPresent()) {
+            onChunk.accept(chunk);
+          } else if (!closed) {
+            readNext(onChunk);
+          }
+        });
+  }
+
+  private @Nullable ByteSlice readEntries(Part part, SortedStore.Export range) {
+    if (rangeChunkCount++ == RANGE_CHUNK_COUNT) {
+      closeExport();
+      return null;
+    }
+    ByteSlice entries = range.readChunk();
+    if (entries == null) {
+      finishPart(part);
+      return null;
+    }
+    ByteReader reader = entries.createReader();
+    ByteSlice key = new ByteSlice();
+    while (reader.hasRemaining()) {
+      int length = reader.getOffset() - entries.getOffset();
+      reader.readSlice(key);
+      // A running rewrite loads rows past the cursor that the layout names.
+      if (part.lastKey != null && key.compareUnsigned(part.lastKey) > 0) {
+        finishPart(part);
+        return ByteSlice.of(entries.getArray(), entries.getOffset(), length);
       }
-      export = remaining.removeFirst().getStore().beginExport(afterKey);
-      afterKey = TableLayout.START;
+      reader.skip(reader.readLength());
     }
-    ByteSlice content = export.readChunk();
-    if (content != null) {
-      return compressor.createChunk(content, compression);
+    cursor = new CopyCursor(cursor.tableId(), key.toByteArray());
+    if (!cursor.isBefore(part.getEnd())) {
+      finishPart(part);
     }
+    return entries;
+  }
+
+  private void finishPart(Part part) {
+    cursor = part.getEnd();
     closeExport();
-    return new CopyChunk.EndOfGeneration();
   }
 
   private byte[] encodeChunk(CopyChunk chunk) {

@@ -7,7 +7,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 
 /**
  * Counts the references to one shard's generations, and deletes a generation when the last is
@@ -101,18 +100,16 @@ final class GenerationRegistry {
   }
 
   /**
-   * Returns the blocking task that opens the retained generations of {@code layouts}, and answers
-   * false if one is missing, corrupt, or does not continue its entry in {@code checkpointIds}.
+   * Opens the retained generations of {@code layouts}, which blocks. Returns false if one is
+   * missing, corrupt, or does not continue its entry in {@code checkpointIds}.
    */
-  BooleanSupplier prepareOpen(List<TableLayout> layouts, Map<String, Long> checkpointIds) {
-    Map<String, Generation> retained = Map.copyOf(generations);
-    return () -> layouts.stream().allMatch(layout -> openTable(layout, retained, checkpointIds));
+  boolean openTables(List<TableLayout> layouts, Map<String, Long> checkpointIds) {
+    return layouts.stream().allMatch(layout -> openTable(layout, checkpointIds));
   }
 
-  private static boolean openTable(
-      TableLayout layout, Map<String, Generation> retained, Map<String, Long> checkpointIds) {
+  private boolean openTable(TableLayout layout, Map<String, Long> checkpointIds) {
     for (String name : layout.listGenerations()) {
-      Generation generation = Objects.requireNonNull(retained.get(name));
+      Generation generation = get(name);
       long checkpointId = checkpointIds.getOrDefault(name, SortedStore.NO_CHECKPOINT);
       if (!generation.openExisting() || !generation.getStore().resumeFromCheckpoint(checkpointId)) {
         return false;

@@ -13,21 +13,29 @@ import org.jspecify.annotations.Nullable;
  * @param metadata the owner's state at the checkpoint; null before the first
  * @param stagedCopies received site copies, by their position
  * @param checkpointIds the {@link SortedStore#checkpoint} that each generation must continue
+ * @param imports the copies that are being received, one of each kind at most
+ * @param consistentPosition no row of a complete copy is from a later position
  */
 record Manifest(
     List<TableLayout> tables,
     byte @Nullable [] metadata,
     Map<Long, List<TableLayout>> stagedCopies,
-    @Since(2) Map<String, Long> checkpointIds) {
-  static final Manifest EMPTY = new Manifest(List.of(), null, Map.of(), Map.of());
+    @Since(2) Map<String, Long> checkpointIds,
+    @Since(2) List<CopyProgress> imports,
+    @Since(2) long consistentPosition) {
+  static final Manifest EMPTY = new Manifest(List.of(), null, Map.of(), Map.of(), List.of(), 0);
 
+  /** Returns the layouts that the log may need, which excludes those of imports. */
   List<TableLayout> listLayouts() {
     return Stream.concat(tables.stream(), stagedCopies.values().stream().flatMap(List::stream))
         .toList();
   }
 
   List<String> listGenerations() {
-    return TableLayout.listGenerations(listLayouts());
+    return TableLayout.listGenerations(
+        Stream.concat(
+                listLayouts().stream(), imports.stream().flatMap(copy -> copy.tables().stream()))
+            .toList());
   }
 
   /** Returns whether a restart from this manifest would repeat no rewrite of {@code layout}. */
@@ -49,17 +57,42 @@ record Manifest(
         newTables,
         newMetadata,
         new TreeMap<>(stagedCopies).tailMap(position, false),
-        checkpointIds);
+        checkpointIds,
+        imports,
+        consistentPosition);
   }
 
   Manifest withStagedCopy(long position, List<TableLayout> copy, long keepThrough) {
     Map<Long, List<TableLayout>> copies = new TreeMap<>(stagedCopies);
     copies.keySet().removeIf(staged -> staged > keepThrough && staged < position);
     copies.put(position, copy);
-    return new Manifest(tables, metadata, copies, checkpointIds);
+    return new Manifest(tables, metadata, copies, checkpointIds, imports, consistentPosition);
   }
 
   Manifest withCheckpointIds(Map<String, Long> newCheckpointIds) {
-    return new Manifest(tables, metadata, stagedCopies, newCheckpointIds);
+    return new Manifest(
+        tables, metadata, stagedCopies, newCheckpointIds, imports, consistentPosition);
+  }
+
+  Manifest withImport(CopyProgress progress) {
+    boolean complete = !progress.cursor().isBefore(CopyCursor.END);
+    return new Manifest(
+        tables,
+        metadata,
+        stagedCopies,
+        checkpointIds,
+        Stream.concat(withoutImport(progress.kind()).imports.stream(), Stream.of(progress))
+            .toList(),
+        Math.max(consistentPosition, complete ? progress.consistentPosition() : 0));
+  }
+
+  Manifest withoutImport(CopyKind kind) {
+    return new Manifest(
+        tables,
+        metadata,
+        stagedCopies,
+        checkpointIds,
+        imports.stream().filter(copy -> copy.kind() != kind).toList(),
+        consistentPosition);
   }
 }

@@ -10,6 +10,13 @@ public record RewriteCounts(
     long scannedCount, long rewrittenCount, long lostRaceCount, String failure) {
   public static final RewriteCounts ZERO = new RewriteCounts(0, 0, 0, "");
 
+  /** Combines the counts of two replicas, which have rewritten some of the same rows. */
+  RewriteCounts merge(RewriteCounts other) {
+    return scannedCount >= other.scannedCount
+        ? add(new RewriteCounts(0, 0, 0, other.failure))
+        : other.merge(this);
+  }
+
   public RewriteCounts add(RewriteCounts other) {
     return new RewriteCounts(
         scannedCount + other.scannedCount,

@@ -1,7 +1,6 @@
 package io.twoshape.store.storage;
 
 import io.twoshape.core.codec.ByteSlice;
-import io.twoshape.core.row.RefusalException;
 import io.twoshape.plan.record.RecordSplitter;
 import java.util.Arrays;
 import java.util.List;
@@ -21,8 +20,7 @@ final class RewriteStep {
 
   private final SortedStore.Snapshot source;
   private final Generation target;
-  private final List<RecordRewriter> supersededRewriters;
-  private final RecordRewriter rewriter;
+  private final RewritePass pass;
   private final @Nullable RecordSplitter splitter;
   private final int rowLimit;
 
@@ -32,12 +30,7 @@ final class RewriteStep {
 
   // Written by loadRange, and read on the event loop after it has returned.
   private final ScanCursor cursor;
-  private final ByteSlice rewritten = new ByteSlice();
-  private long scannedCount;
-  private long coveredCount;
   private long loadedBytes;
-  private long rewrittenCount;
-  private String failure = "";
 
   RewriteStep(
       SortedStore.Snapshot source,
@@ -48,8 +41,7 @@ final class RewriteStep {
       int rowLimit) {
     this.source = source;
     this.target = target;
-    this.supersededRewriters = rewriters.subList(0, rewriters.size() - 1);
-    this.rewriter = rewriters.getLast();
+    this.pass = new RewritePass(rewriters);
     this.splitter = splitter;
     this.cursor = new ScanCursor(cursor);
     this.rowLimit = rowLimit;
@@ -93,11 +85,11 @@ final class RewriteStep {
       }
       store.write(write.getKey(), write.getValue().orElse(null));
     }
-    return new RewriteCounts(scannedCount, rewrittenCount, lostRaceCount, failure);
+    return pass.getCounts(lostRaceCount);
   }
 
   int getRewriteCount() {
-    return supersededRewriters.size() + 1;
+    return pass.getRewriteCount();
   }
 
   byte[] getCursor() {
@@ -105,35 +97,14 @@ final class RewriteStep {
   }
 
   private boolean moveRow(ByteSlice key, ByteSlice record, SortedStore.BulkLoad load) {
-    if (coveredCount >= rowLimit || loadedBytes >= STEP_BYTES_MAX) {
-      return false;
-    }
     // Later rows are only copied. If they counted toward the limit, inserts could outrun the
     // rewrite.
-    boolean covered = rewriter.covers(record);
-    load.add(
-        key,
-        covered
-            ? rewriteRecord(key, RecordRewriter.applyAll(supersededRewriters, record))
-            : record);
+    if (pass.getCoveredCount() >= rowLimit || loadedBytes >= STEP_BYTES_MAX) {
+      return false;
+    }
+    load.add(key, pass.rewriteRecord(key, record));
     cursor.moveTo(key);
-    scannedCount++;
-    coveredCount += covered ? 1 : 0;
     loadedBytes += record.getLength();
     return true;
-  }
-
-  private ByteSlice rewriteRecord(ByteSlice key, ByteSlice record) {
-    try {
-      if (rewriter.mapper().rewrite(record, rewritten)) {
-        rewrittenCount++;
-        return rewritten;
-      }
-    } catch (RefusalException e) {
-      if (failure.isEmpty()) {
-        failure = "row " + key.decodeUtf8() + ": " + e.getMessage();
-      }
-    }
-    return record;
   }
 }

@@ -2,8 +2,6 @@ package io.twoshape.store.storage;
 
 import io.twoshape.core.codec.Codec;
 import io.twoshape.core.codec.Codecs;
-import io.twoshape.core.runtime.ChunkSink;
-import io.twoshape.core.runtime.ChunkSource;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.VersionedFile;
@@ -13,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,24 +27,22 @@ public final class ShardStorage {
   private static final int FORMAT_VERSION = 2;
   private static final Codec<Manifest> MANIFEST_CODEC = Codecs.derive(Manifest.class);
 
-  private final SortedStores stores;
   private final EventLoop loop;
   private final GenerationRegistry registry;
   private final ManifestWriter manifest;
+  private final ShardCopies copies;
   private final Map<Integer, TableStorage> tables = new TreeMap<>();
 
   /** Saves most requests the cache misses of a lookup in {@link #tables}. */
   private @Nullable TableStorage lastTable;
 
   private int lastTableId;
-  private boolean destroyed;
 
   /**
    * Opens the shard at its last checkpoint. A corrupt one opens empty, and Raft then repairs it
    * with a snapshot.
    */
   public ShardStorage(int shard, SortedStores stores, Disk disk, EventLoop loop) {
-    this.stores = stores;
     this.loop = loop;
     this.registry = new GenerationRegistry(shard, stores, loop);
     VersionedFile<Manifest> file =
@@ -57,7 +52,7 @@ public final class ShardStorage {
     Manifest stored = Objects.requireNonNullElse(intact, Manifest.EMPTY);
     registry.retain(stored.listGenerations());
     if ((intact == null && disk.exists(file.name()))
-        || !registry.prepareOpen(stored.listLayouts(), stored.checkpointIds()).getAsBoolean()) {
+        || !registry.openTables(stored.listLayouts(), stored.checkpointIds())) {
       LOG.warn(
           "shard {} has files that are missing, corrupt or of different ages, and will be restored from its peers",
           shard);
@@ -65,7 +60,16 @@ public final class ShardStorage {
       registry.release(stored.listGenerations());
       stored = Manifest.EMPTY;
     }
+    for (CopyProgress progress : stored.imports()) {
+      if (!openImport(progress, stored.checkpointIds())) {
+        LOG.warn("shard {} has a damaged partial copy, which will be sent again", shard);
+        stored = stored.withoutImport(progress.kind());
+        file.write(stored);
+        registry.release(TableLayout.listGenerations(progress.tables()));
+      }
+    }
     this.manifest = new ManifestWriter(file, stored, registry, loop);
+    this.copies = new ShardCopies(registry, manifest, loop, this::listLayouts, this::replaceTables);
     registry.deleteUnreferenced(stores.listNames());
     replaceTables(stored.tables());
   }
@@ -90,6 +94,10 @@ public final class ShardStorage {
     return tables.values();
   }
 
+  public ShardCopies getCopies() {
+    return copies;
+  }
+
   /**
    * Returns whether every rewrite is finished and checkpointed, and no older file is left, not even
    * of an abandoned copy.
@@ -98,7 +106,8 @@ public final class ShardStorage {
     return !hasPendingRewrite()
         && listLayouts().stream().allMatch(manifest.getDurable()::hasFinishedRewrites)
         && registry.getGenerationCount() == tables.size()
-        && !registry.hasDeletedData();
+        && !registry.hasDeletedData()
+        && !copies.hasOutdatedExport();
   }
 
   public boolean hasPendingRewrite() {
@@ -126,81 +135,9 @@ public final class ShardStorage {
 
   /** Makes the writes up to {@code position} durable, and then {@code metadata}. */
   public void checkpoint(long position, byte[] metadata, Runnable onDurable) {
-    writeCheckpoint(position, listLayouts(), metadata, onDurable);
-  }
-
-  public ChunkSource exportCopy() {
-    return new CopySource(
-        listLayouts(),
-        TableLayout.START,
-        () -> CopyCompression.NONE,
-        registry,
-        new SerialWorker(loop, EventLoop.Pool.STORAGE));
-  }
-
-  /** As {@link #exportCopy}, trading CPU time for link bandwidth. */
-  public ChunkSource exportCompressedCopy(Supplier<CopyCompression> nextCompression) {
-    return new CopySource(
-        listLayouts(), TableLayout.START, nextCompression, registry, createSiteCopyWorker());
-  }
-
-  /** As {@link #exportCompressedCopy}, from {@code start} on. No rewrite may be pending. */
-  public ChunkSource exportRemainder(CopyCursor start, Supplier<CopyCompression> nextCompression) {
-    List<TableLayout> layouts =
-        start.tableIds().stream().map(id -> getTable(id).getLayout()).toList();
-    return new CopySource(
-        layouts, start.afterKey(), nextCompression, registry, createSiteCopyWorker());
-  }
-
-  /**
-   * Returns a sink that replaces the tables with an export, as a checkpoint at {@code position}.
-   */
-  public ChunkSink installCopy(long position, byte[] metadata, Runnable onInstalled) {
-    return new CopySink(
-        stores,
-        registry,
-        new SerialWorker(loop, EventLoop.Pool.STORAGE),
-        (layouts, onDurable) ->
-            writeCheckpoint(
-                position,
-                layouts,
-                metadata,
-                () -> {
-                  replaceTables(layouts);
-                  onInstalled.run();
-                  onDurable.run();
-                }));
-  }
-
-  /**
-   * Returns a sink that durably stores an export taken at {@code position}, beside the current
-   * tables. It replaces older staged copies, except those up to {@code keepThrough}, which the log
-   * may still activate.
-   */
-  public CopySink stageCopy(long position, long keepThrough) {
-    return new CopySink(
-        stores,
-        registry,
-        createSiteCopyWorker(),
-        (layouts, onDurable) ->
-            manifest.update(
-                layouts,
-                current ->
-                    destroyed ? current : current.withStagedCopy(position, layouts, keepThrough),
-                onDurable));
-  }
-
-  /** Exports the copy staged at {@code position}, or returns null if there is none. */
-  public @Nullable ChunkSource exportStagedCopy(long position) {
-    List<TableLayout> layouts = manifest.getDurable().stagedCopies().get(position);
-    return layouts == null
-        ? null
-        : new CopySource(
-            layouts,
-            TableLayout.START,
-            () -> CopyCompression.NONE,
-            registry,
-            createSiteCopyWorker());
+    List<TableLayout> layouts = listLayouts();
+    manifest.update(
+        layouts, current -> current.withCheckpoint(position, layouts, metadata), onDurable);
   }
 
   /**
@@ -217,7 +154,7 @@ public final class ShardStorage {
 
   /** Deletes the replica's data. */
   public void destroy(Runnable onDestroyed) {
-    destroyed = true; // A transfer that is still running must not stage its copy.
+    copies.close();
     manifest.update(
         List.of(),
         _ -> Manifest.EMPTY,
@@ -227,14 +164,17 @@ public final class ShardStorage {
         });
   }
 
-  private void writeCheckpoint(
-      long position, List<TableLayout> layouts, byte[] metadata, Runnable onDurable) {
-    manifest.update(
-        layouts, current -> current.withCheckpoint(position, layouts, metadata), onDurable);
-  }
-
-  private SerialWorker createSiteCopyWorker() {
-    return new SerialWorker(loop, EventLoop.Pool.SITE_COPY);
+  private boolean openImport(CopyProgress progress, Map<String, Long> checkpointIds) {
+    if (!registry.openTables(progress.tables(), checkpointIds)) {
+      return false;
+    }
+    for (TableLayout table : progress.tables()) {
+      if (table.tableId() == progress.cursor().tableId()) {
+        // The files may have passed the recorded cursor, and a bulk load can only append.
+        registry.get(table.generation()).getStore().deleteAfter(progress.cursor().lastKey());
+      }
+    }
+    return true;
   }
 
   private TableStorage createTable(int tableId) {

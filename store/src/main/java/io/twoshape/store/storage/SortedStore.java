@@ -50,7 +50,10 @@ public interface SortedStore extends AutoCloseable {
     void close();
   }
 
-  /** The store's files as opaque chunks of at most 512 KiB. */
+  /**
+   * The store's entries in key order. A chunk is a sequence of keys and values, each after its
+   * length.
+   */
   interface Export extends AutoCloseable {
     /** Returns a slice that is valid until the next call, or null after the last chunk. */
     @Nullable ByteSlice readChunk();

@@ -1,6 +1,5 @@
 package io.twoshape.store.storage;
 
-import io.twoshape.core.codec.ByteSlice;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -8,35 +7,13 @@ import org.jspecify.annotations.Nullable;
  * A node's named key-value stores. Calls block and may come from any thread. A disk failure throws.
  */
 public interface SortedStores {
-  /** Receives the chunks of a {@link SortedStore.Export}. */
-  interface Import extends AutoCloseable {
-    void writeChunk(ByteSlice chunk);
-
-    /** Returns the last imported key, or an empty one. */
-    byte[] getLastKey();
-
-    /**
-     * Continues with the first chunk of another export, which starts at or before {@link
-     * #getLastKey}. Its entries up to that key are ignored. This does not block.
-     */
-    void switchExport();
-
-    /** Makes the store durable and ready to open. */
-    void finish();
-
-    @Override
-    void close();
-  }
-
-  /** Returns the names of all stores, unfinished imports included, in sorted order. */
+  /** Returns the names of all stores in sorted order. */
   List<String> listNames();
 
   SortedStore create(String name);
 
   /** Opens an existing store, or returns null if it is missing or corrupt. */
   @Nullable SortedStore open(String name);
-
-  Import beginImport(String name);
 
   /**
    * Deletes a store that is not open, if it exists. One of its files may stay as a spare, for a

@@ -2,7 +2,6 @@ package io.twoshape.store.storage;
 
 import io.twoshape.core.codec.Since;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -81,16 +80,12 @@ record TableLayout(
         0);
   }
 
-  TableLayout renameGenerations(Supplier<String> newNames) {
+  /**
+   * Returns the layout of a copied table that has had every rewrite up to {@code rewritePosition}.
+   */
+  TableLayout withFinishedRewrite(long rewritePosition, RewriteCounts newCounts) {
     return new TableLayout(
-        tableId,
-        newNames.get(),
-        nextGeneration == null ? null : newNames.get(),
-        cursor,
-        rewrites,
-        lastRewritePosition,
-        counts,
-        mergedCount);
+        tableId, generation, null, START, List.of(), rewritePosition, newCounts, 0);
   }
 
   // The rows and failures of a superseded rewrite say nothing about the last one.

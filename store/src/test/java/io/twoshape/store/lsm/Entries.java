@@ -3,6 +3,7 @@ package io.twoshape.store.lsm;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twoshape.core.codec.ByteReader;
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.store.storage.SortedStore;
 import io.twoshape.store.storage.SortedStores;
@@ -53,14 +54,19 @@ final class Entries {
 
   /** Exports {@code source} into a new store, and returns that. */
   static SortedStore copyStore(SortedStore source, SortedStores stores, String name) {
-    try (SortedStore.Export export = source.beginExport(Keys.START);
-        SortedStores.Import target = stores.beginImport(name)) {
-      for (ByteSlice chunk = export.readChunk(); chunk != null; chunk = export.readChunk()) {
-        assertThat(chunk.getLength()).isLessThanOrEqualTo(512 << 10);
-        target.writeChunk(chunk);
-      }
-      target.finish();
+    SortedStore copy = stores.create(name);
+    if (source.getSplitter() != null) {
+      copy.beginSplitting(source.getSplitter());
     }
-    return stores.open(name);
+    try (SortedStore.Export export = source.beginExport(Keys.START);
+        SortedStore.BulkLoad load = copy.beginBulkLoad()) {
+      for (ByteSlice chunk = export.readChunk(); chunk != null; chunk = export.readChunk()) {
+        for (ByteReader reader = chunk.createReader(); reader.hasRemaining(); ) {
+          load.add(reader.readSlice(), reader.readSlice());
+        }
+      }
+      load.commit();
+    }
+    return copy;
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.row.Bytes;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.runtime.ChunkSink;
@@ -41,18 +42,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the storage layer on a simulated disk, with a loop that forces each schedule. */
 final class ShardStorageTest {
-  private static final Table V1 =
+  static final Table V1 =
       SchemaFile.parse(
               "schema.yaml",
               "{table: t, shape: v1, key: {name: id, type: text}, columns: [{name: a, type: text}]}")
           .getFirst();
-  private static final Table DUAL =
+  static final Table DUAL =
       Plan.parse(
               "plan.yaml",
               "{name: p, table: t, from: v1, to: v2, operations: [{drop_column: {column: a}}]}")
           .attach(V1, 2)
           .withStage(Migration.Stage.DUAL);
-  private static final Table CONTRACTED = DUAL.withStage(Migration.Stage.CONTRACTED);
+  static final Table CONTRACTED = DUAL.withStage(Migration.Stage.CONTRACTED);
   private static final String MANIFEST_FILE = "shard-0.manifest";
   private static final String OLD_VALUE = "value-of-the-old-column";
   private static final List<String> KEYS =
@@ -217,7 +218,7 @@ final class ShardStorageTest {
     putRow(V1, "copied", "x");
     ShardStorage source = storage;
     storage = new ShardStorage(1, stores, disk, process.getLoop());
-    copyChunks(source.exportCopy(), storage.stageCopy(position, 0));
+    copyRows(source, storage, CopyKind.SITE_COPY);
     assertThat(storage.activateCopy(position)).isTrue();
     restartNode();
     storage = new ShardStorage(1, stores, disk, process.getLoop());
@@ -326,7 +327,7 @@ final class ShardStorageTest {
             (present, record) ->
                 assertThat(getTable().get(present)).isEqualTo(record.toByteArray()));
       }
-      copyChunks(storage.exportCopy(), copy.installCopy(position, new byte[1], () -> {}));
+      copyRows(storage, copy, CopyKind.SNAPSHOT);
       assertThat(readRows(copy)).isEqualTo(expected);
     }
   }
@@ -394,7 +395,11 @@ final class ShardStorageTest {
     openStorage();
   }
 
-  private void copyChunks(ChunkSource source, ChunkSink sink) {
+  private void copyRows(ShardStorage sender, ShardStorage receiver, CopyKind kind) {
+    ChunkSource source =
+        sender.getCopies().exportTables(kind, () -> position, () -> CopyCompression.NONE);
+    receiver.getCopies().beginImport(kind, new CopyBase(position, 0, Epoch.INITIAL, new byte[1]));
+    ChunkSink sink = ShardCopiesTest.openSink(receiver, kind);
     while (true) {
       Optional<byte[]> chunk = awaitResult(source::readNext);
       if (chunk.isEmpty()) {

@@ -1,0 +1,66 @@
+package io.twoshape.simulator;
+
+import io.twoshape.core.cluster.ClusterMap;
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.row.Bytes;
+import io.twoshape.core.row.Mutation;
+import io.twoshape.rpc.message.Result;
+import io.twoshape.simulator.cluster.SimNode;
+import io.twoshape.simulator.workload.AppClient;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+
+/** A fixture whose shard 0 takes hundreds of chunks to copy. */
+abstract class LargeShardCluster extends ScriptedCluster {
+  static final int FILE_TRANSFER_PROTOCOL_ID = 3;
+  static final int POLL_BYTES_MAX = 20;
+  static final int VALUE_BYTES = 600;
+  static final List<String> KEYS =
+      IntStream.iterate(10_000, index -> index + 1)
+          .mapToObj(index -> "large" + index)
+          .filter(key -> ClusterMap.computeShard(key, SETTINGS.shardCount()) == 0)
+          .limit(600)
+          .toList();
+  static final long SHARD_BYTES = (long) KEYS.size() * VALUE_BYTES;
+
+  private int changedKeyCount;
+
+  @BeforeEach
+  void loadLargeRows() {
+    KEYS.forEach(key -> writeRow(createRandomPut(key)));
+  }
+
+  void pauseNode(SimNode node) {
+    node.getProcess().pause();
+    changeRowsAndRun(600);
+    node.getProcess().resume();
+  }
+
+  void restartNode(SimNode node) {
+    node.findReplica(0).group().requestCheckpoint();
+    runMillis(50);
+    node.losePower();
+    changeRowsAndRun(600);
+    cluster.restartNode(node);
+  }
+
+  /** Changes and deletes rows on both sides of the copy's cursor. */
+  void changeRowsAndRun(long millis) {
+    // The load evicts the session of an idle client.
+    AppClient writer = harness.startClient(Site.A);
+    for (int index = changedKeyCount; index < KEYS.size(); index += 100) {
+      awaitResult(startWrite(writer, createRandomPut(KEYS.get(index))), Result.Written.class);
+      awaitResult(startWrite(writer, createDelete(KEYS.get(index + 1))), Result.Written.class);
+    }
+    changedKeyCount += 2;
+    runMillis(millis);
+  }
+
+  // Random bytes do not compress.
+  private Mutation createRandomPut(String key) {
+    byte[] value = new byte[VALUE_BYTES];
+    world.getRandom().nextBytes(value);
+    return createPut(key, "label", Bytes.copyOf(value));
+  }
+}

@@ -1,0 +1,185 @@
+package io.twoshape.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.orchestrator.api.Command;
+import io.twoshape.simruntime.Envelope;
+import io.twoshape.simruntime.MessageFilter;
+import io.twoshape.simulator.cluster.Group;
+import io.twoshape.simulator.cluster.SimNode;
+import io.twoshape.store.maintenance.MaintenanceMessage;
+import io.twoshape.store.shard.ShardContext;
+import io.twoshape.store.state.Change;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Rebuilds a wiped replica of shard 0 over a slow transfer, and counts the bytes that it is sent.
+ */
+class RebuildScheduleTest extends LargeShardCluster {
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
+
+  private SimNode wiped;
+  private long bytesPerSecond;
+  private long sentBytes;
+
+  @BeforeEach
+  void startLightLoad() {
+    wiped = getStoreNodes(Site.A).getLast();
+    network.observe(this::countSentBytes);
+    load.addClient(harness.startClient(Site.A), Duration.ofMillis(400));
+  }
+
+  @Test
+  void transferOfTenMinutesSurvivesFaultsAtBothEnds() {
+    long startNanos = world.nanoTime();
+    wipeNode(Duration.ofMinutes(11));
+
+    runUntilSent(0.2);
+    wiped.getProcess().pause();
+    changeRowsAndRun(8000);
+    wiped.getProcess().resume();
+    runUntilSent(0.4);
+    restartNode(wiped);
+    runUntilSent(0.6);
+    restartSender();
+    runUntilSent(0.8);
+    wiped.losePower();
+    restartSender();
+    cluster.restartNode(wiped);
+
+    assertThat(finishRebuild()).isLessThan(1.3);
+    assertThat(Duration.ofNanos(world.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofMinutes(10));
+  }
+
+  @Test
+  void transferThatBeganInABackfillContinuesAfterIt() {
+    startSlowBackfill();
+    wipeNode(Duration.ofSeconds(20));
+    runUntilSent(0.4);
+    restartNode(wiped);
+    runUntilSent(0.6);
+    assertThat(getTable(waitForLeader(Site.A, 0)).hasRewriteCursor()).isTrue();
+    wiped.losePower();
+    harness.runCommand(new Command.Throttle(0));
+    pollUntil(() -> !getTable(cluster.findLeader(new Group(Site.A, 0))).hasPendingRewrite());
+    cluster.restartNode(wiped);
+
+    assertThat(finishRebuild()).isLessThan(1.5);
+  }
+
+  @Test
+  void replicaIsNotVerifiedAtAMarkBeforeItsNewestRows() {
+    advanceTo(Phase.READ_FLIP);
+    wipeNode(Duration.ofSeconds(20));
+    runUntilSent(0.5);
+    wiped.losePower();
+    int resultCount = listChanges(0, Change.FinishVerification.class).size();
+    harness.runCommand(new Command.Verify());
+    pollUntil(() -> listChanges(0, Change.FinishVerification.class).size() > resultCount);
+    cluster.restartNode(wiped);
+    harness.submitCommand(new Command.Verify());
+    runMillis(1000);
+    long markPosition = waitForLeader(Site.A, 0).findReplica(0).state().getPosition();
+    restartNode(wiped);
+    List<Long> digestPositions = new ArrayList<>();
+    network.observe(
+        message -> {
+          if (message.from() == wiped.getId()
+              && message.decodeMessage() instanceof MaintenanceMessage.Progress progress
+              && progress.shard() == 0
+              && progress.digest() != null) {
+            digestPositions.add(progress.digest().position());
+          }
+        });
+
+    finishRebuild();
+    waitUntil(() -> !digestPositions.isEmpty());
+    assertThat(digestPositions).allMatch(position -> position > markPosition);
+  }
+
+  @Test
+  void purgeDeletesATransferThatNoLeaderContinues() {
+    advanceTo(Phase.SITE_CUTOVER);
+    wipeNode(Duration.ofSeconds(20));
+    runUntilSent(0.5);
+    wiped.losePower();
+    MessageFilter transfers = network.drop(this::isTransferToWipedNode);
+    harness.finishMigrations(1);
+    assertThat(wiped.getStores().countFiles(0)).isPositive();
+
+    cluster.restartNode(wiped);
+    runMillis(3000);
+    long fileCount = wiped.getStores().countFiles(0);
+    transfers.remove();
+    bytesPerSecond = 0;
+    assertThat(fileCount).isZero();
+  }
+
+  private void wipeNode(Duration transferDuration) {
+    bytesPerSecond = SHARD_BYTES / transferDuration.toSeconds();
+    applyRateLimit();
+    wiped.replaceDisk(world.createDisk());
+    cluster.restartNode(wiped);
+    sentBytes = 0;
+  }
+
+  /** Repeats itself, for restarted nodes. */
+  private void applyRateLimit() {
+    for (SimNode node : getStoreNodes(Site.A)) {
+      ShardContext replica = node.findReplica(0);
+      if (replica != null) {
+        replica.node().raft().getFileTransfer().limitRate(bytesPerSecond);
+      }
+    }
+    world.schedule(Duration.ofMillis(100), this::applyRateLimit);
+  }
+
+  private void restartSender() {
+    changeRowsAndRun(0);
+    SimNode sender = waitForLeader(Site.A, 0);
+    sender.losePower();
+    runMillis(600);
+    cluster.restartNode(sender);
+  }
+
+  private void runUntilSent(double shardFraction) {
+    world.runUntil(() -> sentBytes > SHARD_BYTES * shardFraction, TIMEOUT);
+    assertThat(isRebuilt()).isFalse();
+  }
+
+  /** Returns how many times the shard was sent. */
+  private double finishRebuild() {
+    for (long seconds = 0; !isRebuilt(); seconds++) {
+      assertThat(seconds).isLessThan(TIMEOUT.toSeconds());
+      runMillis(1000);
+    }
+    bytesPerSecond = 0;
+    return (double) sentBytes / SHARD_BYTES;
+  }
+
+  private boolean isRebuilt() {
+    return waitForLeader(Site.A, 0)
+        .findReplica(0)
+        .group()
+        .getStatus()
+        .healthyMembers()
+        .contains(wiped.getId());
+  }
+
+  private void countSentBytes(Envelope message) {
+    if (isTransferToWipedNode(message) && message.bytes().length > POLL_BYTES_MAX) {
+      sentBytes += message.bytes().length;
+    }
+  }
+
+  private boolean isTransferToWipedNode(Envelope message) {
+    return message.protocol().id() == FILE_TRANSFER_PROTOCOL_ID && message.to() == wiped.getId();
+  }
+}

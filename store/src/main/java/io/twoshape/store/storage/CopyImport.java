@@ -1,0 +1,246 @@
+package io.twoshape.store.storage;
+
+import io.twoshape.core.codec.ByteSlice;
+import io.twoshape.core.runtime.ChunkSink;
+import io.twoshape.core.runtime.EventLoop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores a copy of a shard in new generations. It outlives its transfers and the process: the
+ * manifest records its cursor, from which any replica's {@link CopySource} can continue.
+ */
+public final class CopyImport {
+  /** Adds the complete copy to the manifest. */
+  interface Committer {
+    void commit(CopyProgress complete, Runnable onDurable);
+  }
+
+  // These bound what a crash of the receiver repeats.
+  private static final int UNSAVED_CHUNK_COUNT_MAX = 64;
+  private static final Duration SAVE_INTERVAL = Duration.ofSeconds(5);
+
+  /** A standby's leader forwards each chunk to its followers at most 17 chunks late. */
+  private static final int REWIND_CHUNK_COUNT = 20;
+
+  private final CopyKind kind;
+  private final CopyBase base;
+  private final GenerationRegistry registry;
+  private final ManifestWriter manifest;
+  private final EventLoop loop;
+  private final SerialWorker worker;
+  private final List<TableLayout> tables;
+  private final Deque<CopyCursor> recentCursors = new ArrayDeque<>();
+  private long consistentPosition;
+  private @Nullable RangeLoader loader;
+  private int unsavedChunkCount;
+  private long savedNanos;
+  private boolean receiving;
+  private boolean deleted;
+
+  CopyImport(
+      CopyProgress progress, GenerationRegistry registry, ManifestWriter manifest, EventLoop loop) {
+    this.registry = registry;
+    this.manifest = manifest;
+    this.loop = loop;
+    kind = progress.kind();
+    base = progress.base();
+    worker = new SerialWorker(loop, kind.pool);
+    tables = new ArrayList<>(progress.tables());
+    recentCursors.add(progress.cursor());
+    consistentPosition = progress.consistentPosition();
+    registry.retain(TableLayout.listGenerations(tables));
+  }
+
+  public CopyBase getBase() {
+    return base;
+  }
+
+  public CopyCursor getCursor() {
+    return recentCursors.getLast();
+  }
+
+  /**
+   * Returns an earlier cursor, which the replicas that get the chunks from this one have reached.
+   */
+  public CopyCursor getRewoundCursor() {
+    return recentCursors.getFirst();
+  }
+
+  public boolean isReceiving() {
+    return receiving;
+  }
+
+  /** Returns whether all rows are durable. */
+  public boolean isComplete() {
+    return !getCursor().isBefore(CopyCursor.END);
+  }
+
+  /** Returns the sink for a source that starts at or before the cursor. One is open at a time. */
+  ChunkSink openSink(Committer committer) {
+    if (receiving || deleted) {
+      throw new IllegalStateException(
+          "the copy at position %d is %s"
+              .formatted(base.position(), deleted ? "deleted" : "being received"));
+    }
+    receiving = true;
+    savedNanos = loop.nanoTime();
+    return new Sink(committer);
+  }
+
+  /** Releases the generations once no sink is open. */
+  void delete() {
+    deleted = true;
+    releaseIfDeleted();
+  }
+
+  private void releaseIfDeleted() {
+    if (deleted && !receiving) {
+      worker.runWhenIdle(() -> registry.release(TableLayout.listGenerations(tables)));
+    }
+  }
+
+  private void beginRange(CopyChunk.Range range) {
+    int tableId = range.tableId();
+    if (tableId < getCursor().tableId()) {
+      return;
+    }
+    if (tables.isEmpty() || tables.getLast().tableId() != tableId) {
+      tables.add(TableLayout.create(tableId, registry.createName()));
+      registry.retain(tables.getLast().listGenerations());
+      moveCursor(new CopyCursor(tableId, TableLayout.START));
+    }
+    TableLayout table = tables.removeLast();
+    tables.add(
+        table.withFinishedRewrite(
+            range.lastRewritePosition(), table.counts().merge(range.counts())));
+    consistentPosition = Math.max(consistentPosition, range.position());
+    loader = new RangeLoader(registry.get(table.generation()), range, getCursor().lastKey());
+  }
+
+  private void loadEntries(Supplier<ByteSlice> entries, Runnable onLoaded) {
+    RangeLoader current = loader;
+    if (current == null) {
+      onLoaded.run(); // The range repeats a table that is complete.
+      return;
+    }
+    worker.offload(
+        () -> current.loadEntries(entries.get()),
+        result -> {
+          TableLayout table = tables.removeLast();
+          tables.add(
+              table.withFinishedRewrite(
+                  table.lastRewritePosition(), table.counts().add(result.counts())));
+          moveCursor(new CopyCursor(table.tableId(), result.lastKey()));
+          if (unsavedChunkCount >= UNSAVED_CHUNK_COUNT_MAX
+              || loop.nanoTime() - savedNanos >= SAVE_INTERVAL.toNanos()) {
+            worker.offload(current::commitLoad, this::saveProgress);
+          }
+          onLoaded.run();
+        });
+  }
+
+  private void endRange(Runnable onCommitted) {
+    RangeLoader ended = loader;
+    loader = null;
+    if (ended == null) {
+      onCommitted.run();
+    } else {
+      worker.offload(ended::commitLoad, onCommitted);
+    }
+  }
+
+  private void moveCursor(CopyCursor cursor) {
+    if (getCursor().isBefore(cursor)) {
+      unsavedChunkCount++;
+      recentCursors.addLast(cursor);
+    }
+    if (recentCursors.size() > REWIND_CHUNK_COUNT + 1) {
+      recentCursors.removeFirst();
+    }
+  }
+
+  /** No bulk load may be open. */
+  private void saveProgress() {
+    if (!deleted && unsavedChunkCount > 0 && !isComplete()) {
+      CopyProgress progress = describeProgress(getCursor());
+      manifest.update(progress.tables(), current -> current.withImport(progress), () -> {});
+    }
+    unsavedChunkCount = 0;
+    savedNanos = loop.nanoTime();
+  }
+
+  private CopyProgress describeProgress(CopyCursor cursor) {
+    return new CopyProgress(kind, base, List.copyOf(tables), cursor, consistentPosition);
+  }
+
+  /** Receives one transfer. */
+  private final class Sink implements ChunkSink {
+    private final Committer committer;
+    private final ChunkCompressor compressor = new ChunkCompressor();
+    private boolean aborted;
+
+    Sink(Committer committer) {
+      this.committer = committer;
+    }
+
+    @Override
+    public void write(byte[] chunk, Runnable onWritten) {
+      worker.runWhenIdle(
+          () ->
+              writeChunk(
+                  CopyChunk.CODEC.decode(chunk),
+                  () -> {
+                    if (!aborted) {
+                      onWritten.run();
+                    }
+                  }));
+    }
+
+    @Override
+    public void finish(Runnable onDurable) {
+      worker.runWhenIdle(
+          () ->
+              endRange(
+                  () ->
+                      committer.commit(
+                          describeProgress(CopyCursor.END),
+                          () -> {
+                            moveCursor(CopyCursor.END);
+                            close();
+                            onDurable.run();
+                          })));
+    }
+
+    @Override
+    public void abort() {
+      aborted = true;
+      worker.runWhenIdle(() -> endRange(CopyImport.this::saveProgress));
+      close();
+    }
+
+    private void writeChunk(CopyChunk chunk, Runnable onWritten) {
+      switch (chunk) {
+        case CopyChunk.Range range ->
+            endRange(
+                () -> {
+                  beginRange(range);
+                  onWritten.run();
+                });
+        case CopyChunk.Data data -> loadEntries(data::content, onWritten);
+        case CopyChunk.CompressedData data ->
+            loadEntries(() -> compressor.decompress(data), onWritten);
+      }
+    }
+
+    private void close() {
+      receiving = false;
+      releaseIfDeleted();
+    }
+  }
+}

@@ -1,0 +1,16 @@
+package io.twoshape.store.storage;
+
+import java.util.List;
+
+/**
+ * What a replica has stored of a copy.
+ *
+ * @param tables in the order of their ids, each in one generation
+ * @param consistentPosition no row is from a later position
+ */
+record CopyProgress(
+    CopyKind kind,
+    CopyBase base,
+    List<TableLayout> tables,
+    CopyCursor cursor,
+    long consistentPosition) {}

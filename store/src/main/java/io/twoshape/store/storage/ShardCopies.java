@@ -1,0 +1,195 @@
+package io.twoshape.store.storage;
+
+import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.runtime.ChunkSink;
+import io.twoshape.core.runtime.ChunkSource;
+import io.twoshape.core.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Sends and receives one replica's rows, for Raft snapshots and site copies alike. */
+public final class ShardCopies {
+  private final GenerationRegistry registry;
+  private final ManifestWriter manifest;
+  private final EventLoop loop;
+  private final Supplier<List<TableLayout>> currentLayouts;
+  private final Consumer<List<TableLayout>> tableReplacer;
+  private final Map<CopyKind, CopyImport> imports = new EnumMap<>(CopyKind.class);
+  private final List<Long> exportRewritePositions = new ArrayList<>();
+  private boolean closed;
+
+  ShardCopies(
+      GenerationRegistry registry,
+      ManifestWriter manifest,
+      EventLoop loop,
+      Supplier<List<TableLayout>> currentLayouts,
+      Consumer<List<TableLayout>> tableReplacer) {
+    this.registry = registry;
+    this.manifest = manifest;
+    this.loop = loop;
+    this.currentLayouts = currentLayouts;
+    this.tableReplacer = tableReplacer;
+    manifest.getDurable().imports().forEach(this::addImport);
+  }
+
+  /** {@code position} supplies the replica's current position. */
+  public ChunkSource exportTables(
+      CopyKind kind, LongSupplier position, Supplier<CopyCompression> nextCompression) {
+    return createSource(kind, currentLayouts.get(), position, nextCompression);
+  }
+
+  /** Exports the copy staged at {@code position}, or returns null if there is none. */
+  public @Nullable ChunkSource exportStagedCopy(long position) {
+    List<TableLayout> layouts = manifest.getDurable().stagedCopies().get(position);
+    return layouts == null
+        ? null
+        : createSource(CopyKind.SITE_COPY, layouts, () -> position, () -> CopyCompression.NONE);
+  }
+
+  /** Returns the position from which the received rows, whose ages differ, are consistent. */
+  public long getConsistentPosition() {
+    return manifest.getDurable().consistentPosition();
+  }
+
+  public @Nullable CopyImport findImport(CopyKind kind) {
+    return imports.get(kind);
+  }
+
+  /** Replaces the import of {@code kind} with an empty one. */
+  public CopyImport beginImport(CopyKind kind, CopyBase base) {
+    deleteImport(kind);
+    return addImport(new CopyProgress(kind, base, List.of(), CopyCursor.START, base.position()));
+  }
+
+  public void deleteImport(CopyKind kind) {
+    CopyImport removed = imports.remove(kind);
+    if (removed != null) {
+      removed.delete();
+      manifest.update(List.of(), current -> current.withoutImport(kind), () -> {});
+    }
+  }
+
+  /**
+   * Deletes the interrupted imports that a replica at {@code position} has overtaken, or that hold
+   * a column which {@code latest} has purged.
+   */
+  public void deleteObsoleteImports(long position, Epoch latest) {
+    for (CopyKind kind : CopyKind.values()) {
+      CopyImport copy = imports.get(kind);
+      if (copy != null && !copy.isReceiving()) {
+        Epoch epoch = copy.getBase().epoch();
+        if (position > copy.getBase().position()
+            || (latest.number() > epoch.number() && latest.hasPurgedColumnOf(epoch))) {
+          deleteImport(kind);
+        }
+      }
+    }
+  }
+
+  /** Returns a sink that completes the snapshot's import, and makes it the replica's checkpoint. */
+  public ChunkSink installSnapshot(Runnable onInstalled) {
+    return getImport(CopyKind.SNAPSHOT)
+        .openSink(
+            (complete, onDurable) ->
+                commitSnapshot(
+                    complete,
+                    () -> {
+                      onInstalled.run();
+                      onDurable.run();
+                    }));
+  }
+
+  /**
+   * Returns a sink that completes the site copy's import, and stages it beside the current tables.
+   * It replaces older staged copies, except those up to {@code keepThrough}, which the log may
+   * still activate.
+   */
+  public ChunkSink stageSiteCopy(long keepThrough, Runnable onStaged) {
+    return getImport(CopyKind.SITE_COPY)
+        .openSink(
+            (complete, onDurable) ->
+                commitSiteCopy(
+                    complete,
+                    keepThrough,
+                    () -> {
+                      onDurable.run();
+                      onStaged.run();
+                    }));
+  }
+
+  /** Returns whether an open export lacks a rewrite, so that its receiver may store old columns. */
+  boolean hasOutdatedExport() {
+    long rewritePosition = findLastRewritePosition(currentLayouts.get());
+    return exportRewritePositions.stream().anyMatch(exported -> exported < rewritePosition);
+  }
+
+  void close() {
+    closed = true; // A transfer that is still running must not stage its copy.
+    List.copyOf(imports.keySet()).forEach(this::deleteImport);
+  }
+
+  private void commitSnapshot(CopyProgress complete, Runnable onDurable) {
+    CopyBase base = complete.base();
+    manifest.update(
+        complete.tables(),
+        current ->
+            current
+                .withImport(complete)
+                .withoutImport(CopyKind.SNAPSHOT)
+                .withCheckpoint(base.position(), complete.tables(), base.metadata()),
+        () -> {
+          tableReplacer.accept(complete.tables());
+          Objects.requireNonNull(imports.remove(CopyKind.SNAPSHOT)).delete();
+          onDurable.run();
+        });
+  }
+
+  private void commitSiteCopy(CopyProgress complete, long keepThrough, Runnable onDurable) {
+    manifest.update(
+        complete.tables(),
+        current ->
+            closed
+                ? current
+                : current
+                    .withImport(complete)
+                    .withStagedCopy(complete.base().position(), complete.tables(), keepThrough),
+        onDurable);
+  }
+
+  private CopyImport getImport(CopyKind kind) {
+    return Objects.requireNonNull(imports.get(kind));
+  }
+
+  private CopyImport addImport(CopyProgress progress) {
+    CopyImport added = new CopyImport(progress, registry, manifest, loop);
+    imports.put(progress.kind(), added);
+    return added;
+  }
+
+  private ChunkSource createSource(
+      CopyKind kind,
+      List<TableLayout> layouts,
+      LongSupplier position,
+      Supplier<CopyCompression> nextCompression) {
+    Long rewritePosition = findLastRewritePosition(layouts);
+    exportRewritePositions.add(rewritePosition);
+    return new CopySource(
+        layouts,
+        () -> Math.max(position.getAsLong(), getConsistentPosition()),
+        nextCompression,
+        registry,
+        new SerialWorker(loop, kind.pool),
+        () -> exportRewritePositions.remove(rewritePosition));
+  }
+
+  private static long findLastRewritePosition(List<TableLayout> layouts) {
+    return layouts.stream().mapToLong(TableLayout::lastRewritePosition).max().orElse(0);
+  }
+}
