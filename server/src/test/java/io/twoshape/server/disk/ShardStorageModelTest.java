@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.codec.ByteSlice;
+import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.row.Bytes;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.runtime.ChunkSink;
@@ -19,6 +20,9 @@ import io.twoshape.plan.SchemaFile;
 import io.twoshape.rpc.loop.NettyEventLoop;
 import io.twoshape.store.lsm.LsmSettings;
 import io.twoshape.store.lsm.LsmStores;
+import io.twoshape.store.storage.CopyBase;
+import io.twoshape.store.storage.CopyCompression;
+import io.twoshape.store.storage.CopyKind;
 import io.twoshape.store.storage.ScanCursor;
 import io.twoshape.store.storage.ShardStorage;
 import io.twoshape.store.storage.SortedStore;
@@ -254,9 +258,11 @@ final class ShardStorageModelTest {
 
   private void copyShard(Runnable onDone) {
     int position = log.size();
+    copy.getCopies()
+        .beginImport(CopyKind.SNAPSHOT, new CopyBase(position, 0, Epoch.INITIAL, new byte[0]));
     copyChunks(
-        storage.exportCopy(),
-        copy.installCopy(position, new byte[0], () -> replayAndCompare(copy, position)),
+        storage.getCopies().exportTables(CopyKind.SNAPSHOT, log::size, () -> CopyCompression.NONE),
+        copy.getCopies().installSnapshot(() -> replayAndCompare(copy, position)),
         onDone);
   }
 
