@@ -310,6 +310,7 @@ components:
         blocker: {type: string}
         work: {type: object, description: "The progress of copy, backfill, verification and purge."}
         lag_millis: {type: integer}
+        covered_outage_seconds: {type: integer, description: "The further outage time that the log of every live node covers; -1 without writes."}
         shards: {type: array, items: {type: object}}
         nodes: {type: array, items: {type: object}}
         app_servers: {type: array, items: {type: object}}
@@ -323,6 +324,7 @@ components:
             create_tables, add_node, drain_node, undo_drain, remove_node]
         file_name: {type: string, description: "start, amend, create_tables"}
         plan_text: {type: string, description: "start, amend"}
+        allow_low_disk: {type: boolean, description: start}
         to: {$ref: "#/components/schemas/Phase", description: "advance, rollback"}
         force: {type: boolean, description: "advance, rollback, discard"}
         allow_saturated: {type: boolean, description: "advance, rollback"}

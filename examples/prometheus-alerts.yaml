@@ -38,6 +38,18 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} has under 15% of its disk free. A full disk stops the node."
+      - alert: TwoshapeRetainedLogAlmostFull
+        expr: twoshape_log_covered_outage_seconds < 900
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The log of {{ $labels.instance }} covers under 15 more minutes of an outage. After that, shards are copied again."
+      - alert: TwoshapeLogErasureWaiting
+        expr: twoshape_log_erasure_waiting == 1
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} keeps purged columns in its log for a replica or a standby that is behind."
       - alert: TwoshapeWriteLatencyHigh
         expr: histogram_quantile(0.99, sum by (le) (rate(twoshape_write_duration_seconds_bucket[1m]))) > 0.05
         for: 5m

@@ -64,7 +64,11 @@ final class Gates {
     }
     gates.addAll(
         switch (command) {
-          case Command.Start _ -> List.of(createPurgeGate(), createTranslatorGate(step));
+          case Command.Start start ->
+              List.of(
+                  createPurgeGate(),
+                  createTranslatorGate(step),
+                  new DiskSpaceGate(context, step).createGate(start.allowLowDisk()));
           case Command.Amend _ -> List.of(createTranslatorGate(step));
           case Command.Advance advance when phase == Phase.CONTRACT ->
               List.of(createQuietGate(step, step.getTable().shape(), advance.force()));

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Assembles the {@link Status}. */
@@ -65,6 +66,7 @@ final class StatusBuilder {
     GatedStep nextStep = goal == null ? evaluateNextAdvance() : goals.evaluateNextStep();
     String idleBlocker = nextStep == null ? "" : nextStep.findBlocker().orElse("");
     List<Status.ShardInfo> shards = listShards();
+    List<Status.NodeHealth> nodes = listNodes(shards);
     return new Status(
         epoch.number(),
         epoch.phase(),
@@ -80,9 +82,10 @@ final class StatusBuilder {
         goal == null ? idleBlocker : goals.describeBlocker(),
         workReporter.summarizeWork(),
         computeWorstLag(),
+        computeCoveredOutageSeconds(nodes),
         state.getSwitches(),
         shards,
-        listNodes(shards),
+        nodes,
         context.shards().getShapeUsage(),
         context.shards().getTraffic(),
         listProblems(shards));
@@ -140,6 +143,14 @@ final class StatusBuilder {
         : worst;
   }
 
+  private static long computeCoveredOutageSeconds(List<Status.NodeHealth> nodes) {
+    return nodes.stream()
+        .flatMap(node -> Stream.ofNullable(node.disk()))
+        .flatMapToLong(disk -> disk.computeCoveredOutageSeconds().stream())
+        .min()
+        .orElse(Status.UNKNOWN);
+  }
+
   private List<Status.ShardInfo> listShards() {
     List<Status.ShardInfo> shards = new ArrayList<>();
     for (Site site : Site.values()) {
@@ -181,7 +192,8 @@ final class StatusBuilder {
               live,
               state.getTopology().drainingNodeIds().contains(id),
               replicaCounts.getOrDefault(id, 0),
-              leaderCounts.getOrDefault(id, 0)));
+              leaderCounts.getOrDefault(id, 0),
+              context.nodes().findDiskStatus(id)));
     }
     return nodes;
   }

@@ -3,6 +3,7 @@ package io.twoshape.orchestrator;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.DiskStatus;
 import io.twoshape.core.driver.MirrorReport;
 import io.twoshape.core.driver.NodeDriver;
 import io.twoshape.core.driver.ShapeUsage;
@@ -11,6 +12,7 @@ import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.driver.TrafficTotals;
 import io.twoshape.core.driver.WorkOrder;
 import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.schema.Table;
 import io.twoshape.simruntime.SimProcess;
 import io.twoshape.simruntime.SimWorld;
@@ -150,6 +152,14 @@ final class ScriptedDriver implements ShardDriver, NodeDriver {
     if (map.version() > store.map.version()) {
       store.map = map;
     }
+  }
+
+  @Override
+  public @Nullable DiskStatus findDiskStatus(int nodeId) {
+    long totalBytes = Disk.Space.UNLIMITED.totalBytes();
+    Disk.Space space =
+        new Disk.Space(store.freeBytesByNode.getOrDefault(nodeId, totalBytes), totalBytes);
+    return isLive(nodeId) ? new DiskStatus(space, 0, 0, 0, false) : null;
   }
 
   @Override

@@ -47,6 +47,7 @@ final class ScriptedStore {
     String mismatch = "";
     FailedRows untranslatable = FailedRows.NONE;
     long lossyCount;
+    long estimatedBytes;
     long countedVerificationId;
     long fenceId;
 
@@ -63,6 +64,7 @@ final class ScriptedStore {
   final List<Shard> shards = new ArrayList<>();
   final TreeMap<Long, Epoch> committedEpochs = new TreeMap<>(Map.of(0L, Epoch.INITIAL));
   final List<WorkOrder> workOrders = new ArrayList<>(List.of(WorkOrder.NONE));
+  final Map<Integer, Long> freeBytesByNode = new HashMap<>();
   final Map<Integer, Long> deathNanosByNode = new HashMap<>();
   final List<Runnable> stepListeners = new ArrayList<>();
   ClusterMap map;
@@ -142,7 +144,7 @@ final class ScriptedStore {
         new ShardStatus.Work(
             SHARD_ROW_COUNT,
             SHARD_ROW_COUNT,
-            0,
+            shard.estimatedBytes,
             shard.rewrite,
             shard.verification,
             new ShardStatus.Loss(shard.countedVerificationId, shard.lossyCount, shard.fenceId),

@@ -7,6 +7,7 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.SimNode;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -64,13 +65,31 @@ class OutageScheduleTest extends ScriptedCluster {
     runMillis(3000);
     SimNode leader = waitForLeader(Site.B, 0);
     assertThat(leader.getDisk().listFilesContaining(OLD_ADDRESS)).isNotEmpty();
+    assertThat(listNodesAwaitingErasure()).contains(leader.getId());
 
     cluster.restartNode(stopped);
     runMillis(10_000);
 
     assertThat(countSnapshots()).isEqualTo(snapshotCount);
+    assertThat(listNodesAwaitingErasure()).isEmpty();
     assertThat(cluster.getNodes(NodeInfo.Role.STORE))
         .allSatisfy(node -> assertThat(node.getDisk().listFilesContaining(OLD_ADDRESS)).isEmpty());
+  }
+
+  @Test
+  void coveredOutageTimeFallsDuringAPartitionAndRecovers() {
+    network.setSiteLinkCut(true);
+    for (int i = 0; i < 5; i++) {
+      writeBacklog();
+      runMillis(3000);
+    }
+    long remainingSeconds = getStatus().coveredOutageSeconds();
+
+    network.heal();
+    pollUntil(() -> getStatus().lagMillis() == 0);
+    runMillis(1000);
+
+    assertThat(remainingSeconds).isBetween(1L, getStatus().coveredOutageSeconds() / 2);
   }
 
   /** Writes about twice the size of the log's segments. */
@@ -84,6 +103,13 @@ class OutageScheduleTest extends ScriptedCluster {
     cluster.restartNode(node);
     runMillis(3000);
     assertThat(node.findStatus(new Group(Site.A, 0)).recovering()).isFalse();
+  }
+
+  private List<Integer> listNodesAwaitingErasure() {
+    return getStatus().nodes().stream()
+        .filter(health -> health.disk() != null && health.disk().erasureWaiting())
+        .map(health -> health.node().id())
+        .toList();
   }
 
   private long countSnapshots() {

@@ -2,6 +2,7 @@ package io.twoshape.store;
 
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.driver.DiskStatus;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.driver.TrafficTotals;
@@ -188,6 +189,11 @@ public final class StoreNode implements ControlLink.Node, NodeContext.Control {
   @Override
   public TrafficTotals getTraffic() {
     return traffic.getTotals();
+  }
+
+  @Override
+  public DiskStatus getDiskStatus() {
+    return raft.getDiskStatus();
   }
 
   @Override

@@ -51,8 +51,12 @@ public final class MigrateCommand {
   @Command(name = "start", description = "Start the migration in PLAN: enter expand.")
   void startMigration(
       @Parameters(paramLabel = "PLAN", description = "The plan file.") Path planFile,
+      @Option(
+              names = "--allow-low-disk",
+              description = "Start although a node has less free disk space than the estimate.")
+          boolean allowLowDisk,
       @Mixin StepOptions step) {
-    runGoal(new Start(planFile.toString(), Plan.load(planFile).text()), step, false);
+    runGoal(new Start(planFile.toString(), Plan.load(planFile).text(), allowLowDisk), step, false);
   }
 
   @Command(

@@ -2,6 +2,7 @@ package io.twoshape.cli.operator;
 
 import io.twoshape.cli.ProgressBar;
 import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.driver.DiskStatus;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.CutoverTimeline;
@@ -17,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +60,7 @@ final class StatusText {
             .formatted(
                 status.nodes().stream().filter(Status.NodeHealth::live).count(),
                 status.nodes().size()));
+    addDisks(summary, status);
     addWork(summary, status.work());
     Status.MigrationInfo migration = status.migration();
     if (migration != null) {
@@ -169,6 +172,38 @@ final class StatusText {
                 .formatted(migration.table(), migration.sourceShape(), migration.targetShape()))
         + (migration.targetSite() == null ? "" : ", to site " + migration.targetSite())
         + (migration.finished() ? " (finished)" : "");
+  }
+
+  private static void addDisks(TextTable summary, Status status) {
+    long coveredSeconds = status.coveredOutageSeconds();
+    summary.addRow(
+        "Retained log",
+        "covers a further outage of %s at the recent write rate"
+            .formatted(
+                coveredSeconds == Status.UNKNOWN || coveredSeconds > Duration.ofDays(7).toSeconds()
+                    ? "over a week"
+                    : formatSeconds(coveredSeconds)));
+    List<Integer> waitingIds = listNodeIds(status, DiskStatus::erasureWaiting);
+    if (!waitingIds.isEmpty()) {
+      summary.addRow(
+          "Log erasure",
+          "waits on nodes %s, until every replica and the standby have caught up"
+              .formatted(waitingIds));
+    }
+    List<Integer> lowSpaceIds =
+        listNodeIds(status, disk -> DiskStatus.computeSpareBytes(disk.space()) < 0);
+    if (!lowSpaceIds.isEmpty()) {
+      summary.addRow(
+          "Disk space",
+          "under 20%% is free on nodes %s, which shortens the retained log".formatted(lowSpaceIds));
+    }
+  }
+
+  private static List<Integer> listNodeIds(Status status, Predicate<DiskStatus> condition) {
+    return status.nodes().stream()
+        .filter(health -> health.disk() != null && condition.test(health.disk()))
+        .map(health -> health.node().id())
+        .toList();
   }
 
   private static void addWork(TextTable summary, Status.BackgroundWork work) {

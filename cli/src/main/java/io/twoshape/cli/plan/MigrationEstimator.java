@@ -1,5 +1,7 @@
 package io.twoshape.cli.plan;
 
+import static io.twoshape.core.driver.ByteSizes.formatBytes;
+
 import io.twoshape.cli.CommandException;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
@@ -66,12 +68,6 @@ final class MigrationEstimator {
         formatBytes(totalBytes),
         formatSeconds(totalBytes * Byte.SIZE / 1e6 / linkMegabitsPerSecond),
         linkMegabitsPerSecond);
-  }
-
-  private static String formatBytes(double bytes) {
-    int exponent = Math.clamp((long) (Math.log10(bytes) / 3), 1, 4);
-    return String.format(
-        Locale.ROOT, "%.1f %cB", bytes / Math.pow(1000, exponent), "kMGT".charAt(exponent - 1));
   }
 
   private static String formatSeconds(double seconds) {

@@ -89,6 +89,8 @@ class MonitoringIT {
       assertThat(metrics)
           .contains(
               "twoshape_writes_total{shape=\"v1\",table=\"shipments\"} 1.0",
+              "twoshape_log_covered_outage_seconds",
+              "twoshape_log_erasure_waiting 0.0",
               "twoshape_phase{phase=\"baseline\"} 1.0")
           .doesNotContain("Oak");
       assertThat(listAlertMetrics())

@@ -17,6 +17,11 @@ public record DiskStatus(
     long logCapacityBytes,
     long logBytesPerSecond,
     boolean erasureWaiting) {
+  /** Returns the free bytes beyond the 20% that the retained log leaves, which may be negative. */
+  public static long computeSpareBytes(Disk.Space space) {
+    return space.freeBytes() - space.totalBytes() / 5;
+  }
+
   public boolean isLogHalfFull() {
     return logNeededBytes > logCapacityBytes / 2;
   }

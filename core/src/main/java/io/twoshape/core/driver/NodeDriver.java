@@ -48,6 +48,9 @@ public interface NodeDriver {
   /** Returns whether the store node has reported recently. */
   boolean isLive(int nodeId);
 
+  /** Returns null unless the store node has reported recently. */
+  @Nullable DiskStatus findDiskStatus(int nodeId);
+
   /**
    * Returns the time since the store node's last report, or since the term began if it sent none.
    */

@@ -15,7 +15,8 @@ public sealed interface Command {
   /** Returns the command as an operator types it. */
   default String formatCommandLine() {
     return switch (this) {
-      case Start start -> "migrate start " + start.fileName();
+      case Start start ->
+          "migrate start " + start.fileName() + (start.allowLowDisk() ? " --allow-low-disk" : "");
       case Advance advance ->
           "migrate advance"
               + formatOptions(advance)
@@ -81,9 +82,14 @@ public sealed interface Command {
   /** A change to the set of nodes. */
   sealed interface NodeCommand extends Command {}
 
-  /** Enters expand. */
+  /** Enters expand, with {@code allowLowDisk} even if a node's disk seems too small. */
   @Tag(1)
-  record Start(String fileName, String planText) implements PlanChange {}
+  record Start(String fileName, String planText, @Since(2) boolean allowLowDisk)
+      implements PlanChange {
+    public Start(String fileName, String planText) {
+      this(fileName, planText, false);
+    }
+  }
 
   /** Replaces the running plan's expressions or translator versions. */
   @Tag(20)

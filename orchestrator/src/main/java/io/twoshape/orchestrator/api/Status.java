@@ -2,6 +2,7 @@ package io.twoshape.orchestrator.api;
 
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.DiskStatus;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.driver.TrafficTotals;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param nextStep the goal's next step or, without a goal, the next advance; null if there is none
  * @param blocker the first closed gate of {@code nextStep}; empty if there is none
  * @param lagMillis the worst shard's lag, 0 unless replicating, or {@link #UNKNOWN}
+ * @param coveredOutageSeconds the further outage time of a node or of the link that every live
+ *     node's log covers, or {@link #UNKNOWN} without writes
  * @param appServers who used which shape of a migrating table, and how long ago
  * @param problems what needs an operator, such as a stopped shard or an untranslatable row
  */
@@ -37,6 +40,7 @@ public record Status(
     String blocker,
     BackgroundWork work,
     long lagMillis,
+    long coveredOutageSeconds,
     Switches switches,
     List<ShardInfo> shards,
     List<NodeHealth> nodes,
@@ -148,7 +152,13 @@ public record Status(
    * One node.
    *
    * @param replicaCount the shard replicas that the map assigns to it; 1 for a control voter
+   * @param disk null unless it is a live store node
    */
   public record NodeHealth(
-      NodeInfo node, boolean live, boolean draining, int replicaCount, int leaderCount) {}
+      NodeInfo node,
+      boolean live,
+      boolean draining,
+      int replicaCount,
+      int leaderCount,
+      @Nullable DiskStatus disk) {}
 }

@@ -1,12 +1,12 @@
 package io.twoshape.raft.log;
 
+import io.twoshape.core.driver.DiskStatus;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.EventLoop;
 import java.time.Duration;
 
 /** Limits a node's archive files to their setting, and to what leaves a fifth of the disk free. */
 final class ArchiveBudget {
-  private static final int FREE_SPACE_DIVISOR = 5;
   private static final Duration MEASUREMENT_INTERVAL = Duration.ofSeconds(1);
 
   /** Bounds the time for which writing one file takes a thread. */
@@ -55,10 +55,7 @@ final class ArchiveBudget {
   }
 
   long getLimitBytes() {
-    return Math.clamp(
-        measuredArchiveBytes + space.freeBytes() - space.totalBytes() / FREE_SPACE_DIVISOR,
-        0,
-        bytesMax);
+    return Math.clamp(measuredArchiveBytes + DiskStatus.computeSpareBytes(space), 0, bytesMax);
   }
 
   long getFileBytesMax() {

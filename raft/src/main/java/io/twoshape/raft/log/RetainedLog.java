@@ -211,6 +211,9 @@ public final class RetainedLog implements CommittedLog {
   }
 
   void evictFirstFile() {
+    LOGGER.warn(
+        "group {} loses its entries up to index {}: log_retention_mib is reached, or under 20% of the disk is free",
+        groupId, filesByLastIndex.firstKey());
     stopFetching();
     discardFilesThrough(filesByLastIndex.firstKey());
   }

@@ -51,7 +51,8 @@ public final class MonitoringApi {
         () ->
             List.of(
                 new ReplicaMetrics(nodeId, store.getEpoch().number(), store.getGroupStatuses()),
-                new TrafficMetrics(store.getTraffic())));
+                new TrafficMetrics(store.getTraffic()),
+                new LogMetrics(store.getDiskStatus())));
   }
 
   public void addControlRoutes(HttpRoutes routes, ControlNode control) {

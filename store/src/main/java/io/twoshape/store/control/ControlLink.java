@@ -2,6 +2,7 @@ package io.twoshape.store.control;
 
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.driver.DiskStatus;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.driver.TrafficTotals;
@@ -56,6 +57,8 @@ public final class ControlLink {
     List<ShapeUsage> getShapeUsage();
 
     TrafficTotals getTraffic();
+
+    DiskStatus getDiskStatus();
 
     /** Returns the recent request rate of a shard that this node leads. */
     long sampleRequestsPerSecond(int shard);

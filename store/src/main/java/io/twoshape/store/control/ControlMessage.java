@@ -4,6 +4,7 @@ import io.twoshape.core.cluster.BrokenLink;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.codec.Tag;
+import io.twoshape.core.driver.DiskStatus;
 import io.twoshape.core.driver.NodeDriver;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.driver.ShardStatus;
@@ -89,6 +90,7 @@ public sealed interface ControlMessage {
    */
   record Heartbeat(
       long mapVersion,
+      DiskStatus disk,
       Map<String, List<Integer>> translatorVersions,
       List<NodeDriver.Recovery> recoveries,
       List<BrokenLink> brokenLinks,

@@ -96,6 +96,7 @@ final class ReportBuilder {
     TrafficTotals traffic = node.getTraffic();
     return new Heartbeat(
         map.version(),
+        node.getDiskStatus(),
         Translators.getVersions(),
         recoveries,
         network.listBrokenLinks(),

@@ -4,6 +4,7 @@ import io.twoshape.core.cluster.BrokenLink;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.DiskStatus;
 import io.twoshape.core.driver.NodeDriver;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.driver.ShardDriver;
@@ -227,6 +228,15 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
       }
     }
     return conflicts;
+  }
+
+  @Override
+  public @Nullable DiskStatus findDiskStatus(int nodeId) {
+    return getReports()
+        .findHeartbeat(nodeId)
+        .filter(_ -> isLive(nodeId))
+        .map(Heartbeat::disk)
+        .orElse(null);
   }
 
   @Override

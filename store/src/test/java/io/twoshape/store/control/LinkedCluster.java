@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.DiskStatus;
 import io.twoshape.core.driver.LatencyCounts;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.driver.ShardStatus;
@@ -12,6 +13,7 @@ import io.twoshape.core.driver.TrafficTotals;
 import io.twoshape.core.driver.WorkOrder;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.schema.Table;
 import io.twoshape.plan.Plan;
 import io.twoshape.plan.SchemaFile;
@@ -153,6 +155,11 @@ final class LinkedCluster {
     @Override
     public long sampleRequestsPerSecond(int shard) {
       return 0;
+    }
+
+    @Override
+    public DiskStatus getDiskStatus() {
+      return new DiskStatus(Disk.Space.UNLIMITED, 0, 0, 0, false);
     }
 
     @Override
