@@ -52,6 +52,11 @@ class GuardRemovalTest {
         "expectedEpoch == state.getEpoch().number()",
         "true",
         "UNIQUE_EPOCH.*"),
+    SETTLED_VOTERS_GATE(
+        "orchestrator.placement.ControlVoters",
+        "return !status.changingMembership()",
+        "return true || !status.changingMembership()",
+        "SETTLED_VOTERS.*"),
     DEDUPLICATION(
         "store.serving.RequestGate",
         "writes.answerDuplicate(call, write)",

@@ -90,7 +90,7 @@ class BenchIT {
     JsonNode cutover = report.at("/switches/0");
     assertThat(cutover.required("end_seconds").asDouble())
         .isGreaterThan(cutover.required("start_seconds").asDouble() + 0.5);
-    assertThat(cutover.required("history")).isNotEmpty();
+    assertThat(cutover.required("history").findValuesAsText("event")).contains("decision-proposed");
     assertThat(report.required("worst_read_pause_ms").asDouble()).isPositive();
     assertThat(report.required("control_worst_ms").asDouble()).isPositive();
     assertThat(report.required("faults")).hasSize(1);

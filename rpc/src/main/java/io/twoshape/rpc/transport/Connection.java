@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslHandler;
 import io.twoshape.core.codec.MalformedDataException;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Limits;
@@ -12,6 +13,8 @@ import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.runtime.Network;
 import io.twoshape.rpc.transport.FrameCodec.Frame;
 import java.io.IOException;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Objects;
 import javax.net.ssl.SSLException;
@@ -149,6 +152,19 @@ final class Connection extends ByteToMessageDecoder {
 
   boolean isOutbound() {
     return handshake instanceof InitiatorHandshake;
+  }
+
+  /** A handshake that resumes a TLS session does not validate the listener's certificate again. */
+  boolean isPeerCertificateValid() {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    try {
+      if (tls != null) {
+        ((X509Certificate) tls.engine().getSession().getPeerCertificates()[0]).checkValidity();
+      }
+      return true;
+    } catch (SSLException | CertificateException e) {
+      return false;
+    }
   }
 
   boolean isCongested() {

@@ -8,6 +8,7 @@ import io.netty.util.collection.LongObjectMap;
 import io.netty.util.internal.PlatformDependent;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.runtime.Network;
 import io.twoshape.core.runtime.Peer;
@@ -283,6 +284,19 @@ public final class NettyNetwork implements Network, AutoCloseable {
     }
   }
 
+  private void finishProbe(Connection connection, int nodeId) {
+    Runnable onConnected = connection.isOutbound() ? probeCallbacks.remove(nodeId) : null;
+    if (onConnected != null && connection.isPeerCertificateValid()) {
+      loop.execute(onConnected);
+    } else if (onConnected != null) {
+      reportRejection(
+          new RefusalException(
+              ErrorCode.UNAUTHENTICATED,
+              "TLS failed: the certificate of node " + nodeId + " has expired"));
+    }
+    connection.close();
+  }
+
   private void reportDisconnect(int peerId, TrafficClass trafficClass) {
     if (trafficClass == TrafficClass.INTERACTIVE && !group.isClosed()) {
       disconnectListeners.forEach(listener -> listener.accept(peerId));
@@ -303,12 +317,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     public void onAuthenticated(Connection connection, Remote remote) {
 
       if (remote.trafficClass() == TrafficClass.PROBE) {
-        Runnable onConnected =
-            connection.isOutbound() ? probeCallbacks.remove(remote.peer().id()) : null;
-        if (onConnected != null) {
-          loop.execute(onConnected);
-        }
-        connection.close();
+        finishProbe(connection, remote.peer().id());
       } else if (remote.isNode() && verifier != null) {
         verifier.verifyConnection(connection, remote);
       } else if (remote.isNode()) {

@@ -24,10 +24,13 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -167,40 +170,29 @@ class AuthenticationTest extends NetworkFixture {
   }
 
   @Test
-  void probeNeedsAValidCertificateAlthoughAConnectionIsEstablished() throws Exception {
-    // Both nodes present this certificate, which is valid for the first node's host name only.
-    NodeCredentials credentials = createCredentials("cluster", createIdentity("127.0.0.1"));
-    NodeInfo invalidAddress =
-        new NodeInfo(
-            address.id() + 1,
-            NodeInfo.Role.CONTROL,
-            Site.B,
-            "localhost",
-            allocateNode(0, Site.B).port(),
-            0);
-    Endpoint valid = startNode(address, credentials);
-    Endpoint invalid = startNode(invalidAddress, credentials);
-    invalid.send(address, NODE, "request");
-    valid.takeMessage();
-    valid.send(invalidAddress, NODE, "reply");
-    invalid.takeMessage();
-    BlockingQueue<Integer> connectedNodeIds = new LinkedBlockingQueue<>();
-
+  void probeFailsOnceTheCertificateOfAConnectedNodeHasExpired() throws Exception {
+    Duration lifetime = Duration.ofSeconds(6);
+    NodeCredentials credentials =
+        createCredentials("cluster", createIdentity("127.0.0.1", lifetime));
+    Instant expiry = Instant.now().plus(lifetime);
+    Endpoint server = startNode(address, credentials);
+    Endpoint prober = startNode(allocateNode(address.id() + 1, Site.B), credentials);
+    BlockingQueue<String> connectedProbes = new LinkedBlockingQueue<>();
+    prober.send(address, NODE, "before the expiry");
+    server.takeMessage();
     loop.execute(
-        () ->
-            valid.network.probeConnection(
-                invalidAddress.id(), () -> connectedNodeIds.add(invalidAddress.id())));
-    assertThat(takeNext(valid.rejections)).hasMessageContaining("TLS failed");
-    loop.execute(
-        () ->
-            invalid.network.probeConnection(
-                address.id(), () -> connectedNodeIds.add(address.id())));
+        () -> prober.network.probeConnection(address.id(), () -> connectedProbes.add("valid")));
+    assertThat(takeNext(connectedProbes)).isEqualTo("valid");
 
-    assertThat(takeNext(connectedNodeIds)).isEqualTo(address.id());
-    valid.send(invalidAddress, NODE, "after the probes");
-    assertThat(invalid.takeMessage().text()).isEqualTo("after the probes");
-    assertThat(connectedNodeIds).isEmpty();
-    assertThat(valid.disconnects).isEmpty();
+    TimeUnit.MILLISECONDS.sleep(Duration.between(Instant.now(), expiry).toMillis() + 100);
+    loop.execute(
+        () -> prober.network.probeConnection(address.id(), () -> connectedProbes.add("expired")));
+
+    assertThat(takeNext(prober.rejections)).hasMessageContaining("TLS failed");
+    prober.send(address, NODE, "after the expiry");
+    assertThat(server.takeMessage().text()).isEqualTo("after the expiry");
+    assertThat(connectedProbes).isEmpty();
+    assertThat(prober.disconnects).isEmpty();
   }
 
   @Test
@@ -230,12 +222,17 @@ class AuthenticationTest extends NetworkFixture {
   }
 
   private TlsIdentity createIdentity(String ipAddress) throws Exception {
+    return createIdentity(ipAddress, Duration.ofDays(1));
+  }
+
+  private TlsIdentity createIdentity(String ipAddress, Duration lifetime) throws Exception {
     X509Bundle authority =
         new CertificateBuilder().subject("CN=ca").setIsCertificateAuthority(true).buildSelfSigned();
     X509Bundle node =
         new CertificateBuilder()
             .subject("CN=node")
             .addSanIpAddress(ipAddress)
+            .notAfter(Instant.now().plus(lifetime))
             .addExtendedKeyUsageServerAuth()
             .buildIssuedBy(authority);
     return new TlsIdentity(
