@@ -18,6 +18,23 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Restarts on disks that may differ from what the previous process left. */
 class DiskFaultScheduleTest extends ScriptedCluster {
   @Test
+  void followerWithFullMemtablesKeepsItsCommandsInTheLog() {
+    SimNode leader = waitForLeader(Site.A, 0);
+    List<SimNode> followers = getStoreNodes(Site.A).stream().filter(node -> !node.equals(leader)).toList();
+    runMillis(200);
+    long position = leader.findReplica(0).state().getPosition();
+    followers.forEach(node -> node.getStores().setFull(true));
+
+    long version = writeRow(createPut(findKey(0), "status", "new")).version();
+    runMillis(200);
+
+    assertThat(followers).extracting(node -> node.findReplica(0).state().getPosition()).containsOnly(position);
+    followers.forEach(node -> node.getStores().setFull(false));
+    runMillis(200);
+    assertThat(followers).extracting(node -> node.findReplica(0).state().getPosition()).containsOnly(version);
+  }
+
+  @Test
   void checkpointThatARestartReliesOnSurvivesAPowerLoss() {
     advanceTo(Phase.READ_FLIP);
     pollUntil(() -> cluster.getNodes().stream().noneMatch(node -> listCheckpoints(node).isEmpty()));

@@ -1,5 +1,6 @@
 package io.twoshape.simulator;
 
+import io.twoshape.store.mirror.MirrorMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.NodeInfo;
@@ -196,6 +197,24 @@ class MirrorScheduleTest extends ScriptedCluster {
 
     assertThat(copies.getMatchCount()).isEqualTo(copyCount);
     copies.remove();
+  }
+
+  @Test
+  void restartedNodeLeadsAgainOnlyOnceItAnswersMirroredRequests() {
+    startLoad();
+    SimNode preferred = waitForLeader(Site.A, 0);
+    preferred.losePower();
+    runMillis(1500);
+    MessageFilter copies = holdMessagesTo(preferred, MirrorMessage.PROTOCOL);
+
+    cluster.restartNode(preferred);
+    runMillis(5000);
+
+    assertThat(copies.getMatchCount()).isPositive();
+    assertThat(waitForLeader(Site.A, 0)).isNotEqualTo(preferred);
+    copies.remove();
+    runMillis(2500);
+    assertThat(waitForLeader(Site.A, 0)).isEqualTo(preferred);
   }
 
   private void assertBlockedBy(String reason) {

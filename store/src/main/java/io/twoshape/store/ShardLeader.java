@@ -1,5 +1,6 @@
 package io.twoshape.store;
 
+import io.twoshape.store.serving.SuccessorWarmer;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.epoch.Epoch;
@@ -35,7 +36,7 @@ final class ShardLeader {
   private final ReplicationServices replication;
   private final ReceivedCopy receivedCopy;
   private final LeaderLog log;
-  private final RequestGate requests;
+  private final RequestGate requests; private final SuccessorWarmer successorWarmer;
   private final WorkCoordinator work;
   private final StandbyRecreator recreator;
   private StreamEnd stream;
@@ -58,7 +59,7 @@ final class ShardLeader {
     this.replication = replication;
     this.log = new LeaderLog(shard);
     this.requests = new RequestGate(shard, log, heldRequests);
-    this.work = new WorkCoordinator(shard, log, worker);
+    this.successorWarmer = new SuccessorWarmer(shard); this.work = new WorkCoordinator(shard, log, worker);
     this.recreator = new StandbyRecreator(shard, log, replication.channel());
     this.stream = createStreamEnd();
     this.requestRate = new RequestRateMeter(shard.node().loop().nanoTime());
@@ -70,9 +71,9 @@ final class ShardLeader {
   }
 
   void handleCall(Call call) {
-    requestRate.countRequest();
-    requests.handle(call);
-  }
+    requestRate.countRequest(); successorWarmer.mirrorCall(call); requests.handle(call); }
+
+  SuccessorWarmer getSuccessorWarmer() { return successorWarmer; }
 
   void releaseHeldCalls() {
     requests.releaseHeld();

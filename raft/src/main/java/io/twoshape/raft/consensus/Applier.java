@@ -65,6 +65,9 @@ final class Applier {
     }
   }
 
+  /** Continues once the state machine accepts commands again. */
+  void resumeApplying() { if (canApplyNext() && !reading) { applyCommitted(); } }
+
   void requireSnapshot() {
     requiredSnapshotIndex = appliedIndex + 1;
   }
@@ -74,7 +77,7 @@ final class Applier {
    */
   void evictEntries(long sentIndex) {
     log.evictEntries(Math.min(sentIndex, appliedIndex), 0);
-    boolean lagging = reading || !hasUsableState();
+    boolean lagging = reading || !hasUsableState() || !stateMachine.acceptsCommands();
     log.evictEntries(lagging ? log.getLastIndex() : appliedIndex, LAGGING_CACHE_BYTES);
   }
 
@@ -158,7 +161,7 @@ final class Applier {
   }
 
   private boolean canApplyNext() {
-    return appliedIndex < commitIndex && hasUsableState();
+    return appliedIndex < commitIndex && hasUsableState() && stateMachine.acceptsCommands();
   }
 
   private void applyCommitted() {

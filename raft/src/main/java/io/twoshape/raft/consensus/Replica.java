@@ -204,8 +204,7 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
       return;
     }
     role.onTick(heartbeatDue);
-    recovery.pollPeers();
-    applier.startRequestedCheckpoint();
+    recovery.pollPeers(); applier.resumeApplying(); applier.startRequestedCheckpoint();
     checkpointTimer.onTick();
   }
 

@@ -22,7 +22,7 @@ public final class SimStores implements SortedStores {
   private final EventLoop loop;
   private final Map<String, SimStore> openStores = new TreeMap<>();
   private @Nullable LsmStores engine;
-  private boolean overloaded;
+  private boolean overloaded; private boolean full;
   private boolean refusingDrops;
   private int openSnapshotCount;
   private int entriesUntilScanFailure = -1;
@@ -72,7 +72,11 @@ public final class SimStores implements SortedStores {
     return overloaded || getEngine().isOverloaded();
   }
 
-  public void setOverloaded(boolean overloaded) {
+  @Override public boolean isFull() { return full || getEngine().isFull(); }
+
+ public void setFull(boolean full) { this.full = full; }
+
+ public void setOverloaded(boolean overloaded) {
     this.overloaded = overloaded;
   }
 

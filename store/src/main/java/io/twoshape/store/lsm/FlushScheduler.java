@@ -33,10 +33,7 @@ final class FlushScheduler {
   /** Records that the memtable of {@code store} has grown. */
   void addBytes(LsmStore store, long bytes) {
     ingestedBytes.addAndGet(bytes);
-    if (usedBytes.addAndGet(bytes) > bytesMax) {
-      // A follower cannot refuse writes, so this is what bounds its memory on a stalled disk.
-      reclaimLargestStore();
-    } else if (needsReclaim(store)) {
+    usedBytes.addAndGet(bytes); if (needsReclaim(store)) {
       queue.submit(reclaimTask);
     }
   }
@@ -59,7 +56,10 @@ final class FlushScheduler {
     return usedBytes.get() > bytesMax / 3 * 2;
   }
 
-  private boolean needsReclaim(LsmStore store) {
+  /** Leaves room for the command that is being applied. */
+ boolean isFull() { return usedBytes.get() > bytesMax / 6 * 5; }
+
+ private boolean needsReclaim(LsmStore store) {
     return usedBytes.get() > bytesMax / 3 || store.getUnflushedBytes() > STORE_BYTES_MAX;
   }
 

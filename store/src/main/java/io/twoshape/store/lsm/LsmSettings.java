@@ -6,7 +6,7 @@ import java.util.function.LongSupplier;
  * The bounds of one node's stores.
  *
  * @param memtableBytesMax heap for memtables. Flushing starts at a third of it, the node is
- *     overloaded at two thirds, and above it a write waits for a flush.
+ *     overloaded at two thirds, and full at five sixths.
  * @param indexBytesMax heap for cached section indexes
  * @param mappedBytesMax the size of the run files that are mapped into memory, which may change
  * @param openFileCountMax the cached file descriptors

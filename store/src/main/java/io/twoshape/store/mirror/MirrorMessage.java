@@ -1,5 +1,7 @@
 package io.twoshape.store.mirror;
 
+import io.twoshape.rpc.message.Result;
+import io.twoshape.rpc.message.ClientMessage;
 import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.codec.Tag;
 import io.twoshape.core.driver.MirrorReport;
@@ -30,6 +32,16 @@ public sealed interface MirrorMessage {
    * @param serving whether the node has recently had a client's request
    */
   @Tag(2)
-  record Reports(long pollSentNanos, boolean serving, List<MirrorReport> reports)
-      implements MirrorMessage {}
+  record Reports(long pollSentNanos, boolean serving, List<MirrorReport> reports) implements MirrorMessage {}
+
+  /** A copy of a client's request, from a shard's leader to its successor. */
+  @Tag(3)
+  record Request(Ticket ticket, ClientMessage.Request request) implements MirrorMessage {}
+
+  /** What the answer to a {@link Request} would be. */
+  @Tag(4)
+  record Reply(Ticket ticket, Result result) implements MirrorMessage {}
+
+  /** What a reply repeats of its request, so that the leader keeps no record of it. */
+  record Ticket(int shard, long sentNanos, int bytes) {}
 }

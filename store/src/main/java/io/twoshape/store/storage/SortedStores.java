@@ -32,4 +32,7 @@ public interface SortedStores {
 
   /** Returns, without blocking, whether unflushed writes exceed their bound. */
   boolean isOverloaded();
+
+ /** Returns, without blocking, whether even committed writes must wait for a flush. */
+ boolean isFull();
 }

@@ -32,13 +32,12 @@ final class LsmBoundsTest {
   private final SortedStore store = node.stores.create("store");
 
   @Test
-  void stalledFlushesOverloadTheNodeAndThenBlockWrites() {
+  void stalledFlushesOverloadTheNodeAndThenFillIt() {
     for (int index = 0; !node.stores.isOverloaded(); index++) {
       writeValue(store, "first" + index, VALUE);
       assertThat(node.disk.listFiles()).as("files written on the event loop").isEmpty();
     }
-    for (int index = 0; index < 5000; index++) {
-      writeValue(store, "second" + index, VALUE);
+    for (int index = 0; !node.stores.isFull(); index++) { writeValue(store, "second" + index, VALUE); assertThat(node.disk.listFiles()).as("files written on the event loop").isEmpty();
       assertThat(node.stores.getMemtableBytes()).isLessThanOrEqualTo(MEMTABLE_BYTES_MAX);
     }
     node.finishBackgroundTasks();

@@ -1,0 +1,92 @@
+package io.twoshape.store.serving;
+
+import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.rpc.message.Operation;
+import io.twoshape.rpc.message.Result;
+import io.twoshape.store.mirror.MirrorMessage;
+import io.twoshape.store.shard.ShardContext;
+import java.time.Duration;
+
+/**
+ * Mirrors a leader's requests to the shard's preferred leader, until that replica answers them in
+ * time. After a reboot it has neither compiled code nor cached rows (journal/mirrored-requests.md).
+ */
+public final class SuccessorWarmer {
+  private static final Duration PERIOD = Duration.ofSeconds(1);
+  private static final Duration LATENCY_MAX = Duration.ofMillis(50);
+  private static final int SERVED_PERCENT_MIN = 95;
+
+  /** This leader may be the slow one, because it carries the successor's load. */
+  private static final int PERIOD_COUNT_MAX = 15;
+
+  /** About 200 small requests. A cold successor frees the window slowly, and so gets few. */
+  private static final int WINDOW_BYTES = 96 << 10;
+
+  private final ShardContext shard;
+  private int successorId = NodeInfo.NO_NODE;
+  private boolean warm;
+  private long lastRequestNanos;
+  private int periodCount;
+  private long periodStartNanos;
+  private long requestCount;
+  private long servedCount;
+  private long outstandingBytes;
+
+  public SuccessorWarmer(ShardContext shard) {
+    this.shard = shard;
+    lastRequestNanos = shard.node().loop().nanoTime() - PERIOD.toNanos();
+  }
+
+  /** Returns whether leadership may move to {@code nodeId}. An idle shard needs no warming. */
+  public boolean isReady(int nodeId) {
+    return nodeId == shard.node().self().id()
+        || (nodeId == successorId && warm)
+        || shard.node().hasElapsed(PERIOD, lastRequestNanos);
+  }
+
+  /** Starts to warm {@code preferredId} once it has caught up, and judges each period. */
+  public void updateSuccessor(int preferredId) {
+    boolean eligible =
+        preferredId != shard.node().self().id() && shard.group().getStatus().healthyMembers().contains(preferredId);
+    if (!eligible || preferredId != successorId) {
+      successorId = eligible ? preferredId : NodeInfo.NO_NODE;
+      warm = false;
+      periodCount = 0;
+      startPeriod();
+    } else if (!warm && shard.node().hasElapsed(PERIOD, periodStartNanos)) {
+      warm = 100 * servedCount >= SERVED_PERCENT_MIN * requestCount || ++periodCount == PERIOD_COUNT_MAX;
+      startPeriod();
+    }
+  }
+
+  public void mirrorCall(Call call) {
+    lastRequestNanos = call.arrivalNanos();
+    if (successorId == NodeInfo.NO_NODE || warm || call.prefetched() || call.request().operation() instanceof Operation.Scan) {
+      return;
+    }
+    requestCount++;
+    if (outstandingBytes < WINDOW_BYTES) {
+      var ticket = new MirrorMessage.Ticket(shard.index(), shard.node().loop().nanoTime(), call.estimateHeapBytes());
+      outstandingBytes += ticket.bytes();
+      shard.node().network().send(successorId, MirrorMessage.PROTOCOL, new MirrorMessage.Request(ticket, call.request()));
+    }
+  }
+
+  public void onReply(MirrorMessage.Reply reply) {
+    MirrorMessage.Ticket ticket = reply.ticket();
+    if (ticket.sentNanos() - periodStartNanos >= 0) {
+      outstandingBytes -= ticket.bytes();
+    }
+    if (!(reply.result() instanceof Result.Retry) && !shard.node().hasElapsed(LATENCY_MAX, ticket.sentNanos())) {
+      servedCount++;
+    }
+  }
+
+  /** Also frees the window, since a message may have been lost. */
+  private void startPeriod() {
+    periodStartNanos = shard.node().loop().nanoTime();
+    requestCount = 0;
+    servedCount = 0;
+    outstandingBytes = 0;
+  }
+}
