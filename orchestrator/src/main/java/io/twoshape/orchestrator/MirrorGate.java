@@ -41,8 +41,16 @@ final class MirrorGate {
   private static final int FAILING_PERCENT_MAX = 10;
   private static final int LISTED_CLIENT_COUNT_MAX = 5;
 
+  /** Lets the copies in flight end, so that they add to neither the lag nor the pause. */
+  private static final Duration COOL_DOWN = Duration.ofMillis(150);
+
+  private static final Duration PROOF_AGE_MAX = Duration.ofSeconds(3);
+
+  private record Proof(String summary, long nanos) {}
+
   private final LeaderContext context;
   private ShardDriver.@Nullable Mirroring mirroring;
+  private @Nullable Proof proof;
   private long lastDueNanos;
   private long lastFailingNanos;
   private long lastSlowerNanos;
@@ -51,31 +59,16 @@ final class MirrorGate {
     this.context = context;
   }
 
-  /**
-   * Starts, stops and judges the mirroring. It must precede each decision about {@code nextStep}.
-   */
+  /** Starts, judges and stops the mirroring. It must precede each decision about {@code nextStep}. */
   void updateMirroring(Supplier<@Nullable GatedStep> nextStep) {
-    long nowNanos = context.loop().nanoTime();
     GatedStep step = needsProof() ? nextStep.get() : null;
     if (step == null || step.gates().stream().noneMatch(gate -> gate.name().equals(NAME))) {
+      proof = null;
       stopMirroring();
-    } else if (step.gates().stream()
-            .allMatch(gate -> gate.open() || CONCURRENT_GATE_NAMES.contains(gate.name()))
-        || isRollingBack()) {
-      lastDueNanos = nowNanos;
-      if (mirroring == null) {
-        mirroring = context.shards().startMirroring(context.settings().cutoverLagMax());
-      }
-    } else if (nowNanos - lastDueNanos >= BLOCKED_TIMEOUT.toNanos()) {
-      stopMirroring();
-    }
-
-    List<MirrorReport> reports = listReports();
-    if (reports.isEmpty() || exceedsTolerance(reports, MirrorGate::isFailing)) {
-      lastFailingNanos = nowNanos;
-      lastSlowerNanos = nowNanos;
-    } else if (exceedsTolerance(reports, MirrorGate::isTargetSlower)) {
-      lastSlowerNanos = nowNanos;
+    } else if (proof == null || hasElapsed(PROOF_AGE_MAX, proof.nanos)) {
+      proof = null;
+      followOtherGates(step.gates());
+      judgeReports(listReports());
     }
   }
 
@@ -95,8 +88,7 @@ final class MirrorGate {
     if (context.getDecisionSite() == DecisionSite.TARGET) {
       return new Gate(NAME, true, "it was open when the control voters began to move");
     }
-    if (mirroring == null) {
-      return new Gate(
+    if (proof != null) { return new Gate(NAME, hasElapsed(COOL_DOWN, proof.nanos), proof.summary); } if (mirroring == null) { return new Gate(
           NAME,
           true,
           "not measured yet; app servers start to mirror when the command's other gates are open");
@@ -108,24 +100,42 @@ final class MirrorGate {
     if (reports.isEmpty()) {
       return new Gate(NAME, true, "no app server mirrors requests");
     }
-    List<MirrorReport> failing =
-        reports.stream().filter(report -> isFailing(report.statistics())).toList();
+    return new Gate(NAME, false, summarizeReports(reports) + "; the target is warming up. If this lasts, reduce the load, or use --allow-saturated");
+  }
+
+  private void followOtherGates(List<Gate> gates) {
+    if (isRollingBack() || gates.stream().allMatch(gate -> gate.open() || CONCURRENT_GATE_NAMES.contains(gate.name()))) {
+      lastDueNanos = context.loop().nanoTime();
+      if (mirroring == null) {
+        mirroring = context.shards().startMirroring(context.settings().cutoverLagMax());
+      }
+    } else if (hasElapsed(BLOCKED_TIMEOUT, lastDueNanos)) {
+      stopMirroring();
+    }
+  }
+
+  private void judgeReports(List<MirrorReport> reports) {
     long nowNanos = context.loop().nanoTime();
-    boolean open =
-        nowNanos - lastSlowerNanos >= PROOF_PERIOD.toNanos()
-            || nowNanos - lastFailingNanos >= SLOWER_TARGET_PROOF_PERIOD.toNanos();
-    return new Gate(
-        NAME,
-        open,
-        "%d of %d app servers have all their requests served at both sites with a delay under %d ms%s%s"
-            .formatted(
-                reports.size() - failing.size(),
-                reports.size(),
-                context.settings().cutoverLagMax().toMillis(),
-                describeFailures(failing),
-                open
-                    ? ""
-                    : "; the target is warming up. If this lasts, reduce the load, or use --allow-saturated"));
+    if (reports.isEmpty() || exceedsTolerance(reports, MirrorGate::isFailing)) {
+      lastFailingNanos = nowNanos;
+      lastSlowerNanos = nowNanos;
+    } else if (exceedsTolerance(reports, MirrorGate::isTargetSlower)) {
+      lastSlowerNanos = nowNanos;
+    }
+    if (hasElapsed(PROOF_PERIOD, lastSlowerNanos) || hasElapsed(SLOWER_TARGET_PROOF_PERIOD, lastFailingNanos)) {
+      proof = new Proof(summarizeReports(reports), nowNanos);
+      stopMirroring();
+    }
+  }
+
+  private String summarizeReports(List<MirrorReport> reports) {
+    List<MirrorReport> failing = reports.stream().filter(report -> isFailing(report.statistics())).toList();
+    return "%d of %d app servers have all their requests served at both sites with a delay under %d ms%s"
+        .formatted(reports.size() - failing.size(), reports.size(), context.settings().cutoverLagMax().toMillis(), describeFailures(failing));
+  }
+
+  private boolean hasElapsed(Duration duration, long sinceNanos) {
+    return context.loop().nanoTime() - sinceNanos >= duration.toNanos();
   }
 
   private boolean needsProof() {

@@ -24,11 +24,7 @@ final class DigestScan {
 
   private static final XXHash64 HASH = XXHashFactory.fastestJavaInstance().hash64();
 
-  /**
-   * Every replica inspects this many rows, so that a standby has compiled the translator for the
-   * table's real values before its first write (journal/first-cutover.md).
-   */
-  private static final int SAMPLE_ROW_COUNT = 5000;
+  
 
   private final EventLoop loop;
   private final List<Source> sources = new ArrayList<>();
@@ -112,7 +108,7 @@ final class DigestScan {
   private long addRow(Source source, ByteSlice key, ByteSlice record) {
     cursor.moveTo(key);
     hash = computeHash(record, computeHash(key, hash + sourceIndex));
-    if (inspecting || rowCount < SAMPLE_ROW_COUNT) {
+    if (inspecting) {
       inspectRow(source, key, record);
     }
     return ++rowCount;

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node's budget for the requests that its shards hold, and their release. A cutover releases
- * thousands at once, so they resume in batches, the oldest writes first, and the loop polls its
+ * thousands at once, so they resume in batches that double, the oldest writes first, and the loop polls its
  * sockets in between (journal/switch-under-load.md).
  */
 public final class HeldRequests {
@@ -24,6 +24,9 @@ public final class HeldRequests {
   /** About a millisecond of work, so that one batch commits while the next is evaluated. */
   static final int BATCH_CALL_COUNT = 64;
 
+  /** New requests run between batches, so with small batches they would overtake for long. */
+  private static final int BATCH_CALL_COUNT_MAX = 1024;
+
   private static final Comparator<Release> RELEASE_ORDER =
       Comparator.comparingLong(Release::rank).thenComparingLong(Release::sequence);
 
@@ -31,7 +34,7 @@ public final class HeldRequests {
   private final Queue<Release> releasedWrites = new PriorityQueue<>(RELEASE_ORDER);
   private final Queue<Release> releasedReads = new PriorityQueue<>(RELEASE_ORDER);
   private long usedBytes;
-  private long releaseCount;
+  private long releaseCount; private int batchCallCount = BATCH_CALL_COUNT;
 
   public HeldRequests(EventLoop loop) {
     this.loop = loop;
@@ -69,13 +72,13 @@ public final class HeldRequests {
 
   private void runBatch() {
     Queue<Release> released = isResumingWrites() ? releasedWrites : releasedReads;
-    for (int index = 0; index < BATCH_CALL_COUNT && !released.isEmpty(); index++) {
+    for (int index = 0; index < batchCallCount && !released.isEmpty(); index++) {
       Release release = released.remove();
       usedBytes -= release.entry.bytes;
       release.handler.accept(release.entry.call);
     }
-    if (hasReleasedCalls()) {
-      // Unlike a queued task, a timer runs after the sockets have been polled again.
+    batchCallCount = hasReleasedCalls() ? Math.min(2 * batchCallCount, BATCH_CALL_COUNT_MAX) : BATCH_CALL_COUNT; if (hasReleasedCalls()) {
+ // Unlike a queued task, a timer runs after the sockets have been polled again.
       loop.schedule(Duration.ZERO, this::runBatch);
     }
   }

@@ -61,7 +61,7 @@ public final class SuccessorWarmer {
 
   public void mirrorCall(Call call) {
     lastRequestNanos = call.arrivalNanos();
-    if (successorId == NodeInfo.NO_NODE || warm || call.prefetched() || call.request().operation() instanceof Operation.Scan) {
+    if (successorId == NodeInfo.NO_NODE || warm || call.prefetched() || call.request().epoch() != shard.state().getEpoch().number() || call.request().operation() instanceof Operation.Scan) {
       return;
     }
     requestCount++;
