@@ -59,7 +59,9 @@ final class MirrorGate {
     this.context = context;
   }
 
-  /** Starts, judges and stops the mirroring. It must precede each decision about {@code nextStep}. */
+  /**
+   * Starts, judges and stops the mirroring. It must precede each decision about {@code nextStep}.
+   */
   void updateMirroring(Supplier<@Nullable GatedStep> nextStep) {
     GatedStep step = needsProof() ? nextStep.get() : null;
     if (step == null || step.gates().stream().noneMatch(gate -> gate.name().equals(NAME))) {
@@ -88,7 +90,11 @@ final class MirrorGate {
     if (context.getDecisionSite() == DecisionSite.TARGET) {
       return new Gate(NAME, true, "it was open when the control voters began to move");
     }
-    if (proof != null) { return new Gate(NAME, hasElapsed(COOL_DOWN, proof.nanos), proof.summary); } if (mirroring == null) { return new Gate(
+    if (proof != null) {
+      return new Gate(NAME, hasElapsed(COOL_DOWN, proof.nanos), proof.summary);
+    }
+    if (mirroring == null) {
+      return new Gate(
           NAME,
           true,
           "not measured yet; app servers start to mirror when the command's other gates are open");
@@ -100,11 +106,17 @@ final class MirrorGate {
     if (reports.isEmpty()) {
       return new Gate(NAME, true, "no app server mirrors requests");
     }
-    return new Gate(NAME, false, summarizeReports(reports) + "; the target is warming up. If this lasts, reduce the load, or use --allow-saturated");
+    return new Gate(
+        NAME,
+        false,
+        summarizeReports(reports)
+            + "; the target is warming up. If this lasts, reduce the load, or use --allow-saturated");
   }
 
   private void followOtherGates(List<Gate> gates) {
-    if (isRollingBack() || gates.stream().allMatch(gate -> gate.open() || CONCURRENT_GATE_NAMES.contains(gate.name()))) {
+    if (isRollingBack()
+        || gates.stream()
+            .allMatch(gate -> gate.open() || CONCURRENT_GATE_NAMES.contains(gate.name()))) {
       lastDueNanos = context.loop().nanoTime();
       if (mirroring == null) {
         mirroring = context.shards().startMirroring(context.settings().cutoverLagMax());
@@ -122,16 +134,22 @@ final class MirrorGate {
     } else if (exceedsTolerance(reports, MirrorGate::isTargetSlower)) {
       lastSlowerNanos = nowNanos;
     }
-    if (hasElapsed(PROOF_PERIOD, lastSlowerNanos) || hasElapsed(SLOWER_TARGET_PROOF_PERIOD, lastFailingNanos)) {
+    if (hasElapsed(PROOF_PERIOD, lastSlowerNanos)
+        || hasElapsed(SLOWER_TARGET_PROOF_PERIOD, lastFailingNanos)) {
       proof = new Proof(summarizeReports(reports), nowNanos);
       stopMirroring();
     }
   }
 
   private String summarizeReports(List<MirrorReport> reports) {
-    List<MirrorReport> failing = reports.stream().filter(report -> isFailing(report.statistics())).toList();
+    List<MirrorReport> failing =
+        reports.stream().filter(report -> isFailing(report.statistics())).toList();
     return "%d of %d app servers have all their requests served at both sites with a delay under %d ms%s"
-        .formatted(reports.size() - failing.size(), reports.size(), context.settings().cutoverLagMax().toMillis(), describeFailures(failing));
+        .formatted(
+            reports.size() - failing.size(),
+            reports.size(),
+            context.settings().cutoverLagMax().toMillis(),
+            describeFailures(failing));
   }
 
   private boolean hasElapsed(Duration duration, long sinceNanos) {

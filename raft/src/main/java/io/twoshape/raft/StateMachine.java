@@ -23,7 +23,9 @@ public interface StateMachine {
   byte @Nullable [] loadRaftMetadata();
 
   /** While this is false, committed commands wait in the log. It is polled at every tick. */
-  default boolean acceptsCommands() { return true; }
+  default boolean acceptsCommands() {
+    return true;
+  }
 
   /** Applies a committed command. */
   void apply(long index, byte[] command);

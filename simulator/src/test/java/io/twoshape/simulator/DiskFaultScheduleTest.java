@@ -20,7 +20,8 @@ class DiskFaultScheduleTest extends ScriptedCluster {
   @Test
   void followerWithFullMemtablesKeepsItsCommandsInTheLog() {
     SimNode leader = waitForLeader(Site.A, 0);
-    List<SimNode> followers = getStoreNodes(Site.A).stream().filter(node -> !node.equals(leader)).toList();
+    List<SimNode> followers =
+        getStoreNodes(Site.A).stream().filter(node -> !node.equals(leader)).toList();
     runMillis(200);
     long position = leader.findReplica(0).state().getPosition();
     followers.forEach(node -> node.getStores().setFull(true));
@@ -28,10 +29,14 @@ class DiskFaultScheduleTest extends ScriptedCluster {
     long version = writeRow(createPut(findKey(0), "status", "new")).version();
     runMillis(200);
 
-    assertThat(followers).extracting(node -> node.findReplica(0).state().getPosition()).containsOnly(position);
+    assertThat(followers)
+        .extracting(node -> node.findReplica(0).state().getPosition())
+        .containsOnly(position);
     followers.forEach(node -> node.getStores().setFull(false));
     runMillis(200);
-    assertThat(followers).extracting(node -> node.findReplica(0).state().getPosition()).containsOnly(version);
+    assertThat(followers)
+        .extracting(node -> node.findReplica(0).state().getPosition())
+        .containsOnly(version);
   }
 
   @Test

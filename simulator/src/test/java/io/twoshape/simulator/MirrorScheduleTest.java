@@ -1,6 +1,5 @@
 package io.twoshape.simulator;
 
-import io.twoshape.store.mirror.MirrorMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.NodeInfo;
@@ -18,6 +17,7 @@ import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.workload.AppClient;
 import io.twoshape.simulator.workload.Submission;
 import io.twoshape.store.RelayMessage;
+import io.twoshape.store.mirror.MirrorMessage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

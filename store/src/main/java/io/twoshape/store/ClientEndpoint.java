@@ -114,12 +114,23 @@ final class ClientEndpoint {
     if (message instanceof MirrorMessage.Poll poll) {
       mirrorLease.onPoll(sender.id(), poll);
     } else if (message instanceof MirrorMessage.Request mirrored) {
-      Origin origin = new Origin(this::routeLeadersCopy, (_, result) -> node.network().send(sender.id(), MirrorMessage.PROTOCOL, new MirrorMessage.Reply(mirrored.ticket(), result)));
+      Origin origin =
+          new Origin(
+              this::routeLeadersCopy,
+              (_, result) ->
+                  node.network()
+                      .send(
+                          sender.id(),
+                          MirrorMessage.PROTOCOL,
+                          new MirrorMessage.Reply(mirrored.ticket(), result)));
       routeLeadersCopy(new Call(sender, mirrored.request(), node.loop().nanoTime(), origin));
     } else if (message instanceof MirrorMessage.Reply reply) {
       ShardLeader leader = replicas.findLeader(reply.ticket().shard());
-      if (leader != null) { leader.getSuccessorWarmer().onReply(reply); }
-    } }
+      if (leader != null) {
+        leader.getSuccessorWarmer().onReply(reply);
+      }
+    }
+  }
 
   private boolean isStoreNode(int nodeId) {
     return node.control().getClusterMap().nodes().stream()
@@ -192,7 +203,9 @@ final class ClientEndpoint {
 
   private void routeLeadersCopy(Call call) {
     ShardReplica replica = replicas.find(call.request().shard());
-    if (replica != null) { replica.getMirrorHandler().handleCall(call); }
+    if (replica != null) {
+      replica.getMirrorHandler().handleCall(call);
+    }
   }
 
   private static void redirectCall(Call call, @Nullable ShardReplica replica) {

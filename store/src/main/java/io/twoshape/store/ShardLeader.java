@@ -1,6 +1,5 @@
 package io.twoshape.store;
 
-import io.twoshape.store.serving.SuccessorWarmer;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.epoch.Epoch;
@@ -19,6 +18,7 @@ import io.twoshape.store.replication.StreamSender;
 import io.twoshape.store.serving.Call;
 import io.twoshape.store.serving.HeldRequests;
 import io.twoshape.store.serving.RequestGate;
+import io.twoshape.store.serving.SuccessorWarmer;
 import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
 import io.twoshape.store.state.Change;
@@ -36,7 +36,8 @@ final class ShardLeader {
   private final ReplicationServices replication;
   private final ReceivedCopy receivedCopy;
   private final LeaderLog log;
-  private final RequestGate requests; private final SuccessorWarmer successorWarmer;
+  private final RequestGate requests;
+  private final SuccessorWarmer successorWarmer;
   private final WorkCoordinator work;
   private final StandbyRecreator recreator;
   private StreamEnd stream;
@@ -59,7 +60,8 @@ final class ShardLeader {
     this.replication = replication;
     this.log = new LeaderLog(shard);
     this.requests = new RequestGate(shard, log, heldRequests);
-    this.successorWarmer = new SuccessorWarmer(shard); this.work = new WorkCoordinator(shard, log, worker);
+    this.successorWarmer = new SuccessorWarmer(shard);
+    this.work = new WorkCoordinator(shard, log, worker);
     this.recreator = new StandbyRecreator(shard, log, replication.channel());
     this.stream = createStreamEnd();
     this.requestRate = new RequestRateMeter(shard.node().loop().nanoTime());
@@ -71,9 +73,14 @@ final class ShardLeader {
   }
 
   void handleCall(Call call) {
-    requestRate.countRequest(); successorWarmer.mirrorCall(call); requests.handle(call); }
+    requestRate.countRequest();
+    successorWarmer.mirrorCall(call);
+    requests.handle(call);
+  }
 
-  SuccessorWarmer getSuccessorWarmer() { return successorWarmer; }
+  SuccessorWarmer getSuccessorWarmer() {
+    return successorWarmer;
+  }
 
   void releaseHeldCalls() {
     requests.releaseHeld();

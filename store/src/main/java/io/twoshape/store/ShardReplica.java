@@ -55,7 +55,8 @@ public final class ShardReplica implements StateMachine {
   private final MirrorHandler mirrorHandler;
   private final ReceivedCopy receivedCopy;
   private @Nullable ShardLeader leader;
-  private int preferredLeaderId = NodeInfo.NO_NODE; private boolean rebalanceDeferred;
+  private int preferredLeaderId = NodeInfo.NO_NODE;
+  private boolean rebalanceDeferred;
 
   ShardReplica(
       int index,
@@ -92,9 +93,13 @@ public final class ShardReplica implements StateMachine {
     return checkpoint == null ? null : checkpoint.raftMetadata;
   }
 
-  @Override public boolean acceptsCommands() { return !shard.node().stores().isFull(); }
+  @Override
+  public boolean acceptsCommands() {
+    return !shard.node().stores().isFull();
+  }
 
- @Override public void apply(long index, byte[] encodedCommand) {
+  @Override
+  public void apply(long index, byte[] encodedCommand) {
     Epoch previousEpoch = state.getEpoch();
     Command command = Command.CODEC.decode(encodedCommand);
     switch (command) {
@@ -193,7 +198,9 @@ public final class ShardReplica implements StateMachine {
         .deleteObsoleteImports(state.getPosition(), shard.node().control().getEpoch());
     receivedCopy.deleteIfObsolete();
     if (leader != null) {
-      leader.tick(); leader.getSuccessorWarmer().updateSuccessor(preferredLeaderId); }
+      leader.tick();
+      leader.getSuccessorWarmer().updateSuccessor(preferredLeaderId);
+    }
     if (rebalanceDeferred != defersRebalance()) {
       followPlacement();
     }
@@ -205,15 +212,20 @@ public final class ShardReplica implements StateMachine {
    */
   void followPlacement() {
     ClusterMap map = shard.node().control().getClusterMap();
-    List<Integer> placement = map.getReplicas(shard.node().getSite(), shard.index()); preferredLeaderId = placement.getFirst(); rebalanceDeferred = defersRebalance(); shard
+    List<Integer> placement = map.getReplicas(shard.node().getSite(), shard.index());
+    preferredLeaderId = placement.getFirst();
+    rebalanceDeferred = defersRebalance();
+    shard
         .group()
         .setTargetMembership(
             map.version(),
             new Membership(placement, List.of()),
-            rebalanceDeferred ? NodeInfo.NO_NODE : preferredLeaderId); }
+            rebalanceDeferred ? NodeInfo.NO_NODE : preferredLeaderId);
+  }
 
   private boolean defersRebalance() {
-    return leader != null && (leader.hasCopyProgress() || !leader.getSuccessorWarmer().isReady(preferredLeaderId));
+    return leader != null
+        && (leader.hasCopyProgress() || !leader.getSuccessorWarmer().isReady(preferredLeaderId));
   }
 
   @Nullable ShardLeader getLeader() {

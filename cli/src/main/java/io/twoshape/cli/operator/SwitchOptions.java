@@ -9,7 +9,7 @@ final class SwitchOptions {
   @Option(
       names = "--allow-saturated",
       description =
-          "Switch sites although a store node is saturated. Writes may pause for over 2 s.")
+          "Switch sites although a store node is saturated, and without warming the target. Writes may pause for over 2 s.")
   boolean allowSaturated;
 
   @Option(

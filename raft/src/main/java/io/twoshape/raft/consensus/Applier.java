@@ -66,7 +66,11 @@ final class Applier {
   }
 
   /** Continues once the state machine accepts commands again. */
-  void resumeApplying() { if (canApplyNext() && !reading) { applyCommitted(); } }
+  void resumeApplying() {
+    if (canApplyNext() && !reading) {
+      applyCommitted();
+    }
+  }
 
   void requireSnapshot() {
     requiredSnapshotIndex = appliedIndex + 1;

@@ -204,7 +204,9 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
       return;
     }
     role.onTick(heartbeatDue);
-    recovery.pollPeers(); applier.resumeApplying(); applier.startRequestedCheckpoint();
+    recovery.pollPeers();
+    applier.resumeApplying();
+    applier.startRequestedCheckpoint();
     checkpointTimer.onTick();
   }
 

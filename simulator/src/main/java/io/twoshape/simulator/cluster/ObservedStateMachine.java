@@ -14,9 +14,13 @@ record ObservedStateMachine(
     return target.loadRaftMetadata();
   }
 
-  @Override public boolean acceptsCommands() { return target.acceptsCommands(); }
+  @Override
+  public boolean acceptsCommands() {
+    return target.acceptsCommands();
+  }
 
- @Override public void apply(long index, byte[] command) {
+  @Override
+  public void apply(long index, byte[] command) {
     target.apply(index, command);
     observers.forEach(observer -> observer.onApplied(node, group, index, command));
   }

@@ -38,7 +38,8 @@ final class MachineFaults {
         new Fault("full disk", MachineFaults::fillDisk),
         new Fault("disk error", this::failDiskOperation),
         new Fault("failed fsync at a site, then power loss", this::failSiteSync),
-        new Fault("storage overload", MachineFaults::overloadStorage), new Fault("full memtables", MachineFaults::fillMemtables));
+        new Fault("storage overload", MachineFaults::overloadStorage),
+        new Fault("full memtables", MachineFaults::fillMemtables));
   }
 
   /** Handles a node that a disk error has stopped, and returns the action that restarts it. */
@@ -114,9 +115,12 @@ final class MachineFaults {
     };
   }
 
-  private static Runnable fillMemtables(SimNode node) { node.getStores().setFull(true); return () -> node.getStores().setFull(false); }
+  private static Runnable fillMemtables(SimNode node) {
+    node.getStores().setFull(true);
+    return () -> node.getStores().setFull(false);
+  }
 
- private static Runnable overloadStorage(SimNode node) {
+  private static Runnable overloadStorage(SimNode node) {
     node.getStores().setOverloaded(true);
     return () -> node.getStores().setOverloaded(false);
   }

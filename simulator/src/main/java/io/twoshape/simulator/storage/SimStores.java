@@ -22,7 +22,8 @@ public final class SimStores implements SortedStores {
   private final EventLoop loop;
   private final Map<String, SimStore> openStores = new TreeMap<>();
   private @Nullable LsmStores engine;
-  private boolean overloaded; private boolean full;
+  private boolean overloaded;
+  private boolean full;
   private boolean refusingDrops;
   private int openSnapshotCount;
   private int entriesUntilScanFailure = -1;
@@ -72,11 +73,16 @@ public final class SimStores implements SortedStores {
     return overloaded || getEngine().isOverloaded();
   }
 
-  @Override public boolean isFull() { return full || getEngine().isFull(); }
+  @Override
+  public boolean isFull() {
+    return full || getEngine().isFull();
+  }
 
- public void setFull(boolean full) { this.full = full; }
+  public void setFull(boolean full) {
+    this.full = full;
+  }
 
- public void setOverloaded(boolean overloaded) {
+  public void setOverloaded(boolean overloaded) {
     this.overloaded = overloaded;
   }
 

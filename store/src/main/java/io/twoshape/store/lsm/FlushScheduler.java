@@ -33,7 +33,8 @@ final class FlushScheduler {
   /** Records that the memtable of {@code store} has grown. */
   void addBytes(LsmStore store, long bytes) {
     ingestedBytes.addAndGet(bytes);
-    usedBytes.addAndGet(bytes); if (needsReclaim(store)) {
+    usedBytes.addAndGet(bytes);
+    if (needsReclaim(store)) {
       queue.submit(reclaimTask);
     }
   }
@@ -57,9 +58,11 @@ final class FlushScheduler {
   }
 
   /** Leaves room for the command that is being applied. */
- boolean isFull() { return usedBytes.get() > bytesMax / 6 * 5; }
+  boolean isFull() {
+    return usedBytes.get() > bytesMax / 6 * 5;
+  }
 
- private boolean needsReclaim(LsmStore store) {
+  private boolean needsReclaim(LsmStore store) {
     return usedBytes.get() > bytesMax / 3 || store.getUnflushedBytes() > STORE_BYTES_MAX;
   }
 

@@ -82,9 +82,13 @@ public final class LsmStores implements SortedStores {
 
   @Override
   public boolean isOverloaded() {
-    return shared.flushes().isOverloaded(); }
+    return shared.flushes().isOverloaded();
+  }
 
- @Override public boolean isFull() { return shared.flushes().isFull(); }
+  @Override
+  public boolean isFull() {
+    return shared.flushes().isFull();
+  }
 
   /** Returns the memory of all memtables, including flushed ones that a snapshot keeps. */
   public long getMemtableBytes() {

@@ -24,8 +24,6 @@ final class DigestScan {
 
   private static final XXHash64 HASH = XXHashFactory.fastestJavaInstance().hash64();
 
-  
-
   private final EventLoop loop;
   private final List<Source> sources = new ArrayList<>();
   private final boolean inspecting;

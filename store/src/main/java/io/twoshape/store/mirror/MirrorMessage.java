@@ -1,12 +1,12 @@
 package io.twoshape.store.mirror;
 
-import io.twoshape.rpc.message.Result;
-import io.twoshape.rpc.message.ClientMessage;
 import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.codec.Tag;
 import io.twoshape.core.driver.MirrorReport;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.core.runtime.Protocol;
+import io.twoshape.rpc.message.ClientMessage;
+import io.twoshape.rpc.message.Result;
 import java.util.List;
 
 /** The messages about mirroring between nodes. */
@@ -32,7 +32,8 @@ public sealed interface MirrorMessage {
    * @param serving whether the node has recently had a client's request
    */
   @Tag(2)
-  record Reports(long pollSentNanos, boolean serving, List<MirrorReport> reports) implements MirrorMessage {}
+  record Reports(long pollSentNanos, boolean serving, List<MirrorReport> reports)
+      implements MirrorMessage {}
 
   /** A copy of a client's request, from a shard's leader to its successor. */
   @Tag(3)

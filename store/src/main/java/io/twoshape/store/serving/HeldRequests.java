@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node's budget for the requests that its shards hold, and their release. A cutover releases
- * thousands at once, so they resume in batches that double, the oldest writes first, and the loop polls its
- * sockets in between (journal/switch-under-load.md).
+ * thousands at once, so they resume in batches that double, the oldest writes first, and the loop
+ * polls its sockets in between (journal/switch-under-load.md).
  */
 public final class HeldRequests {
   /** A call that is charged to the budget. */
@@ -34,7 +34,8 @@ public final class HeldRequests {
   private final Queue<Release> releasedWrites = new PriorityQueue<>(RELEASE_ORDER);
   private final Queue<Release> releasedReads = new PriorityQueue<>(RELEASE_ORDER);
   private long usedBytes;
-  private long releaseCount; private int batchCallCount = BATCH_CALL_COUNT;
+  private long releaseCount;
+  private int batchCallCount = BATCH_CALL_COUNT;
 
   public HeldRequests(EventLoop loop) {
     this.loop = loop;
@@ -77,8 +78,10 @@ public final class HeldRequests {
       usedBytes -= release.entry.bytes;
       release.handler.accept(release.entry.call);
     }
-    batchCallCount = hasReleasedCalls() ? Math.min(2 * batchCallCount, BATCH_CALL_COUNT_MAX) : BATCH_CALL_COUNT; if (hasReleasedCalls()) {
- // Unlike a queued task, a timer runs after the sockets have been polled again.
+    batchCallCount =
+        hasReleasedCalls() ? Math.min(2 * batchCallCount, BATCH_CALL_COUNT_MAX) : BATCH_CALL_COUNT;
+    if (hasReleasedCalls()) {
+      // Unlike a queued task, a timer runs after the sockets have been polled again.
       loop.schedule(Duration.ZERO, this::runBatch);
     }
   }

@@ -47,28 +47,43 @@ public final class SuccessorWarmer {
   /** Starts to warm {@code preferredId} once it has caught up, and judges each period. */
   public void updateSuccessor(int preferredId) {
     boolean eligible =
-        preferredId != shard.node().self().id() && shard.group().getStatus().healthyMembers().contains(preferredId);
+        preferredId != shard.node().self().id()
+            && shard.group().getStatus().healthyMembers().contains(preferredId);
     if (!eligible || preferredId != successorId) {
       successorId = eligible ? preferredId : NodeInfo.NO_NODE;
       warm = false;
       periodCount = 0;
       startPeriod();
     } else if (!warm && shard.node().hasElapsed(PERIOD, periodStartNanos)) {
-      warm = 100 * servedCount >= SERVED_PERCENT_MIN * requestCount || ++periodCount == PERIOD_COUNT_MAX;
+      warm =
+          100 * servedCount >= SERVED_PERCENT_MIN * requestCount
+              || ++periodCount == PERIOD_COUNT_MAX;
       startPeriod();
     }
   }
 
   public void mirrorCall(Call call) {
     lastRequestNanos = call.arrivalNanos();
-    if (successorId == NodeInfo.NO_NODE || warm || call.prefetched() || call.request().epoch() != shard.state().getEpoch().number() || call.request().operation() instanceof Operation.Scan) {
+    if (successorId == NodeInfo.NO_NODE
+        || warm
+        || call.prefetched()
+        || call.request().epoch() != shard.state().getEpoch().number()
+        || call.request().operation() instanceof Operation.Scan) {
       return;
     }
     requestCount++;
     if (outstandingBytes < WINDOW_BYTES) {
-      var ticket = new MirrorMessage.Ticket(shard.index(), shard.node().loop().nanoTime(), call.estimateHeapBytes());
+      var ticket =
+          new MirrorMessage.Ticket(
+              shard.index(), shard.node().loop().nanoTime(), call.estimateHeapBytes());
       outstandingBytes += ticket.bytes();
-      shard.node().network().send(successorId, MirrorMessage.PROTOCOL, new MirrorMessage.Request(ticket, call.request()));
+      shard
+          .node()
+          .network()
+          .send(
+              successorId,
+              MirrorMessage.PROTOCOL,
+              new MirrorMessage.Request(ticket, call.request()));
     }
   }
 
@@ -77,7 +92,8 @@ public final class SuccessorWarmer {
     if (ticket.sentNanos() - periodStartNanos >= 0) {
       outstandingBytes -= ticket.bytes();
     }
-    if (!(reply.result() instanceof Result.Retry) && !shard.node().hasElapsed(LATENCY_MAX, ticket.sentNanos())) {
+    if (!(reply.result() instanceof Result.Retry)
+        && !shard.node().hasElapsed(LATENCY_MAX, ticket.sentNanos())) {
       servedCount++;
     }
   }

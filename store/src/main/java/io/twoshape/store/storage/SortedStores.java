@@ -33,6 +33,6 @@ public interface SortedStores {
   /** Returns, without blocking, whether unflushed writes exceed their bound. */
   boolean isOverloaded();
 
- /** Returns, without blocking, whether even committed writes must wait for a flush. */
- boolean isFull();
+  /** Returns, without blocking, whether even committed writes must wait for a flush. */
+  boolean isFull();
 }

@@ -37,7 +37,9 @@ final class LsmBoundsTest {
       writeValue(store, "first" + index, VALUE);
       assertThat(node.disk.listFiles()).as("files written on the event loop").isEmpty();
     }
-    for (int index = 0; !node.stores.isFull(); index++) { writeValue(store, "second" + index, VALUE); assertThat(node.disk.listFiles()).as("files written on the event loop").isEmpty();
+    for (int index = 0; !node.stores.isFull(); index++) {
+      writeValue(store, "second" + index, VALUE);
+      assertThat(node.disk.listFiles()).as("files written on the event loop").isEmpty();
       assertThat(node.stores.getMemtableBytes()).isLessThanOrEqualTo(MEMTABLE_BYTES_MAX);
     }
     node.finishBackgroundTasks();

@@ -25,7 +25,7 @@ class HeldRequestsTest {
   @Test
   void writesResumeBeforeReadsAndOtherTasksRunBetweenBatches() {
     List<String> events = new ArrayList<>();
-    for (int index = 0; index < 2 * HeldRequests.BATCH_CALL_COUNT; index++) {
+    for (int index = 0; index < 3 * HeldRequests.BATCH_CALL_COUNT; index++) {
       requests.releaseCall(
           requests.tryReserve(createCall(new Operation.Get("key"))),
           _ -> {
@@ -37,8 +37,10 @@ class HeldRequestsTest {
 
     world.runFor(Duration.ofMillis(1));
 
-    assertThat(events).hasSize(4 * HeldRequests.BATCH_CALL_COUNT + 1).startsWith("write");
-    assertThat(events.indexOf("other")).isEqualTo(1 + HeldRequests.BATCH_CALL_COUNT);
+    assertThat(events).hasSize(6 * HeldRequests.BATCH_CALL_COUNT + 1).startsWith("write");
+    assertThat(events.indexOf("other"))
+        .as("the end of the second batch, which is twice as long")
+        .isEqualTo(1 + 2 * HeldRequests.BATCH_CALL_COUNT);
   }
 
   @Test
