@@ -48,7 +48,10 @@ final class Candidate implements Role {
 
   @Override
   public void onTick(boolean heartbeatDue) {
-    if (++elapsedTicks >= timeoutTicks) {
+    boolean timedOut = ++elapsedTicks >= timeoutTicks;
+    if ((timedOut || request.preVote()) && replica.node.isSyncStalled()) {
+      replica.transitionToFollower(replica.getTerm(), 0);
+    } else if (timedOut) {
       replica.transitionToPreCandidate();
     } else if (heartbeatDue) {
       requestVotes();

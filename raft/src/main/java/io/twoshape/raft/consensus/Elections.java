@@ -34,9 +34,13 @@ final class Elections {
     return node.timing.electionTicks() * Math.clamp(termsWithoutLeader - 1L, 1, BACKOFF_FACTOR_MAX);
   }
 
-  /** A changing voter may campaign, because its log may be the only one that reaches a floor. */
+  /**
+   * A changing voter may campaign, because its log may be the only one that reaches a floor. One
+   * that cannot sync its vote would only start terms that nobody wins.
+   */
   boolean canCampaign() {
-    return replica.recovery.supportsCandidate(log.getLastPosition())
+    return !node.isSyncStalled()
+        && replica.recovery.supportsCandidate(log.getLastPosition())
         && log.getLastConfiguration().getPossibleVoters().contains(node.nodeId);
   }
 
@@ -64,7 +68,7 @@ final class Elections {
   }
 
   void onPreVoteRequest(int candidateId, VoteRequest request, Role role) {
-    if (!role.allowsPreVote(candidateId, request)) {
+    if (node.isSyncStalled() || !role.allowsPreVote(candidateId, request)) {
       return;
     }
     if (isSupported(request)) {

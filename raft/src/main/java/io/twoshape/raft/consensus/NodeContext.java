@@ -23,6 +23,7 @@ public final class NodeContext {
   final int backlogBytesMax;
   final Timing timing;
   final PeerStalls stalls;
+  final ResponsivenessMonitor responsiveness;
   final EventLoop loop;
   final FileTransfer fileTransfer;
   final Outbox outbox;
@@ -30,6 +31,7 @@ public final class NodeContext {
   private final PacedTask flushTask;
   private final Queue<Runnable> tasksBeforeFlush = new ArrayDeque<>();
   private long heartbeatNanos;
+  private long syncWaitTicks;
   private boolean flushing;
   private int outboundSnapshotCount;
 
@@ -45,10 +47,11 @@ public final class NodeContext {
     this.fileTransfer = fileTransfer;
     timing = Timing.fromSettings(settings);
     stalls = new PeerStalls(timing);
+    responsiveness = new ResponsivenessMonitor(loop, timing);
     backlogBytesMax = settings.backlogBytesMax();
     heartbeatNanos = loop.nanoTime();
     FlushPacer pacer = new FlushPacer();
-    outbox = new Outbox(loop, network, pacer, this::requestFlush);
+    outbox = new Outbox(loop, network, pacer, responsiveness, this::requestFlush);
     log = new NodeLog(settings, loop, disk);
     flushTask = new PacedTask(loop, pacer::getIntervalNanos, this::flush);
   }
@@ -59,6 +62,7 @@ public final class NodeContext {
 
   public void onFrameReceived(int peerId, RaftMessage.Frame frame) {
     stalls.onFrameReceived(peerId);
+    responsiveness.onFrameReceived(peerId, frame);
     outbox.onFrameReceived(peerId, frame);
   }
 
@@ -68,11 +72,20 @@ public final class NodeContext {
    */
   public boolean startTick() {
     stalls.onTick();
+    responsiveness.onTick();
+    if (syncWaitTicks++ == 0) {
+      log.runWhenDurable(() -> syncWaitTicks = 0);
+    }
     if (loop.nanoTime() - heartbeatNanos < timing.getHeartbeatGapNanosMin()) {
       return false;
     }
     heartbeatNanos = loop.nanoTime();
     return true;
+  }
+
+  /** Returns whether the log has waited for an fsync for over an election timeout. */
+  public boolean isSyncStalled() {
+    return syncWaitTicks > timing.electionTicks();
   }
 
   /** Answers for a group that is not open: a wiped node may be a voter without knowing it. */

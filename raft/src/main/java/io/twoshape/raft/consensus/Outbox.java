@@ -16,6 +16,7 @@ final class Outbox {
   private final EventLoop loop;
   private final Network network;
   private final FlushPacer pacer;
+  private final ResponsivenessMonitor monitor;
   private final Runnable requestFlush;
   private final Map<Integer, PeerQueue> queues = new LinkedHashMap<>();
   private final List<PeerQueue> readyQueues = new ArrayList<>();
@@ -35,7 +36,13 @@ final class Outbox {
     }
   }
 
-  Outbox(EventLoop loop, Network network, FlushPacer pacer, Runnable requestFlush) {
+  Outbox(
+      EventLoop loop,
+      Network network,
+      FlushPacer pacer,
+      ResponsivenessMonitor monitor,
+      Runnable requestFlush) {
+    this.monitor = monitor;
     this.loop = loop;
     this.pacer = pacer;
     this.network = network;
@@ -108,7 +115,7 @@ final class Outbox {
       long nowNanos = loop.nanoTime();
       long echoNanos =
           queue.peerSentNanos == 0 ? 0 : queue.peerSentNanos + nowNanos - queue.receivedNanos;
-      Frame frame = new Frame(queue.messages, nowNanos, echoNanos);
+      Frame frame = new Frame(queue.messages, nowNanos, echoNanos, monitor.getOwnResponsiveness());
       queue.peerSentNanos = 0;
       queue.messages = new ArrayList<>();
       queue.entryBytes = 0;

@@ -21,7 +21,8 @@ public sealed interface RaftMessage {
    * @param echoNanos the {@code sentNanos} of the receiver's latest frame plus the time since its
    *     arrival, or 0 if that was echoed before
    */
-  record Frame(List<RaftMessage> messages, long sentNanos, long echoNanos) {
+  record Frame(
+      List<RaftMessage> messages, long sentNanos, long echoNanos, Responsiveness responsiveness) {
     public static final Protocol<Frame> PROTOCOL =
         new Protocol<>(
             2, Codecs.derive(Frame.class), Peer.Role.NODE, Protocol.TrafficClass.INTERACTIVE);

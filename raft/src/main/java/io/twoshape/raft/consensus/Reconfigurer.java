@@ -27,7 +27,7 @@ final class Reconfigurer {
     } else if (!leader.isHealthy(node.nodeId)
         || (!voters.contains(node.nodeId) && leader.isSettled())) {
       startTransfer(voters, node.timing.electionTicks());
-    } else if (leader.isSettled()) {
+    } else if (leader.isSettled() && !transferIfSlow(voters)) {
       pursueGoal();
     }
   }
@@ -53,6 +53,26 @@ final class Reconfigurer {
     }
   }
 
+  private boolean transferIfSlow(List<Integer> voters) {
+    ResponsivenessMonitor monitor = node.responsiveness;
+    boolean started =
+        monitor.isTransferDue()
+            && startTransfer(
+                voters.stream()
+                    .filter(id -> monitor.getPeerResponsiveness(id) == Responsiveness.PROMPT)
+                    .toList(),
+                node.timing.electionTicks());
+    if (started) {
+      monitor.onTransferStarted();
+    }
+    return started;
+  }
+
+  private boolean isLessResponsive(int nodeId) {
+    return node.responsiveness.getPeerResponsiveness(nodeId) == Responsiveness.DEGRADED
+        && node.responsiveness.getOwnResponsiveness() != Responsiveness.DEGRADED;
+  }
+
   private void pursueGoal() {
     Configuration current = log.getLastConfiguration();
     MembershipGoal goal =
@@ -60,11 +80,14 @@ final class Reconfigurer {
             .getGoal()
             .filter(own -> own.version() >= current.targetVersion())
             .orElseGet(() -> new MembershipGoal(current.targetVersion(), current.membership(), 0));
+    boolean rebalancing = goal.target().voters().contains(node.nodeId);
+    List<Integer> successorIds =
+        goal.listSuccessors(current.getVoters(), node.nodeId).stream()
+            .filter(id -> !rebalancing || !isLessResponsive(id))
+            .toList();
     int stableTicks =
-        goal.target().voters().contains(node.nodeId)
-            ? node.timing.getRebalanceTicks(replica.groupId)
-            : node.timing.electionTicks();
-    if (startTransfer(goal.listSuccessors(current.getVoters(), node.nodeId), stableTicks)) {
+        rebalancing ? node.timing.getRebalanceTicks(replica.groupId) : node.timing.electionTicks();
+    if (startTransfer(successorIds, stableTicks)) {
       return;
     }
     Configuration next =

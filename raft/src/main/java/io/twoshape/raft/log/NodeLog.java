@@ -87,6 +87,10 @@ public final class NodeLog {
     return writeAheadLog.getUnsyncedBytes() > settings.backlogBytesMax();
   }
 
+  public void runWhenDurable(Runnable callback) {
+    writeAheadLog.runWhenDurable(callback);
+  }
+
   /** Ends the retention of every existing segment. A restart continues the erasure. */
   public void eraseHistory() {
     writeAheadLog.expireSegments();

@@ -71,7 +71,7 @@ final class LinkEmulator {
   /** Runs {@code write} when {@code byteCount} bytes would have crossed the link. */
   void delayOutbound(Protocol.TrafficClass trafficClass, int byteCount, Runnable write) {
     switch (trafficClass) {
-      case INTERACTIVE, RELAY -> linkDelay.add(write);
+      case INTERACTIVE, RELAY, PROBE -> linkDelay.add(write);
       case BULK -> bulkLimiter.add(byteCount, () -> linkDelay.add(write));
       case REPLICATION ->
           replicationLimiter.add(

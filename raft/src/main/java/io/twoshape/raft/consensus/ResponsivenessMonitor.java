@@ -1,0 +1,113 @@
+package io.twoshape.raft.consensus;
+
+import io.twoshape.core.runtime.EventLoop;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Detects that this node is slow or loses packets: its exchanges are late with every peer. One slow
+ * peer or link therefore counts against no other node (journal/half-broken-machines.md).
+ */
+final class ResponsivenessMonitor {
+  /** Two heartbeat intervals. An older echo of this node's messages is late. */
+  private static final int ECHO_AGE_TICKS_MAX = 4;
+
+  /** The time constant of the average. */
+  private static final int WINDOW_TICKS = 150;
+
+  /** Bounds the weight of one stall below {@link #SLOW_SHARE} of the window. */
+  private static final int STALL_TICKS_MAX = 7;
+
+  private static final double SLOW_SHARE = 0.1;
+  private static final double PROMPT_SHARE = SLOW_SHARE / 4;
+
+  /** A node that is slow only under load seems well once it leads nothing. */
+  private static final int DEGRADED_TICKS = 1500;
+
+  /** Groups leave one by one, so that a node that is merely busy keeps most of them. */
+  private static final int TRANSFER_INTERVAL_TICKS = 10;
+
+  private static final class PeerHistory {
+    long echoNanos;
+    long receivedNanos;
+    double lateShare;
+    Responsiveness reported = Responsiveness.UNCERTAIN;
+  }
+
+  private final EventLoop loop;
+  private final long tickNanos;
+
+  /** A longer silence is an outage, or two nodes that have nothing to exchange. */
+  private final long silenceNanosMax;
+
+  private final Map<Integer, PeerHistory> historiesByPeer = new HashMap<>();
+  private Responsiveness responsiveness = Responsiveness.UNCERTAIN;
+  private int degradedTicks;
+  private int transferDelayTicks;
+
+  ResponsivenessMonitor(EventLoop loop, Timing timing) {
+    this.loop = loop;
+    tickNanos = timing.tickInterval().toNanos();
+    silenceNanosMax = 2L * timing.electionTicks() * tickNanos;
+  }
+
+  void onFrameReceived(int peerId, RaftMessage.Frame frame) {
+    PeerHistory history = historiesByPeer.computeIfAbsent(peerId, _ -> new PeerHistory());
+    history.reported = frame.responsiveness();
+    if (frame.echoNanos() == 0) {
+      return;
+    }
+    long nowNanos = loop.nanoTime();
+    if (isRecent(history, nowNanos)) {
+      long lateNanos =
+          Math.clamp(
+              nowNanos - history.echoNanos - ECHO_AGE_TICKS_MAX * tickNanos,
+              0,
+              Math.min(nowNanos - history.receivedNanos, STALL_TICKS_MAX * tickNanos));
+      history.lateShare += (double) lateNanos / (WINDOW_TICKS * tickNanos);
+    }
+    history.echoNanos = frame.echoNanos();
+    history.receivedNanos = nowNanos;
+  }
+
+  void onTick() {
+    long nowNanos = loop.nanoTime();
+    double lateShare = Double.POSITIVE_INFINITY;
+    for (PeerHistory history : historiesByPeer.values()) {
+      history.lateShare -= history.lateShare / WINDOW_TICKS;
+      if (isRecent(history, nowNanos)) {
+        lateShare = Math.min(lateShare, history.lateShare);
+      }
+    }
+    boolean slow = Double.isFinite(lateShare) && lateShare > SLOW_SHARE;
+    degradedTicks = slow ? DEGRADED_TICKS : Math.max(0, degradedTicks - 1);
+    transferDelayTicks = Math.max(0, transferDelayTicks - 1);
+    if (degradedTicks > 0) {
+      responsiveness = Responsiveness.DEGRADED;
+    } else {
+      responsiveness = lateShare < PROMPT_SHARE ? Responsiveness.PROMPT : Responsiveness.UNCERTAIN;
+    }
+  }
+
+  Responsiveness getOwnResponsiveness() {
+    return responsiveness;
+  }
+
+  Responsiveness getPeerResponsiveness(int peerId) {
+    PeerHistory history = historiesByPeer.get(peerId);
+    return history == null ? Responsiveness.UNCERTAIN : history.reported;
+  }
+
+  /** Returns whether this node is slow now, and should transfer the leadership of one group. */
+  boolean isTransferDue() {
+    return degradedTicks == DEGRADED_TICKS && transferDelayTicks == 0;
+  }
+
+  void onTransferStarted() {
+    transferDelayTicks = TRANSFER_INTERVAL_TICKS;
+  }
+
+  private boolean isRecent(PeerHistory history, long nowNanos) {
+    return history.echoNanos != 0 && nowNanos - history.receivedNanos <= silenceNanosMax;
+  }
+}

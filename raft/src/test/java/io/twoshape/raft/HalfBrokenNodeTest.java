@@ -1,0 +1,117 @@
+package io.twoshape.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.simruntime.MessageFilter;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node that is slow, loses packets or cannot sync must cost no more than a dead one. */
+final class HalfBrokenNodeTest {
+  /** As long as TCP's shortest retransmission timeout, and shorter than the election timeout. */
+  private static final Duration STALL = Duration.ofMillis(200);
+
+  enum Defect {
+    PROCESSOR,
+    OUTBOUND_PACKETS,
+    INBOUND_PACKETS
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void nodeWithAHungFsyncDelaysNoElection(int hungId) {
+    Duration worst = Duration.ZERO;
+    for (int seed = 0; seed < 50; seed++) {
+      TestCluster cluster = new TestCluster(seed, RaftSettings.DEFAULTS, 3, 1).bootstrap(3);
+      cluster.getNode(hungId).process.getLoop().holdPool(EventLoop.Pool.LOG);
+      cluster.commitCommands(1);
+      cluster.world.runFor(TestCluster.SETTLE_TIME);
+      cluster.listNodeIds().forEach(cluster.network::isolate);
+      cluster.world.runFor(Duration.ofMillis(700));
+      cluster.network.heal();
+
+      Duration failover = cluster.runUntil(() -> cluster.findLeader(0).isPresent());
+      worst = failover.compareTo(worst) > 0 ? failover : worst;
+    }
+    assertThat(worst).isLessThan(Duration.ofMillis(400));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void leadershipLeavesASlowNodeUntilItHasRecovered(Defect defect) {
+    TestCluster cluster = startBalancedCluster();
+
+    stallRepeatedly(cluster, defect, List.of(1), 5);
+    assertThat(listLeaderIds(cluster)).doesNotContain(1).endsWith(2, 3);
+
+    cluster.world.runFor(Duration.ofSeconds(20));
+    assertThat(listLeaderIds(cluster)).doesNotContain(1);
+
+    cluster.world.runFor(Duration.ofSeconds(20));
+    assertThat(listLeaderIds(cluster)).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void oneStallMovesNoLeader() {
+    TestCluster cluster = startBalancedCluster();
+    long term = cluster.getStatus(1).term();
+
+    stallRepeatedly(cluster, Defect.PROCESSOR, List.of(1), 1);
+
+    assertThat(cluster.getStatus(1).term()).isEqualTo(term);
+  }
+
+  @Test
+  void overloadOfAllNodesMovesNoLeader() {
+    TestCluster cluster = startBalancedCluster();
+    long term = cluster.getStatus(1).term();
+
+    stallRepeatedly(cluster, Defect.PROCESSOR, cluster.listNodeIds(), 40);
+    cluster.world.runFor(Duration.ofSeconds(60));
+
+    assertThat(cluster.getStatus(1).term()).isEqualTo(term);
+  }
+
+  private static TestCluster startBalancedCluster() {
+    TestCluster cluster = new TestCluster(1, RaftSettings.DEFAULTS, 3, 3).bootstrap(3);
+    cluster.targets.replaceAll(
+        (groupId, target) -> new TestCluster.Target(target.membership(), groupId + 1));
+    cluster.world.runFor(TestCluster.SETTLE_TIME);
+    assertThat(listLeaderIds(cluster)).containsExactly(1, 2, 3);
+    return cluster;
+  }
+
+  /** Takes a third of the nodes' time. */
+  private static void stallRepeatedly(
+      TestCluster cluster, Defect defect, List<Integer> nodeIds, int stallCount) {
+    for (int i = 0; i < stallCount; i++) {
+      MessageFilter delayed =
+          cluster.network.hold(
+              envelope ->
+                  switch (defect) {
+                    case PROCESSOR -> false;
+                    case OUTBOUND_PACKETS -> nodeIds.contains(envelope.from());
+                    case INBOUND_PACKETS -> nodeIds.contains(envelope.to());
+                  });
+      if (defect == Defect.PROCESSOR) {
+        nodeIds.forEach(id -> cluster.getNode(id).process.pause());
+      }
+      cluster.world.runFor(STALL);
+      nodeIds.forEach(id -> cluster.getNode(id).process.resume());
+      delayed.release();
+      cluster.world.runFor(STALL.multipliedBy(2));
+    }
+  }
+
+  private static List<Integer> listLeaderIds(TestCluster cluster) {
+    return IntStream.range(0, cluster.groupCount)
+        .mapToObj(groupId -> cluster.findLeader(groupId).orElseThrow().getNodeId())
+        .toList();
+  }
+}
