@@ -321,7 +321,7 @@ components:
       properties:
         type:
           enum: [start, amend, advance, rollback, verify, detach, discard, cancel, pause, resume, throttle,
-            create_tables, add_node, drain_node, undo_drain, remove_node]
+            prioritize, create_tables, add_node, drain_node, undo_drain, remove_node]
         file_name: {type: string, description: "start, amend, create_tables"}
         plan_text: {type: string, description: "start, amend"}
         allow_low_disk: {type: boolean, description: start}
@@ -333,6 +333,7 @@ components:
         table: {type: string, description: discard}
         request_id: {type: string, description: cancel}
         rows_per_second_max: {type: integer, description: throttle}
+        priority: {enum: [latency, speed], description: prioritize}
         schema_text: {type: string, description: create_tables}
         node: {type: object, description: add_node; use the node add command.}
         node_id: {type: integer, description: "drain_node, undo_drain, remove_node"}

@@ -1,5 +1,6 @@
 package io.twoshape.orchestrator;
 
+import io.twoshape.core.driver.WorkPriority;
 import io.twoshape.core.epoch.IllegalTransitionException;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandRefusedException;
@@ -101,7 +102,10 @@ final class CommandHandler {
       case Command.Throttle(long rate) when rate < 0 ->
           throw new CommandRefusedException("the row rate " + rate + " is negative");
       case Command.Throttle(long rate) ->
-          acknowledgeRequest(request, new Change.Pacing(pacing.paused(), rate));
+          acknowledgeRequest(request, new Change.Pacing(pacing.paused(), rate, pacing.priority()));
+      case Command.Prioritize(WorkPriority priority) ->
+          acknowledgeRequest(
+              request, new Change.Pacing(pacing.paused(), pacing.rowsPerSecondMax(), priority));
       case Command.NodeCommand command ->
           acknowledgeRequest(request, NodeCommands.applyCommand(state.getTopology(), command));
     };
@@ -210,7 +214,9 @@ final class CommandHandler {
 
   /** A later goal is not paused, so that an operator can pause and then roll back. */
   private List<Change> planPause(CommandRequest request, boolean paused) {
-    Change pacing = new Change.Pacing(paused, state.getPacing().rowsPerSecondMax());
+    Change pacing =
+        new Change.Pacing(
+            paused, state.getPacing().rowsPerSecondMax(), state.getPacing().priority());
     Goal goal = state.getGoal();
     String outcome = paused ? "paused background work " : "resumed background work ";
     List<Change> changes = new ArrayList<>(List.of(pacing));

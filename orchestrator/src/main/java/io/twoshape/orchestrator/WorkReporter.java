@@ -63,6 +63,7 @@ final class WorkReporter {
         summarizePurge(rewrite),
         pacing.paused(),
         pacing.rowsPerSecondMax(),
+        pacing.priority(),
         throttleReason,
         rowCount,
         byteCount,

@@ -84,6 +84,7 @@ final class WorkScheduler {
                 work.verificationId(),
                 pacing.paused(),
                 (double) pacing.rowsPerSecondMax() / context.getShardCount(),
+                pacing.priority(),
                 work.lossFenceId(),
                 work.lastId()));
   }

@@ -3,6 +3,7 @@ package io.twoshape.orchestrator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.WorkPriority;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.EventLoop;
@@ -175,7 +176,8 @@ class CommandTest {
   }
 
   @Test
-  void pauseAndThrottleSurviveFailover() {
+  void pauseThrottleAndPrioritySurviveFailover() {
+    cluster.runCommand(new Command.Prioritize(WorkPriority.SPEED));
     cluster.runCommand(new Command.Pause());
     cluster.runCommand(new Command.Throttle(800));
     cluster.migrateTo(Phase.BACKFILL);
@@ -187,6 +189,8 @@ class CommandTest {
     cluster.runCommand(new Command.Resume());
     cluster.assertDone(advance);
     assertThat(cluster.store.workOrders.getLast().rowsPerSecondMax()).isEqualTo(100);
+    assertThat(cluster.store.workOrders.getLast().priority()).isEqualTo(WorkPriority.SPEED);
+    assertThat(cluster.getStatus().work().priority()).isEqualTo(WorkPriority.SPEED);
   }
 
   @Test

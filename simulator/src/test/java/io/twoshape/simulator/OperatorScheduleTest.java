@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ShapeUsage;
+import io.twoshape.core.driver.WorkPriority;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.orchestrator.api.Command;
 import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.store.control.ControlMessage;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -30,6 +34,26 @@ class OperatorScheduleTest extends ScriptedCluster {
     assertThat(getTable(waitForLeader(Site.A, 0)).hasPendingRewrite()).isTrue();
     assertThat(getTable(follower).hasPendingRewrite()).isTrue();
     orders.release();
+  }
+
+  @Test
+  void statusReportsWorkStarvedByASlowDiskUntilSpeedHasPriority() {
+    load.addClient(harness.startClient(Site.A), Duration.ofMillis(10));
+    runMillis(5000);
+    advanceTo(Phase.DUAL_SHAPE);
+    Runnable releaseSteps = holdPool(Site.A, EventLoop.Pool.BACKGROUND);
+    advanceTo(Phase.BACKFILL);
+    for (SimNode node : getStoreNodes(Site.A)) {
+      node.getProcess().getLoop().setOffloadLatency(EventLoop.Pool.LOG, Duration.ofMillis(80));
+    }
+    runMillis(7000);
+    assertThat(getStatus().work().throttleReason()).contains("starved on node", "disk");
+
+    harness.runCommand(new Command.Prioritize(WorkPriority.SPEED));
+    runMillis(2000);
+
+    assertThat(getStatus().work().throttleReason()).isEmpty();
+    releaseSteps.run();
   }
 
   @Test

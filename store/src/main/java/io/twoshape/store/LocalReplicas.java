@@ -4,7 +4,6 @@ import io.twoshape.core.runtime.Disk;
 import io.twoshape.raft.FileTransfer;
 import io.twoshape.raft.Membership;
 import io.twoshape.store.maintenance.MaintenanceMessage;
-import io.twoshape.store.pacing.LatencyGovernor;
 import io.twoshape.store.replication.CopyHeader;
 import io.twoshape.store.replication.LostGroupReporter;
 import io.twoshape.store.replication.ReplicationServices;
@@ -43,11 +42,11 @@ final class LocalReplicas {
   private final Map<Integer, ShardReplica> replicas = new TreeMap<>();
   private final Set<Integer> shardsBeingDestroyed = new HashSet<>();
 
-  LocalReplicas(NodeContext node, Disk disk, LatencyGovernor governor) {
+  LocalReplicas(NodeContext node, Disk disk) {
     this.node = node;
     this.disk = disk;
     this.heldRequests = new HeldRequests(node.loop());
-    this.replication = new ReplicationServices(node, governor, this::onStreamMessage);
+    this.replication = new ReplicationServices(node, this::onStreamMessage);
     this.lostGroups = new LostGroupReporter(replication.channel());
     node.loop().scheduleRepeating(LostGroupReporter.CHECK_INTERVAL, this::replaceLostReplicas);
     node.network()

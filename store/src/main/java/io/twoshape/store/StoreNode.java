@@ -86,17 +86,16 @@ public final class StoreNode implements ControlLink.Node, NodeContext.Control {
             stores,
             new Catalog.Cache(),
             clock,
+            new LatencyGovernor(
+                config.settings.speedThreadShare(), config.settings.backgroundTaskCount()),
             this);
     controlLink = new ControlLink(config.self, mapFile.getMap(), loop, network, this);
-    LatencyGovernor governor =
-        new LatencyGovernor(
-            config.settings.backgroundShareMin(), config.settings.backgroundTaskCount());
-    replicas = new LocalReplicas(node, disk, governor);
+
+    replicas = new LocalReplicas(node, disk);
     traffic = new TrafficMeter(node);
     new StepScheduler(
             node,
-            governor,
-            traffic::takeTailLatencyNanos,
+            traffic::takeLatencySample,
             () -> getReplicas().stream().map(ShardReplica::getWorker))
         .scheduleTick();
     ClientEndpoint clients = new ClientEndpoint(node, replicas, traffic);

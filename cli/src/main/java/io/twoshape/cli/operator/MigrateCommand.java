@@ -5,6 +5,7 @@ import io.twoshape.cli.DirectoryOption;
 import io.twoshape.cli.Terminal;
 import io.twoshape.cli.rows.ProblemRowLister;
 import io.twoshape.core.driver.ShapeUsage;
+import io.twoshape.core.driver.WorkPriority;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.Command.Advance;
 import io.twoshape.orchestrator.api.Command.Amend;
@@ -13,6 +14,7 @@ import io.twoshape.orchestrator.api.Command.Detach;
 import io.twoshape.orchestrator.api.Command.Discard;
 import io.twoshape.orchestrator.api.Command.Goal;
 import io.twoshape.orchestrator.api.Command.Pause;
+import io.twoshape.orchestrator.api.Command.Prioritize;
 import io.twoshape.orchestrator.api.Command.Resume;
 import io.twoshape.orchestrator.api.Command.Rollback;
 import io.twoshape.orchestrator.api.Command.Start;
@@ -191,6 +193,18 @@ public final class MigrateCommand {
           long rowsPerSecond) {
     ConfigurationException.requireRange("ROWS_PER_SECOND", rowsPerSecond, 0, 1_000_000_000);
     openSession().runCommand(new Throttle(rowsPerSecond));
+  }
+
+  @Command(
+      name = "prioritize",
+      description = "Choose whether background work slows down to protect request latency.")
+  void prioritizeWork(
+      @Parameters(
+              paramLabel = "latency|speed",
+              description =
+                  "With speed, work keeps half of each node's cores. A new cluster has latency.")
+          WorkPriority priority) {
+    openSession().runCommand(new Prioritize(priority));
   }
 
   @Command(

@@ -4,6 +4,7 @@ import io.twoshape.cli.ProgressBar;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.driver.DiskStatus;
 import io.twoshape.core.driver.ShapeUsage;
+import io.twoshape.core.driver.WorkPriority;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.CutoverTimeline;
 import io.twoshape.orchestrator.api.GatedStep;
@@ -219,6 +220,9 @@ final class StatusText {
     }
     if (!work.mismatch().isEmpty()) {
       summary.addRow("Mismatch", work.mismatch());
+    }
+    if (work.priority() == WorkPriority.SPEED) {
+      summary.addRow("Priority", "speed; undo with 'migrate prioritize latency'");
     }
     if (work.rowsPerSecondMax() > 0) {
       summary.addRow("Rate cap", "%,d rows/s".formatted(work.rowsPerSecondMax()));

@@ -181,6 +181,8 @@ class MigrationIT {
     app.writeRow("PUT", "one", "v1", "{'status':'new'}", "Twoshape-Client", "billing-7").assertOk();
     cluster.runCommand(0, "migrate pause");
     cluster.runCommand(0, "migrate throttle 500");
+    cluster.runCommand(2, "migrate prioritize cost");
+    cluster.runCommand(0, "migrate prioritize speed");
     cluster.runCommand(0, "migrate advance --to backfill");
     long epoch = cluster.getStatus().epoch();
 
@@ -191,7 +193,8 @@ class MigrationIT {
     cluster.runCommand(1, "migrate detach");
     cluster.runCommand(1, "migrate discard --force");
     cluster.runCommand(2, "migrate advance --to nowhere");
-    assertThat(cluster.runCommand(0, "migrate status").output()).contains("paused", "500 rows/s");
+    assertThat(cluster.runCommand(0, "migrate status").output())
+        .contains("paused", "500 rows/s", "speed");
     assertThat(cluster.runCommand(0, "migrate clients --shape v1").output()).contains("billing-7");
 
     cluster.runCommand(0, "migrate resume");

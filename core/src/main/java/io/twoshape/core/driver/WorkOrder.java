@@ -20,11 +20,13 @@ public record WorkOrder(
     long verificationId,
     boolean paused,
     double rowsPerSecondMax,
+    WorkPriority priority,
     long lossFenceId,
     long lastId) {
   /**
    * The order of a node that has received none. It is paused, because the operator's limits are
    * unknown.
    */
-  public static final WorkOrder NONE = new WorkOrder(0, 0, 0, 0, true, 0, 0, 0);
+  public static final WorkOrder NONE =
+      new WorkOrder(0, 0, 0, 0, true, 0, WorkPriority.LATENCY, 0, 0);
 }

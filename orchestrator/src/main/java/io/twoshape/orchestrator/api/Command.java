@@ -3,6 +3,7 @@ package io.twoshape.orchestrator.api;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.codec.Since;
 import io.twoshape.core.codec.Tag;
+import io.twoshape.core.driver.WorkPriority;
 import io.twoshape.core.epoch.Phase;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,7 @@ public sealed interface Command {
       case Pause _ -> "migrate pause";
       case Resume _ -> "migrate resume";
       case Throttle throttle -> "migrate throttle " + throttle.rowsPerSecondMax();
+      case Prioritize prioritize -> "migrate prioritize " + prioritize.priority();
       case AddNode add -> "node add --id " + add.node().id();
       case DrainNode drain -> "node drain --id " + drain.nodeId();
       case UndoDrain undo -> "node drain --id " + undo.nodeId() + " --undo";
@@ -198,6 +200,10 @@ public sealed interface Command {
   /** Caps backfill and purge, summed over all shards; 0 removes the cap. */
   @Tag(11)
   record Throttle(long rowsPerSecondMax) implements Command {}
+
+  /** Chooses between the latency of requests and the speed of background work. */
+  @Tag(30)
+  record Prioritize(WorkPriority priority) implements Command {}
 
   /** Adds a node. Replicas move to it once it reports. */
   @Tag(12)

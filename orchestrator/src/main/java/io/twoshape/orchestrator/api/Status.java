@@ -6,6 +6,7 @@ import io.twoshape.core.driver.DiskStatus;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.driver.TrafficTotals;
+import io.twoshape.core.driver.WorkPriority;
 import io.twoshape.core.epoch.Phase;
 import java.util.List;
 import java.util.Map;
@@ -97,6 +98,7 @@ public record Status(
       Progress purge,
       boolean paused,
       long rowsPerSecondMax,
+      WorkPriority priority,
       String throttleReason,
       long rowCount,
       long estimatedBytes,

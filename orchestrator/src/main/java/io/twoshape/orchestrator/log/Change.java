@@ -1,8 +1,10 @@
 package io.twoshape.orchestrator.log;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.codec.Since;
 import io.twoshape.core.codec.Tag;
 import io.twoshape.core.driver.ShapeUsage;
+import io.twoshape.core.driver.WorkPriority;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.schema.Table;
 import io.twoshape.orchestrator.api.CommandResult;
@@ -51,7 +53,8 @@ public sealed interface Change
 
   /** The operator's limits on background work. */
   @Tag(4)
-  record Pacing(boolean paused, long rowsPerSecondMax) implements Change {}
+  record Pacing(boolean paused, long rowsPerSecondMax, @Since(2) WorkPriority priority)
+      implements Change {}
 
   /** The counts of site switches. */
   @Tag(5)

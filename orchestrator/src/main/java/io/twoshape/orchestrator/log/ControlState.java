@@ -3,6 +3,7 @@ package io.twoshape.orchestrator.log;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ShapeUsage;
+import io.twoshape.core.driver.WorkPriority;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.orchestrator.api.HistoryEntry;
 import io.twoshape.orchestrator.api.Status;
@@ -21,7 +22,7 @@ public final class ControlState {
   private final List<HistoryEntry> history = new ArrayList<>();
   private final LinkedHashMap<ShapeUsage.Key, Change.Usage> usages = new LinkedHashMap<>();
   private Change.EpochChange epoch = new Change.EpochChange(Epoch.INITIAL, false);
-  private Change.Pacing pacing = new Change.Pacing(false, 0);
+  private Change.Pacing pacing = new Change.Pacing(false, 0, WorkPriority.LATENCY);
   private Status.Switches switches = new Status.Switches(0, 0, 0);
   private WorkState work = new WorkState(0, 0, 0, 0, null, null, 0);
   private Topology topology;

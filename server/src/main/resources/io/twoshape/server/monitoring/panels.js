@@ -55,6 +55,7 @@ export function renderWork(work) {
       ? "Paused by an operator."
       : work.throttle_reason && `Throttled: ${work.throttle_reason}.`,
     work.rows_per_second_max > 0 && `Limited to ${formatCount(work.rows_per_second_max)} rows/s.`,
+    work.priority === "speed" && "Speed has priority over request latency.",
     work.lost_race_count > 0 &&
       `Rows that a client wrote first: ${formatCount(work.lost_race_count)}.`,
     work.unparsed_count > 0 && `Unparsed rows: ${formatCount(work.unparsed_count)}.`,

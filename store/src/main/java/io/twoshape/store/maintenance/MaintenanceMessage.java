@@ -17,9 +17,13 @@ public sealed interface MaintenanceMessage {
 
   int shard();
 
-  /** Asks for progress. With {@code permit}, the replica may work for a short while. */
+  /**
+   * Asks for progress. With {@code permit}, the replica may work for a short while, at {@code
+   * threadShare} if its node has no requests.
+   */
   @Tag(1)
-  record Poll(int shard, boolean permit, long sentNanos) implements MaintenanceMessage {}
+  record Poll(int shard, boolean permit, double threadShare, long sentNanos)
+      implements MaintenanceMessage {}
 
   /**
    * A replica's progress.

@@ -55,7 +55,11 @@ final class ReplicaPoller {
                     .send(
                         nodeId,
                         MaintenanceMessage.PROTOCOL,
-                        new MaintenanceMessage.Poll(shard.index(), permit, lastPollNanos)));
+                        new MaintenanceMessage.Poll(
+                            shard.index(),
+                            permit,
+                            node.governor().getLeaderShare(),
+                            lastPollNanos)));
   }
 
   void onProgress(int senderId, MaintenanceMessage.Progress progress) {

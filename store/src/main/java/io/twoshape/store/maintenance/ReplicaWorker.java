@@ -108,6 +108,7 @@ public final class ReplicaWorker {
     pollSentNanos = poll.sentNanos();
     digestNeededNanos = node.loop().nanoTime();
     permitEndNanos = node.loop().nanoTime() + (poll.permit() ? PERMIT_DURATION.toNanos() : 0);
+    node.governor().addLeaderShare(poll.threadShare());
     sendProgress();
   }
 

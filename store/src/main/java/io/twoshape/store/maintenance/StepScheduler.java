@@ -6,7 +6,7 @@ import io.twoshape.store.shard.NodeContext;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Iterator;
-import java.util.function.DoubleSupplier;
+import java.util.function.DoubleFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -21,23 +21,22 @@ public final class StepScheduler {
   private final NodeContext node;
   private final LatencyGovernor governor;
   private final Supplier<Stream<ReplicaWorker>> workers;
-  private final DoubleSupplier requestLatencyNanos;
+  private final DoubleFunction<LatencyGovernor.Sample> latencySampler;
   private final DutyCycle dutyCycle;
   private int runningCount;
   private long tickDueNanos;
   private long tickDelayNanos;
   private int tickCount;
 
-  /** {@code requestLatencyNanos} returns the tail latency since its previous call. */
+  /** {@code latencySampler} takes the loop's delay, and covers the time since its previous call. */
   public StepScheduler(
       NodeContext node,
-      LatencyGovernor governor,
-      DoubleSupplier requestLatencyNanos,
+      DoubleFunction<LatencyGovernor.Sample> latencySampler,
       Supplier<Stream<ReplicaWorker>> workers) {
     this.node = node;
-    this.governor = governor;
+    this.governor = node.governor();
     this.workers = workers;
-    this.requestLatencyNanos = requestLatencyNanos;
+    this.latencySampler = latencySampler;
     this.dutyCycle = new DutyCycle(node.loop()::nanoTime, node.loop()::sleep);
   }
 
@@ -48,11 +47,12 @@ public final class StepScheduler {
   }
 
   private void onTick() {
-    // A timer's delay is the time that requests wait for the loop, and is a signal on a standby
-    // too.
+    // A timer's delay is the time that requests wait for the loop.
     tickDelayNanos += node.computeElapsedNanos(tickDueNanos);
     if (++tickCount == TICKS_PER_SAMPLE) {
-      governor.addSample((double) tickDelayNanos / tickCount + requestLatencyNanos.getAsDouble());
+      governor.addSample(
+          latencySampler.apply((double) tickDelayNanos / tickCount),
+          node.control().getWorkOrder().priority());
       tickCount = 0;
       tickDelayNanos = 0;
     }

@@ -88,7 +88,20 @@ public final class WorkCoordinator {
         state.getRewrite().done() ? state.getRewrite() : describeRewrite(false),
         describeVerification(order),
         state.getLoss(),
-        throttleReason);
+        throttleReason.isEmpty() ? describeStarvation() : throttleReason);
+  }
+
+  /** Covers the node's work on any shard, since only leaders report. */
+  private String describeStarvation() {
+    return shard
+        .node()
+        .governor()
+        .findStarvationCause()
+        .map(
+            cause ->
+                "starved on node %d: %s; 'migrate prioritize speed' accepts the latency"
+                    .formatted(shard.node().self().id(), cause))
+        .orElse("");
   }
 
   private void updateLossFence(WorkOrder order) {

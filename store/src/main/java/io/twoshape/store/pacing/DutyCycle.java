@@ -12,7 +12,7 @@ public final class DutyCycle {
   private static final long SLICE_NANOS = 4_000_000;
 
   /** Bounds the sleep that follows a stall, such as a garbage collection. */
-  private static final long SLEEP_NANOS_MAX = 20_000_000;
+  private static final long SLEEP_NANOS_MAX = 40_000_000;
 
   private static final int ROWS_PER_CLOCK_READ = 32;
 

@@ -1,41 +1,92 @@
 package io.twoshape.store.pacing;
 
+import io.twoshape.core.driver.WorkPriority;
+import java.util.DoubleSummaryStatistics;
+import java.util.Optional;
+
 /**
- * Sets how many threads' worth of background work a node runs. The share rises while the node's
- * tail latency stays near its level before the work, and falls otherwise
- * (journal/background-pacing.md).
+ * Sets how many threads' worth of background work a node runs. The share starts low, rises while
+ * the tail latencies of reads and of writes stay near their levels before the work, and falls
+ * otherwise (journal/latency-first-pacing.md).
  */
 public final class LatencyGovernor {
-  /** Leaves room below the target of twice the p99, since clients also wait outside the node. */
-  private static final double LATENCY_FACTOR_MAX = 1.5;
+  /**
+   * The latencies of one interval of about 100 ms.
+   *
+   * @param readNanos the p99 of reads, or 0 if there were none
+   * @param writeNanos the p99 of writes, or 0 if there were none
+   * @param loopDelayNanos the mean wait for the event loop, which those two do not include
+   */
+  public record Sample(double readNanos, double writeNanos, double loopDelayNanos) {}
 
-  private static final double LATENCY_MARGIN_NANOS = 2_000_000;
+  /** How much of a sample's latency background work can explain. */
+  enum WorkLevel {
+    NONE,
+    LOW,
+    HIGH
+  }
 
-  /** Latency this many times the limit means that requests queue, and halves the minimum share. */
-  private static final double OVERLOAD_FACTOR = 4;
+  static final double THREAD_SHARE_MIN = 0.1;
 
-  private static final double INCREASE_MAX = 0.3;
-  private static final double DECREASE_FRACTION_MAX = 0.3;
-  private static final double BASELINE_WEIGHT = 0.05;
+  /** Below this share, latency that stays high is attributed to the load. */
+  private static final double LOW_THREAD_SHARE = 0.25;
+
+  /** Doubles the share in under a second while latency is unchanged. */
+  private static final double INCREASE_GAIN = 0.25;
+
+  private static final double DECREASE_GAIN = 0.4;
 
   /** Latency stays raised for a while after work, and must not become the baseline. */
   private static final int SETTLING_SAMPLE_COUNT = 30;
 
-  private final double threadShareMin;
+  /** A share that has been unused for this long does not rise, since no sample has tested it. */
+  private static final int UNUSED_SAMPLE_COUNT = 5;
+
+  private static final int STARVATION_SAMPLE_COUNT = 50;
+
+  private final double speedShare;
   private final int threadCountMax;
+  private final LatencyLimit readLimit = new LatencyLimit();
+  private final LatencyLimit writeLimit = new LatencyLimit();
+  private DoubleSummaryStatistics leaderShares = new DoubleSummaryStatistics();
   private double threadShare;
-  private double baselineNanos;
   private boolean stepsRunning;
   private long idleSampleCount = SETTLING_SAMPLE_COUNT;
+  private long emptySampleCount = SETTLING_SAMPLE_COUNT;
+  private long lowSampleCount;
+  private long slowReadSampleCount;
 
-  public LatencyGovernor(double threadShareMin, int threadCountMax) {
-    this.threadShareMin = threadShareMin;
+  /** {@code speedShare} is the minimum share under {@link WorkPriority#SPEED}. */
+  public LatencyGovernor(double speedShare, int threadCountMax) {
+    this.speedShare = speedShare;
     this.threadCountMax = threadCountMax;
-    this.threadShare = threadShareMin;
+    this.threadShare = THREAD_SHARE_MIN;
   }
 
   public double getThreadShare() {
     return threadShare;
+  }
+
+  /** Returns the share that this node, as a shard's leader, asks the other replicas to keep to. */
+  public double getLeaderShare() {
+    return hasRequests() ? threadShare : threadCountMax;
+  }
+
+  /** Takes a leader's {@link #getLeaderShare}. A node without requests has no other signal. */
+  public void addLeaderShare(double share) {
+    leaderShares.accept(share);
+  }
+
+  /** Says which resource is short, if the share has been low for several seconds. */
+  public Optional<String> findStarvationCause() {
+    if (lowSampleCount < STARVATION_SAMPLE_COUNT) {
+      return Optional.empty();
+    }
+    // A write needs what a read needs, and an fsync.
+    return Optional.of(
+        2 * slowReadSampleCount > lowSampleCount
+            ? "reads are slow, so CPU or network is short"
+            : "writes are slow, so disk bandwidth is probably short");
   }
 
   boolean isLimiting() {
@@ -61,24 +112,58 @@ public final class LatencyGovernor {
     idleSampleCount = 0;
   }
 
-  /** Takes the tail latency of one interval. */
-  public void addSample(double latencyNanos) {
-    double limitNanos = baselineNanos * LATENCY_FACTOR_MAX + LATENCY_MARGIN_NANOS;
-    if (++idleSampleCount > SETTLING_SAMPLE_COUNT) {
-      // The cap keeps one stall from raising the baseline.
-      baselineNanos += BASELINE_WEIGHT * (Math.min(latencyNanos, 2 * limitNanos) - baselineNanos);
-      threadShare = threadShareMin;
-      return;
+  public void addSample(Sample sample, WorkPriority priority) {
+    idleSampleCount++;
+    emptySampleCount = sample.readNanos + sample.writeNanos > 0 ? 0 : emptySampleCount + 1;
+    WorkLevel level = getWorkLevel();
+    double readHeadroom = updateLimit(readLimit, sample.readNanos, sample.loopDelayNanos);
+    double writeHeadroom = updateLimit(writeLimit, sample.writeNanos, sample.loopDelayNanos);
+    if (level == WorkLevel.LOW) {
+      lowSampleCount++;
+      slowReadSampleCount += readHeadroom < Math.max(0, writeHeadroom) ? 1 : 0;
+    } else {
+      lowSampleCount = 0;
+      slowReadSampleCount = 0;
     }
-    double headroom = Math.max(-1, 1 - latencyNanos / limitNanos);
-    // Latency rises steeply near saturation, so the increase fades before the limit.
-    double change =
-        headroom > 0
-            ? INCREASE_MAX * headroom * headroom
-            : DECREASE_FRACTION_MAX * headroom * threadShare;
-    boolean overloaded = latencyNanos > OVERLOAD_FACTOR * limitNanos;
     threadShare =
         Math.clamp(
-            threadShare + change, overloaded ? threadShareMin / 2 : threadShareMin, threadCountMax);
+            computeShare(Math.min(readHeadroom, writeHeadroom)),
+            priority == WorkPriority.SPEED ? speedShare : THREAD_SHARE_MIN,
+            threadCountMax);
+    leaderShares = new DoubleSummaryStatistics();
+  }
+
+  /** Returns the headroom of {@code latencyNanos}. */
+  private double updateLimit(LatencyLimit limit, double latencyNanos, double loopDelayNanos) {
+    if (latencyNanos == 0) {
+      return 1;
+    }
+    limit.addSample(latencyNanos + loopDelayNanos, getWorkLevel());
+    // A node that restarts during a migration measures its baseline at the minimum share.
+    return limit.isCalibrated() ? limit.computeHeadroom(latencyNanos + loopDelayNanos) : -1;
+  }
+
+  private double computeShare(double headroom) {
+    if (!hasRequests() && leaderShares.getCount() > 0) {
+      return leaderShares.getAverage();
+    }
+    if (getWorkLevel() == WorkLevel.NONE) {
+      return hasRequests() ? THREAD_SHARE_MIN : threadCountMax;
+    }
+    if (headroom > 0 && idleSampleCount > UNUSED_SAMPLE_COUNT && hasRequests()) {
+      return threadShare;
+    }
+    return threadShare * StrictMath.exp(headroom * (headroom > 0 ? INCREASE_GAIN : DECREASE_GAIN));
+  }
+
+  private WorkLevel getWorkLevel() {
+    if (idleSampleCount > SETTLING_SAMPLE_COUNT) {
+      return WorkLevel.NONE;
+    }
+    return threadShare < LOW_THREAD_SHARE ? WorkLevel.LOW : WorkLevel.HIGH;
+  }
+
+  private boolean hasRequests() {
+    return emptySampleCount < SETTLING_SAMPLE_COUNT;
   }
 }

@@ -1,7 +1,6 @@
 package io.twoshape.store.replication;
 
 import io.twoshape.store.pacing.CopyRateLimiter;
-import io.twoshape.store.pacing.LatencyGovernor;
 import io.twoshape.store.shard.NodeContext;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
@@ -19,12 +18,11 @@ public record ReplicationServices(
     CopyRateLimiter copyRate) {
   private static final int CONCURRENT_COPY_COUNT = 2;
 
-  public ReplicationServices(
-      NodeContext node, LatencyGovernor governor, BiConsumer<Integer, StreamMessage> receiver) {
+  public ReplicationServices(NodeContext node, BiConsumer<Integer, StreamMessage> receiver) {
     this(
         new StreamChannel(node, receiver),
         new SendWindow.Budget(node.settings().sendWindowBytesMax()),
         new Semaphore(CONCURRENT_COPY_COUNT),
-        new CopyRateLimiter(node.loop()::nanoTime, governor));
+        new CopyRateLimiter(node.loop()::nanoTime, node.governor()));
   }
 }

@@ -5,6 +5,7 @@ import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.driver.TrafficTotals;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.rpc.message.Result;
+import io.twoshape.store.pacing.LatencyGovernor;
 import io.twoshape.store.shard.NodeContext;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -45,7 +46,8 @@ public final class TrafficMeter {
   private final long[] readLatencies = new long[LatencyCounts.BUCKET_COUNT];
   private final long[] writeLatencies = new long[LatencyCounts.BUCKET_COUNT];
 
-  private LatencyCounts takenLatencies = LatencyCounts.EMPTY;
+  private LatencyCounts sampledReads = LatencyCounts.EMPTY;
+  private LatencyCounts sampledWrites = LatencyCounts.EMPTY;
 
   public TrafficMeter(NodeContext node) {
     this.node = node;
@@ -80,11 +82,16 @@ public final class TrafficMeter {
     }
   }
 
-  /** Returns the p99 latency of the replies since the previous call, or 0 if there were none. */
-  public double takeTailLatencyNanos() {
-    LatencyCounts previous = takenLatencies;
-    takenLatencies = LatencyCounts.copyOf(readLatencies).add(LatencyCounts.copyOf(writeLatencies));
-    return takenLatencies.subtract(previous).computeQuantileMillis(0.99) * 1e6;
+  /** Describes the replies since the previous call. */
+  public LatencyGovernor.Sample takeLatencySample(double loopDelayNanos) {
+    LatencyCounts previousReads = sampledReads;
+    LatencyCounts previousWrites = sampledWrites;
+    sampledReads = LatencyCounts.copyOf(readLatencies);
+    sampledWrites = LatencyCounts.copyOf(writeLatencies);
+    return new LatencyGovernor.Sample(
+        sampledReads.subtract(previousReads).computeQuantileMillis(0.99) * 1e6,
+        sampledWrites.subtract(previousWrites).computeQuantileMillis(0.99) * 1e6,
+        loopDelayNanos);
   }
 
   public List<ShapeUsage> getShapeUsage() {

@@ -8,6 +8,7 @@ import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
 import io.twoshape.raft.RaftHost;
+import io.twoshape.store.pacing.LatencyGovernor;
 import io.twoshape.store.state.Catalog;
 import io.twoshape.store.storage.SortedStores;
 import java.time.Duration;
@@ -22,6 +23,7 @@ public record NodeContext(
     SortedStores stores,
     Catalog.Cache catalogs,
     MedianClock clock,
+    LatencyGovernor governor,
     Control control) {
   /** The node's link to the control log. */
   public interface Control {

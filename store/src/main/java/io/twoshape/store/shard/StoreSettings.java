@@ -8,7 +8,7 @@ package io.twoshape.store.shard;
  * @param commandBytesMax the size at which a log entry or a replication batch takes no more changes
  * @param rewriteRowCountMax the rows in one backfill or purge step
  * @param backgroundTaskCount the rewrite and verification steps that run at once
- * @param backgroundShareMin the threads' worth of those steps that runs although latency has risen
+ * @param speedThreadShare the threads' worth of those steps that runs if speed has priority
  */
 public record StoreSettings(
     long sendWindowBytesMax,
@@ -16,14 +16,13 @@ public record StoreSettings(
     int commandBytesMax,
     int rewriteRowCountMax,
     int backgroundTaskCount,
-    double backgroundShareMin) {
+    double speedThreadShare) {
   public static final StoreSettings DEFAULTS = forHardware(2L << 30, 4, 4);
 
   /** {@code ownCoreCount} is below {@code processorCount} if other nodes share the machine. */
   public static StoreSettings forHardware(long heapBytes, int processorCount, double ownCoreCount) {
     int taskCount = Math.clamp(processorCount - 1, 1, 3);
-    // Lets a migration finish on a node that is always busy (journal/background-pacing.md).
-    double shareMin = Math.clamp(ownCoreCount, 1, Math.min(2, taskCount)) / 2;
-    return new StoreSettings(heapBytes / 4, 4 << 20, 256 << 10, 25_000, taskCount, shareMin);
+    double speedShare = Math.clamp(ownCoreCount / 2, 0.5, taskCount);
+    return new StoreSettings(heapBytes / 4, 4 << 20, 256 << 10, 25_000, taskCount, speedShare);
   }
 }

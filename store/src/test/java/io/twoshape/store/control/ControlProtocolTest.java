@@ -8,6 +8,7 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.driver.TrafficTotals;
 import io.twoshape.core.driver.WorkOrder;
+import io.twoshape.core.driver.WorkPriority;
 import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simruntime.SimNetwork;
 import io.twoshape.simruntime.Traffic;
@@ -309,6 +310,6 @@ class ControlProtocolTest {
   }
 
   private static WorkOrder createWork(long rewriteId) {
-    return new WorkOrder(1, 1, rewriteId, 0, false, 0, 0, rewriteId);
+    return new WorkOrder(1, 1, rewriteId, 0, false, 0, WorkPriority.LATENCY, 0, rewriteId);
   }
 }

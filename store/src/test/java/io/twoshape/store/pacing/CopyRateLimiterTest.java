@@ -2,6 +2,7 @@ package io.twoshape.store.pacing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twoshape.core.driver.WorkPriority;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -42,7 +43,9 @@ final class CopyRateLimiterTest {
 
   @Test
   void delaysNothingAtTheFullThreadShare() {
-    CopyRateLimiter limiter = new CopyRateLimiter(() -> nowNanos, new LatencyGovernor(3, 3));
+    LatencyGovernor governor = new LatencyGovernor(0.5, 3);
+    governor.addSample(new LatencyGovernor.Sample(0, 0, 0), WorkPriority.LATENCY);
+    CopyRateLimiter limiter = new CopyRateLimiter(() -> nowNanos, governor);
     assertThat(limiter.reserveChunk(CHUNK_BYTES)).isZero();
     assertThat(limiter.reserveChunk(CHUNK_BYTES)).isZero();
   }

@@ -32,11 +32,20 @@ final class DutyCycleTest {
   }
 
   @Test
+  void reachesTheMinimumShare() {
+    dutyCycle.divideShare(LatencyGovernor.THREAD_SHARE_MIN, 1);
+
+    processRows(1_000_000, 1000);
+
+    assertThat(1e9 / (double) nowNanos).isCloseTo(LatencyGovernor.THREAD_SHARE_MIN, within(0.01));
+  }
+
+  @Test
   void stallDoesNotCauseAProportionalSleep() {
     dutyCycle.divideShare(0.25, 1);
     nowNanos += 5_000_000_000L;
     processRows(100, 1000);
-    assertThat(sleepNanos).containsExactly(20_000_000L);
+    assertThat(sleepNanos).containsExactly(40_000_000L);
   }
 
   private void processRows(int rowCount, long nanosPerRow) {

@@ -1,6 +1,7 @@
 package io.twoshape.testkit.scenario;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.WorkPriority;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.plan.input.YamlNode;
@@ -34,6 +35,7 @@ final class StepParser {
               Map.entry("audit", List.of()),
               Map.entry("command", List.of()),
               Map.entry("throttle", List.of()),
+              Map.entry("prioritize", List.of()),
               Map.entry("roll_out", List.of("over")),
               Map.entry("freeze_stragglers", List.of()),
               Map.entry("wake_stragglers", List.of()),
@@ -151,6 +153,8 @@ final class StepParser {
       case "command" -> new Action.RunCommand(parseCommand(value));
       case "throttle" ->
           new Action.RunCommand(new Command.Throttle(value.asLong(0, Integer.MAX_VALUE)));
+      case "prioritize" ->
+          new Action.RunCommand(new Command.Prioritize(value.asEnum(WorkPriority.class)));
       case "roll_out" ->
           new Action.RollOut(value.asDouble(0, 1), node.getDuration("over", Duration.ZERO));
       case "freeze_stragglers" -> {
