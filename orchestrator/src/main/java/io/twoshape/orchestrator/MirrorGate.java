@@ -9,10 +9,10 @@ import io.twoshape.orchestrator.api.Gate;
 import io.twoshape.orchestrator.api.GatedStep;
 import io.twoshape.orchestrator.log.Goal;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -35,14 +35,16 @@ final class MirrorGate {
   private static final Duration PROOF_PERIOD = Duration.ofSeconds(1);
 
   /** A target that is slower than the source is probably still warming up, but may stay so. */
-  private static final Duration SLOWER_TARGET_PROOF_PERIOD = Duration.ofSeconds(10);
+  private static final Duration WARM_UP_TIMEOUT = Duration.ofSeconds(10);
 
   private static final long DELAY_TOLERANCE_MICROS = 5_000;
   private static final int FAILING_PERCENT_MAX = 10;
   private static final int LISTED_CLIENT_COUNT_MAX = 5;
 
-  /** Lets the copies in flight end, so that they add to neither the lag nor the pause. */
-  private static final Duration COOL_DOWN = Duration.ofMillis(150);
+  /**
+   * Lets any backlog from the mirroring drain, so that it adds to neither the lag nor the pause.
+   */
+  private static final Duration COOL_DOWN = Duration.ofMillis(500);
 
   private static final Duration PROOF_AGE_MAX = Duration.ofSeconds(3);
 
@@ -53,6 +55,11 @@ final class MirrorGate {
   private @Nullable Proof proof;
   private long lastDueNanos;
   private long lastFailingNanos;
+
+  /** For how long, in total, the target has served the whole load for this step. */
+  private long warmUpNanos;
+
+  private long lastJudgedNanos;
   private long lastSlowerNanos;
 
   MirrorGate(LeaderContext context) {
@@ -66,6 +73,7 @@ final class MirrorGate {
     GatedStep step = needsProof() ? nextStep.get() : null;
     if (step == null || step.gates().stream().noneMatch(gate -> gate.name().equals(NAME))) {
       proof = null;
+      warmUpNanos = 0;
       stopMirroring();
     } else if (proof == null || hasElapsed(PROOF_AGE_MAX, proof.nanos)) {
       proof = null;
@@ -131,11 +139,14 @@ final class MirrorGate {
     if (reports.isEmpty() || exceedsTolerance(reports, MirrorGate::isFailing)) {
       lastFailingNanos = nowNanos;
       lastSlowerNanos = nowNanos;
-    } else if (exceedsTolerance(reports, MirrorGate::isTargetSlower)) {
-      lastSlowerNanos = nowNanos;
+    } else {
+      warmUpNanos += nowNanos - lastJudgedNanos;
+      lastSlowerNanos = isTargetSlower(reports) ? nowNanos : lastSlowerNanos;
     }
-    if (hasElapsed(PROOF_PERIOD, lastSlowerNanos)
-        || hasElapsed(SLOWER_TARGET_PROOF_PERIOD, lastFailingNanos)) {
+    lastJudgedNanos = nowNanos;
+    if (hasElapsed(
+        PROOF_PERIOD,
+        warmUpNanos < WARM_UP_TIMEOUT.toNanos() ? lastSlowerNanos : lastFailingNanos)) {
       proof = new Proof(summarizeReports(reports), nowNanos);
       stopMirroring();
     }
@@ -144,7 +155,7 @@ final class MirrorGate {
   private String summarizeReports(List<MirrorReport> reports) {
     List<MirrorReport> failing =
         reports.stream().filter(report -> isFailing(report.statistics())).toList();
-    return "%d of %d app servers have all their requests served at both sites with a delay under %d ms%s"
+    return "%d of %d clients have all their requests served at both sites with a delay under %d ms%s"
         .formatted(
             reports.size() - failing.size(),
             reports.size(),
@@ -198,14 +209,25 @@ final class MirrorGate {
         || !statistics.isFullyMirrored();
   }
 
-  private static boolean isTargetSlower(MirrorStatistics statistics) {
-    return statistics.target().meanDelayMicros()
-        > 2 * statistics.source().meanDelayMicros() + DELAY_TOLERANCE_MICROS;
+  private static boolean isTargetSlower(List<MirrorReport> reports) {
+    return reports.stream()
+            .map(MirrorReport::statistics)
+            .mapToDouble(
+                statistics ->
+                    statistics.target().meanDelayMicros()
+                        - 2.0 * statistics.source().meanDelayMicros())
+            .average()
+            .orElse(0)
+        > DELAY_TOLERANCE_MICROS;
   }
 
   private static String describeFailures(List<MirrorReport> failing) {
     return failing.stream()
-        .sorted(Comparator.comparing(MirrorReport::clientName))
+        .collect(
+            Collectors.toMap(
+                MirrorReport::clientName, report -> report, (first, _) -> first, TreeMap::new))
+        .values()
+        .stream()
         .limit(LISTED_CLIENT_COUNT_MAX)
         .map(report -> "; " + report.clientName() + " " + describeFailure(report.statistics()))
         .collect(Collectors.joining());

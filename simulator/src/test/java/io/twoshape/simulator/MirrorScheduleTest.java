@@ -19,7 +19,6 @@ import io.twoshape.simulator.workload.Submission;
 import io.twoshape.store.RelayMessage;
 import io.twoshape.store.mirror.MirrorMessage;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -76,28 +75,23 @@ class MirrorScheduleTest extends ScriptedCluster {
 
   @Test
   void mirroredReplyDoesNotEndACall() {
-    startLoad();
-    MessageFilter feedback = network.drop(matchType(ClientMessage.MirrorFeedback.class));
-    submitAdvance(Phase.SITE_CUTOVER);
-    runMillis(300);
-    writeRow(createPut(KEY, "status", "old"));
-    MessageFilter requests =
-        network.hold(matchType(ClientMessage.Request.class).and(matchSender(client)));
-    List<Envelope> replies = new ArrayList<>();
-    network.observe(
-        message -> {
-          if (message.to() == client.getProcess().getId()) {
-            replies.add(message);
-          }
-        });
-
+    MessageFilter requests = network.hold(matchType(ClientMessage.Request.class));
     CompletableFuture<Result> result = startWrite(client, createPut(KEY, "status", "new"));
+    waitUntil(() -> requests.getMatchCount() > 0);
+    long callId = ((ClientMessage.Request) requests.getHeld().getFirst().decodeMessage()).callId();
+
+    waitForLeader(Site.B, 0)
+        .getProcess()
+        .getNetwork()
+        .send(
+            client.getProcess().getId(),
+            ClientMessage.PROTOCOL,
+            new ClientMessage.MirroredReply(
+                callId, new Result.Written(1, getEpoch().number(), Site.B)));
     runMillis(100);
 
-    assertThat(replies).anyMatch(matchType(ClientMessage.MirroredReply.class));
     assertThat(result).isNotDone();
     requests.release();
-    feedback.remove();
     assertThat(awaitResult(result, Result.Written.class).site()).isEqualTo(Site.A);
   }
 
@@ -133,6 +127,20 @@ class MirrorScheduleTest extends ScriptedCluster {
     assertThat(firewall.getMatchCount()).isPositive();
     assertThat(getEpoch().primarySite()).isEqualTo(Site.B);
     load.getClients().getLast().getProcess().resume();
+  }
+
+  @Test
+  void deadSourceNodeAndFrozenTargetNodeBlockNothing() {
+    waitForLeader(Site.A, 0).losePower();
+    waitForLeader(Site.B, 0).getProcess().pause();
+    runMillis(1000);
+    startLoad();
+    runMillis(500);
+
+    submitAdvance(Phase.SITE_CUTOVER);
+    runMillis(5000);
+
+    assertThat(getEpoch().primarySite()).isEqualTo(Site.B);
   }
 
   @Test

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Before a cutover, sends copies of requests to the standby, and reports the latency at both sites.
  * The rate of copies doubles while both are within the limit, and halves otherwise. A reply to a
- * copy is only timed: this class has no access to a call's outcome.
+ * copy is only timed.
  */
 final class RequestMirror {
   private static final Duration INTERVAL = Duration.ofMillis(200);
@@ -30,22 +30,20 @@ final class RequestMirror {
 
   /** The latencies of one call and of its copy. */
   static final class Sample {
-    private final NodeState source;
-    private final @Nullable NodeState target;
-    private final long sentNanos;
+    private final Attempt firstAttempt;
     private final long latencyMaxNanos;
+    private @Nullable NodeState target;
+
+    /** Of the copy, once there is one. */
+    private long sentNanos;
+
     private long sourceNanos = UNANSWERED;
     private long targetNanos = UNANSWERED;
 
-    private Sample(Attempt attempt, @Nullable NodeState target) {
-      source = attempt.node;
-      this.target = target;
+    private Sample(Attempt attempt) {
+      firstAttempt = attempt;
       sentNanos = attempt.sentNanos;
-      latencyMaxNanos = TimeUnit.MILLISECONDS.toNanos(source.mirrorLatencyMaxMillis);
-    }
-
-    void onCallEnded(long latencyNanos) {
-      sourceNanos = latencyNanos;
+      latencyMaxNanos = TimeUnit.MILLISECONDS.toNanos(attempt.node.mirrorLatencyMaxMillis);
     }
 
     private boolean hasEnded(long nowNanos) {
@@ -99,23 +97,34 @@ final class RequestMirror {
     refillNanos = loop.nanoTime() - IDLE_NANOS_MAX;
   }
 
-  /**
-   * Times the call of the first {@code attempt}, and copies it to {@code target} if the rate
-   * allows.
-   */
-  Sample mirrorAttempt(Attempt attempt, @Nullable NodeState target) {
+  /** Starts to time the call of {@code firstAttempt}. */
+  Sample startSample(Attempt firstAttempt) {
     if (samplesByCallId.isEmpty()) {
       loop.schedule(INTERVAL, this::endInterval);
     }
-    Sample sample = new Sample(attempt, tryAcquireToken(attempt.sentNanos) ? target : null);
-    samplesByCallId.put(attempt.callId(), sample);
-    if (sample.target != null) {
-      network.send(
-          sample.target.id,
-          ClientMessage.PROTOCOL,
-          new ClientMessage.MirroredRequest(attempt.call.createRequest(attempt)));
-    }
+    Sample sample = new Sample(firstAttempt);
+    samplesByCallId.put(firstAttempt.callId(), sample);
     return sample;
+  }
+
+  /**
+   * Copies the request to {@code target} if the rate allows. This waits for the end of the call,
+   * because its reply names the standby's current leader.
+   */
+  void onCallEnded(Sample sample, @Nullable NodeState target) {
+    Call call = sample.firstAttempt.call;
+    long nowNanos = loop.nanoTime();
+    sample.sourceNanos = nowNanos - call.startNanos;
+    if (target != null
+        && sample.sourceNanos <= sample.latencyMaxNanos
+        && tryAcquireToken(nowNanos)) {
+      sample.target = target;
+      sample.sentNanos = nowNanos;
+      network.send(
+          target.id,
+          ClientMessage.PROTOCOL,
+          new ClientMessage.MirroredRequest(call.createRequest(sample.firstAttempt)));
+    }
   }
 
   void onReply(ClientMessage.MirroredReply reply) {
@@ -147,12 +156,12 @@ final class RequestMirror {
       Sample sample = samples.next();
       if (sample.hasEnded(nowNanos)) {
         samples.remove();
-        source.addLatency(sample.source, sample.sourceNanos, sample.latencyMaxNanos);
+        NodeState sourceNode = sample.firstAttempt.node;
+        source.addLatency(sourceNode, sample.sourceNanos, sample.latencyMaxNanos);
         if (sample.target != null) {
           target.addLatency(sample.target, sample.targetNanos, sample.latencyMaxNanos);
         }
-        recipient =
-            recipient == null || sample.sourceNanos != UNANSWERED ? sample.source : recipient;
+        recipient = recipient == null || sample.sourceNanos != UNANSWERED ? sourceNode : recipient;
       }
     }
     if (recipient != null) {

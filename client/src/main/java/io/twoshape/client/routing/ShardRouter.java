@@ -170,16 +170,15 @@ final class ShardRouter {
       detector.monitorAttempt(attempt);
       messenger.sendAttempt(attempt, call.createRequest(attempt));
       if (leader.mirrorLatencyMaxMillis > 0 && !awaitsDecision) {
-        mirrorAttempt(attempt);
+        startMirrorSample(attempt);
       }
     }
   }
 
   /** A scan's latency depends on its page, so it says little about a site. */
-  private void mirrorAttempt(Attempt attempt) {
+  private void startMirrorSample(Attempt attempt) {
     if (attempt.earlier == null && !(attempt.call.payload instanceof Payload.Scan)) {
-      attempt.call.mirrorSample =
-          mirror.mirrorAttempt(attempt, view.getLocator(attempt.node.site.getOther()).getLeader());
+      attempt.call.mirrorSample = mirror.startSample(attempt);
     }
   }
 
@@ -245,7 +244,8 @@ final class ShardRouter {
   private void removeCall(Call call) {
     calls.remove(call);
     if (call.mirrorSample != null) {
-      call.mirrorSample.onCallEnded(loop.nanoTime() - call.startNanos);
+      mirror.onCallEnded(
+          call.mirrorSample, view.getLocator(view.getEpoch().primarySite().getOther()).getLeader());
     }
     if (calls.isEmpty()) {
       activeShards.clear(shard);
