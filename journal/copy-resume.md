@@ -1,5 +1,7 @@
 # Resuming a site copy
 
+The [durable transfer](durable-transfer.md) has replaced this mechanism.
+
 ## Problem
 
 One shard of 31 million rows needs 8 to 41 minutes to cross the link, and one election started that again ([scale](scale.md#a-copy-that-could-not-finish)).

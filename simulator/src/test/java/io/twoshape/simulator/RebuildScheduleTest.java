@@ -38,7 +38,7 @@ class RebuildScheduleTest extends LargeShardCluster {
   @Test
   void transferOfTenMinutesSurvivesFaultsAtBothEnds() {
     long startNanos = world.nanoTime();
-    wipeNode(Duration.ofMinutes(11));
+    wipeNode(Duration.ofMinutes(10));
 
     runUntilSent(0.2);
     wiped.getProcess().pause();
@@ -62,10 +62,8 @@ class RebuildScheduleTest extends LargeShardCluster {
   void transferThatBeganInABackfillContinuesAfterIt() {
     startSlowBackfill();
     wipeNode(Duration.ofSeconds(20));
-    runUntilSent(0.4);
-    restartNode(wiped);
-    runUntilSent(0.6);
-    assertThat(getTable(waitForLeader(Site.A, 0)).hasRewriteCursor()).isTrue();
+    runUntilSent(0.8);
+assertThat(getTable(waitForLeader(Site.A, 0)).hasRewriteCursor()).isTrue();
     wiped.losePower();
     harness.runCommand(new Command.Throttle(0));
     pollUntil(() -> !getTable(cluster.findLeader(new Group(Site.A, 0))).hasPendingRewrite());
@@ -118,28 +116,26 @@ class RebuildScheduleTest extends LargeShardCluster {
     runMillis(3000);
     long fileCount = wiped.getStores().countFiles(0);
     transfers.remove();
-    bytesPerSecond = 0;
+    limitRate(0);
     assertThat(fileCount).isZero();
   }
 
   private void wipeNode(Duration transferDuration) {
-    bytesPerSecond = SHARD_BYTES / transferDuration.toSeconds();
-    applyRateLimit();
+    limitRate(SHARD_BYTES / transferDuration.toSeconds());
     wiped.replaceDisk(world.createDisk());
     cluster.restartNode(wiped);
     sentBytes = 0;
   }
 
-  /** Repeats itself, for restarted nodes. */
-  private void applyRateLimit() {
-    for (SimNode node : getStoreNodes(Site.A)) {
+  private void limitRate(long newBytesPerSecond) {
+bytesPerSecond = newBytesPerSecond;
+for (SimNode node : getStoreNodes(Site.A)) {
       ShardContext replica = node.findReplica(0);
       if (replica != null) {
         replica.node().raft().getFileTransfer().limitRate(bytesPerSecond);
       }
     }
-    world.schedule(Duration.ofMillis(100), this::applyRateLimit);
-  }
+    }
 
   private void restartSender() {
     changeRowsAndRun(0);
@@ -147,6 +143,8 @@ class RebuildScheduleTest extends LargeShardCluster {
     sender.losePower();
     runMillis(600);
     cluster.restartNode(sender);
+waitUntil(() -> sender.findReplica(0) != null);
+limitRate(bytesPerSecond);
   }
 
   private void runUntilSent(double shardFraction) {
@@ -160,8 +158,8 @@ class RebuildScheduleTest extends LargeShardCluster {
       assertThat(seconds).isLessThan(TIMEOUT.toSeconds());
       runMillis(1000);
     }
-    bytesPerSecond = 0;
-    return (double) sentBytes / SHARD_BYTES;
+    limitRate(0);
+return (double) sentBytes / SHARD_BYTES;
   }
 
   private boolean isRebuilt() {

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Sends a primary shard's files to the standby's leader, and waits for that leader to install them.
- * It completes an interrupted copy, also another leader's (journal/copy-resume.md).
+ * It completes an interrupted copy, also another leader's (journal/durable-transfer.md).
  */
 final class OutboundCopy {
   private enum Stage {

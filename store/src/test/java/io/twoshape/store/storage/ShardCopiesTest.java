@@ -178,6 +178,27 @@ final class ShardCopiesTest {
   }
 
   @Test
+  void importWhoseFilesAreAheadOfItsManifestContinues() {
+    changeRows(100);
+    CopyBase base = createBase();
+    receiver.storage.getCopies().beginImport(CopyKind.SNAPSHOT, base);
+    List<byte[]> chunks = readChunks(CopyCursor.START);
+    writeAndAbort(chunks.subList(0, 30), receiver, CopyKind.SNAPSHOT);
+    world.runFor(Duration.ofSeconds(1));
+    SimDisk backup = receiver.disk.copy();
+    writeAndAbort(chunks.subList(0, 50), receiver, CopyKind.SNAPSHOT);
+    world.runFor(Duration.ofSeconds(1));
+    receiver.process.crash();
+    receiver.disk.restoreFile("shard-0.manifest", backup);
+    receiver.start();
+
+    ChunkSink sink = openSink(receiver.storage, CopyKind.SNAPSHOT);
+    writeChunks(readChunks(receiver.findImport(CopyKind.SNAPSHOT).getCursor()), sink);
+    awaitCallback(sink::finish);
+    assertReplayEqualsSenders(receiver, base);
+  }
+
+  @Test
   void damagedImportIsDroppedWithoutTheReplicasOwnRows() {
     receiver.storage.getTable(1).write("own", new byte[] {1});
     awaitCallback(onDone -> receiver.storage.checkpoint(1, new byte[1], onDone));
