@@ -63,7 +63,7 @@ class RebuildScheduleTest extends LargeShardCluster {
     startSlowBackfill();
     wipeNode(Duration.ofSeconds(20));
     runUntilSent(0.8);
-assertThat(getTable(waitForLeader(Site.A, 0)).hasRewriteCursor()).isTrue();
+    assertThat(getTable(waitForLeader(Site.A, 0)).hasRewriteCursor()).isTrue();
     wiped.losePower();
     harness.runCommand(new Command.Throttle(0));
     pollUntil(() -> !getTable(cluster.findLeader(new Group(Site.A, 0))).hasPendingRewrite());
@@ -128,14 +128,14 @@ assertThat(getTable(waitForLeader(Site.A, 0)).hasRewriteCursor()).isTrue();
   }
 
   private void limitRate(long newBytesPerSecond) {
-bytesPerSecond = newBytesPerSecond;
-for (SimNode node : getStoreNodes(Site.A)) {
+    bytesPerSecond = newBytesPerSecond;
+    for (SimNode node : getStoreNodes(Site.A)) {
       ShardContext replica = node.findReplica(0);
       if (replica != null) {
         replica.node().raft().getFileTransfer().limitRate(bytesPerSecond);
       }
     }
-    }
+  }
 
   private void restartSender() {
     changeRowsAndRun(0);
@@ -143,8 +143,8 @@ for (SimNode node : getStoreNodes(Site.A)) {
     sender.losePower();
     runMillis(600);
     cluster.restartNode(sender);
-waitUntil(() -> sender.findReplica(0) != null);
-limitRate(bytesPerSecond);
+    waitUntil(() -> sender.findReplica(0) != null);
+    limitRate(bytesPerSecond);
   }
 
   private void runUntilSent(double shardFraction) {
@@ -159,7 +159,7 @@ limitRate(bytesPerSecond);
       runMillis(1000);
     }
     limitRate(0);
-return (double) sentBytes / SHARD_BYTES;
+    return (double) sentBytes / SHARD_BYTES;
   }
 
   private boolean isRebuilt() {

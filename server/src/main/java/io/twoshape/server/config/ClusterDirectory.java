@@ -17,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
@@ -25,6 +26,8 @@ public final class ClusterDirectory {
   static final String CONFIG_FILE = "cluster.json";
   static final String SEEDS_FILE = "seeds.txt";
   static final String DATA_ROOT = "data";
+  private static final List<String> LATER_SETTINGS =
+      List.of("log_retention_mib", "transfer_kib_per_second");
   private static final String SCHEMA_FILE = "initial-schema.yaml";
   private static final String LINK_FILE = "link.json";
 
@@ -161,12 +164,13 @@ public final class ClusterDirectory {
     new FileDisk(path).replaceFile(name, (text + "\n").getBytes(StandardCharsets.UTF_8));
   }
 
-  /** Gives a file of release 0.1.0 the default of the setting that it lacks. */
+  /** Gives a file of release 0.1.0 the defaults of the settings that it lacks. */
   private static byte[] addLaterSettings(byte[] content) throws IOException {
     JsonNode root = Json.MAPPER.readTree(content);
     if (root.path("settings") instanceof ObjectNode settings
-        && !settings.has("log_retention_mib")) {
-      settings.put("log_retention_mib", NodeSettings.DEFAULT.logRetentionMib());
+        && !LATER_SETTINGS.stream().allMatch(settings::has)) {
+      JsonNode defaults = Json.MAPPER.valueToTree(NodeSettings.DEFAULT);
+      LATER_SETTINGS.forEach(name -> settings.putIfAbsent(name, defaults.get(name)));
       return Json.formatIndented(root).getBytes(StandardCharsets.UTF_8);
     }
     return content;
