@@ -111,9 +111,17 @@ final class Harness {
         Invariant.CONVERGED_REPLICAS,
         () -> StoredRowChecks.findDivergence(cluster, epochs.getLatest()));
     Epoch epoch = epochs.getLatest();
-    for (String text : Shipments.RETIRED_TEXTS.subList(0, Shipments.countContractedPlans(epoch))) {
-      StoredRowChecks.requirePurged(cluster, epoch, text);
+    List<String> purgedTexts =
+        Shipments.RETIRED_TEXTS.subList(0, Shipments.countContractedPlans(epoch));
+    purgedTexts.forEach(text -> StoredRowChecks.requirePurged(cluster, epoch, text));
+    for (String text : purgedTexts) {
+      // The log is erased after the purge has finished.
+      pollUntilEmpty(
+          Invariant.PURGED_COLUMNS,
+          () -> StoredRowChecks.findFile(cluster, epoch, disk -> disk.listFilesContaining(text)));
     }
+    pollUntilEmpty(
+        Invariant.CONVERGED_REPLICAS, () -> StoredRowChecks.findArchiveFile(cluster, epoch));
     epoch.tables().getFirst().getReadableShapes().forEach(shape -> scanTable(shape.name()));
     history.requireValid();
   }

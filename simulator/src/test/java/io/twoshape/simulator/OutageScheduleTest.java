@@ -121,10 +121,5 @@ class OutageScheduleTest extends ScriptedCluster {
     advanceTo(Phase.SITE_CUTOVER);
 
     assertThat(harness.coverage.getCounts()).doesNotContainKey("store: repeated site copy");
-    pollUntil(
-        () ->
-            getStoreNodes(Site.A).stream()
-                .flatMap(node -> node.getDisk().listFiles().stream())
-                .noneMatch(name -> name.startsWith("raft-archive")));
   }
 }

@@ -6,7 +6,8 @@ import io.twoshape.core.codec.Codec;
  * A family of messages.
  *
  * @param id the byte that identifies it in a frame: 1 client, 2 Raft, 3 file transfer, 4 control, 5
- *     replication, 6 maintenance, 7 operator, 8 relay, 9 bootstrap, 10 routing between nodes
+ *     replication, 6 maintenance, 7 operator, 8 relay, 9 bootstrap, 10 routing between nodes, 14
+ *     log fetch
  * @param requiredRole the least role that may send it
  */
 public record Protocol<M>(

@@ -4,6 +4,7 @@ import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.row.Bytes;
+import io.twoshape.simruntime.SimDisk;
 import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.SimCluster;
 import io.twoshape.simulator.cluster.SimNode;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 
 /**
  * Inspects the stores and files of an idle cluster directly, without the product's verification.
@@ -74,6 +76,25 @@ public final class StoredRowChecks {
             !node.getStores().listFiles().contains(name), () -> "file " + name + " on " + node);
       }
     }
+  }
+
+  /** Returns a log archive, which no reader needs once all have caught up. */
+  public static Optional<String> findArchiveFile(SimCluster cluster, Epoch epoch) {
+    return findFile(
+        cluster,
+        epoch,
+        disk -> disk.listFiles().stream().filter(name -> name.startsWith("raft-archive")).toList());
+  }
+
+  /** Describes the first file that {@code selector} lists on a current node. */
+  public static Optional<String> findFile(
+      SimCluster cluster, Epoch epoch, Function<SimDisk, List<String>> selector) {
+    return listCurrentNodes(cluster, epoch).stream()
+        .flatMap(
+            node ->
+                selector.apply(node.getDisk()).stream()
+                    .map(name -> node + " keeps the file " + name))
+        .findFirst();
   }
 
   private static List<SimNode> listCurrentNodes(SimCluster cluster, Epoch epoch) {
