@@ -157,6 +157,19 @@ class RetentionTest {
   }
 
   @Test
+  void preferredLeaderTakesOverOnlyAfterItsFetch() {
+    retainCommands();
+    cluster.network.drop(envelope -> envelope.protocol().equals(FetchMessage.PROTOCOL));
+    rebuildNode(cluster.getNode(3));
+
+    cluster.setTarget(TestCluster.createVoters(1, 2, 3), 3);
+    cluster.world.runFor(SETTLE_TIME);
+
+    assertThat(cluster.awaitLeader().getNodeId()).isNotEqualTo(3);
+    cluster.awaitConvergence();
+  }
+
+  @Test
   void erasureWaitsForAFollowerAndReportsThatAfterARestart() {
     runOutage(10);
     TestNode node = cluster.getNode(1);

@@ -7,6 +7,9 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.SimNode;
+import io.twoshape.store.replication.StreamChannel;
+import io.twoshape.store.replication.StreamMessage;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -90,6 +93,34 @@ class OutageScheduleTest extends ScriptedCluster {
     runMillis(1000);
 
     assertThat(remainingSeconds).isBetween(1L, getStatus().coveredOutageSeconds() / 2);
+  }
+
+  @Test
+  void overloadedStandbyIsNotSentTheWholeBacklogInEveryRoundTrip() {
+    network.setSiteLinkCut(true);
+    for (int i = 0; i < 5; i++) {
+      writeBacklog();
+    }
+    getStoreNodes(Site.B).forEach(node -> node.getStores().setOverloaded(true));
+    List<byte[]> sentChanges = new ArrayList<>();
+    network.observe(
+        envelope -> {
+          if (envelope.decodeMessage() instanceof StreamChannel.Frame frame) {
+            for (StreamMessage message : frame.messages()) {
+              if (message instanceof StreamMessage.Batch batch) {
+                sentChanges.addAll(batch.changes());
+              }
+            }
+          }
+        });
+
+    network.heal();
+    runMillis(3000);
+    getStoreNodes(Site.B).forEach(node -> node.getStores().setOverloaded(false));
+
+    // The backlog has 400 changes, and 100 round trips have passed.
+    assertThat(sentChanges.size()).isBetween(400, 400 * 10);
+    healAndExpectNoCopy();
   }
 
   /** Writes about twice the size of the log's segments. */

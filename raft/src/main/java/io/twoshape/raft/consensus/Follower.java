@@ -175,6 +175,7 @@ final class Follower implements Role {
             Math.min(verifiedIndex, log.getDurableIndex()),
             applier.getAppliedIndex(),
             applier.getRequiredSnapshotIndex(),
+            log.getRetained().needsFetch(),
             mismatch));
   }
 }

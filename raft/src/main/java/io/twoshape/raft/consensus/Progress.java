@@ -35,6 +35,7 @@ final class Progress {
   private long confirmedRound;
   private @Nullable LogPosition barrier;
   private boolean probing;
+  private boolean fetching;
   private boolean reading;
   private boolean closed;
 
@@ -55,6 +56,10 @@ final class Progress {
   /** Returns the last index that the follower has synced and that counts toward a commit. */
   long getMatchIndex() {
     return matchIndex;
+  }
+
+  boolean isFetching() {
+    return fetching;
   }
 
   long getConfirmedRound() {
@@ -112,6 +117,7 @@ final class Progress {
       barrier = null;
     }
     health.onReply(reply, replica.node.stalls.getGraceTicks(followerId));
+    fetching = reply.fetching();
     if (reply.admitted()) {
       matchIndex = Math.max(matchIndex, reply.durableIndex());
       confirmedRound = Math.max(confirmedRound, reply.round());

@@ -60,6 +60,7 @@ public sealed interface RaftMessage {
    * @param verifiedIndex the last index at which its log is known to match the leader's
    * @param durableIndex the last such index that is synced
    * @param requiredSnapshotIndex the entry that it cannot apply, or 0
+   * @param fetching whether it lacks entries from before its snapshot that it would need as leader
    */
   @Tag(2)
   record AppendReply(
@@ -72,6 +73,7 @@ public sealed interface RaftMessage {
       long durableIndex,
       long appliedIndex,
       long requiredSnapshotIndex,
+      boolean fetching,
       @Nullable Mismatch mismatch)
       implements TermMessage {}
 

@@ -21,6 +21,7 @@ public final class SendWindow {
   }
 
   private static final long BYTES_MAX = 4 << 20;
+  private static final long IN_FLIGHT_BYTES_MIN = 64 << 10;
 
   private final CommittedLog log;
   private final RetainedChanges retained;
@@ -29,6 +30,7 @@ public final class SendWindow {
   private final List<byte[]> changes = new ArrayList<>();
   private long firstPosition;
   private long byteCount;
+  private long inFlightBytesMax = BYTES_MAX;
 
   /** No log entry before this one holds a change after the window. */
   private long readIndex;
@@ -61,7 +63,9 @@ public final class SendWindow {
     }
     List<byte[]> confirmed =
         changes.subList(0, (int) Math.min(changes.size(), position + 1 - firstPosition));
+    long previousByteCount = byteCount;
     confirmed.forEach(change -> byteCount -= change.length);
+    inFlightBytesMax = Math.min(BYTES_MAX, inFlightBytesMax + (previousByteCount - byteCount) / 2);
     confirmed.clear();
     firstPosition = position + 1;
   }
@@ -87,6 +91,23 @@ public final class SendWindow {
             onLoaded.run();
           }
         });
+  }
+
+  /** Reacts to dropped changes. Confirmed ones raise the limit again, by half per round trip. */
+  void halveInFlightLimit() {
+    inFlightBytesMax = Math.max(IN_FLIGHT_BYTES_MIN, inFlightBytesMax / 2);
+  }
+
+  /** Returns the position after the last change that may be in flight. */
+  long findSendEnd() {
+    if (byteCount <= inFlightBytesMax) {
+      return getEndPosition();
+    }
+    int count = 0;
+    for (long bytes = 0; bytes < inFlightBytesMax; count++) {
+      bytes += changes.get(count).length;
+    }
+    return firstPosition + count;
   }
 
   /** Returns the position after the last change. */

@@ -154,6 +154,8 @@ public final class StreamSender implements StreamEnd {
     trimThrough(acknowledgedPosition);
     if (newPeer || (ack.round() == round && ack.resendFrom() != 0)) {
       round++;
+      // A standby that catches up is often overloaded, and drops all that is in flight.
+      window.halveInFlightLimit();
       nextPosition = Math.min(ack.resendFrom(), retained.getEndPosition());
     }
     nextPosition = Math.max(nextPosition, acknowledgedPosition + 1);
@@ -223,10 +225,11 @@ public final class StreamSender implements StreamEnd {
     }
     window.moveAfter(acknowledgedPosition);
     window.loadChanges();
-    while (nextPosition < window.getEndPosition()) {
+    long endPosition = window.findSendEnd();
+    while (nextPosition < endPosition) {
       List<byte[]> changes = new ArrayList<>();
       int bytes = 0;
-      while (nextPosition + changes.size() < window.getEndPosition()
+      while (nextPosition + changes.size() < endPosition
           && bytes < node.settings().commandBytesMax()) {
         changes.add(window.getChange(nextPosition + changes.size()));
         bytes += changes.getLast().length;
