@@ -60,6 +60,11 @@ public interface RecordMapper {
    */
   long getTargetAttempt(String shape);
 
+  /**
+   * Returns whether {@link #read} gives the same rows before and after a rewrite by {@code other}.
+   */
+  boolean ignoresRewriteBy(RecordMapper other);
+
   /** Returns the record after a PUT. */
   byte[] put(byte @Nullable [] previous, String shape, Row columns, long version);
 

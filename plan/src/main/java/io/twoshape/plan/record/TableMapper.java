@@ -114,6 +114,12 @@ public final class TableMapper implements RecordMapper {
   }
 
   @Override
+  public boolean ignoresRewriteBy(RecordMapper other) {
+    // A read derives the values that a rewrite of its own attempt stores.
+    return attempt != 0 && other instanceof TableMapper mapper && mapper.attempt == attempt;
+  }
+
+  @Override
   public byte[] put(byte @Nullable [] previous, String shape, Row columns, long version) {
     return write(previous, shape, columns, true, version);
   }

@@ -16,8 +16,8 @@ public final class ReplicaWorker {
     /** Its views keep memtables and replaced files. */
     VERIFICATION,
     /**
-     * The site copy waits for it, and until it ends the event loop translates each row that is
-     * read.
+     * The site copy waits for it, and until it ends the event loop translates each row that is read
+     * in the new shape.
      */
     LEADER_REWRITE,
     FOLLOWER_REWRITE

@@ -5,7 +5,7 @@ import io.twoshape.core.codec.ByteSlice;
 
 /** Applies Zstandard to the chunks of one copy. Each result is valid until the next call. */
 public final class ChunkCompressor {
-  private static final int FAST_LEVEL = -1;
+  private static final int FAST_LEVEL = -5;
   private static final int COMPACT_LEVEL = 1;
 
   private byte[] buffer = new byte[0];

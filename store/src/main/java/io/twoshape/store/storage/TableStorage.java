@@ -47,16 +47,18 @@ public final class TableStorage {
 
   /** With {@code cachedOnly}, throws {@link NotCachedException} instead of waiting for the disk. */
   public byte @Nullable [] get(String key, boolean cachedOnly) {
-    return findRecord(key, 0, cachedOnly);
+    return findRecord(key, 0, true, cachedOnly);
   }
 
   /**
-   * As {@link #get}, but may leave out cells that {@code mapper} does not need to read {@code
-   * shape}.
+   * As {@link #get}, but may leave out cells and rewrites that {@code mapper} does not need to read
+   * {@code shape}.
    */
   public byte @Nullable [] getForRead(
       String key, RecordMapper mapper, String shape, boolean cachedOnly) {
-    return findRecord(key, mapper.getTargetAttempt(shape), cachedOnly);
+    boolean rewriting =
+        rewriters.size() != 1 || !mapper.ignoresRewriteBy(rewriters.getFirst().mapper());
+    return findRecord(key, mapper.getTargetAttempt(shape), rewriting, cachedOnly);
   }
 
   /** Reads the rows on another thread, so that {@link #get} finds them in memory. */
@@ -236,7 +238,8 @@ public final class TableStorage {
   }
 
   /** Unless it is 0, {@code targetAttempt} says that only that attempt's target shape is needed. */
-  private byte @Nullable [] findRecord(String key, long targetAttempt, boolean cachedOnly) {
+  private byte @Nullable [] findRecord(
+      String key, long targetAttempt, boolean rewriting, boolean cachedOnly) {
     byte[] keyBytes = key.getBytes(StandardCharsets.UTF_8);
     boolean moved = isMoved(keyBytes);
     SortedStore store = getStore(moved);
@@ -248,7 +251,7 @@ public final class TableStorage {
     } else {
       record = mainPartOnly ? store.getMainPart(keyBytes) : store.get(keyBytes);
     }
-    return record == null || rewriters.isEmpty()
+    return record == null || !rewriting || rewriters.isEmpty()
         ? record
         : RecordRewriter.applyAll(getRemainingRewriters(moved), record);
   }

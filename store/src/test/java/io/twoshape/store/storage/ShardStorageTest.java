@@ -188,9 +188,7 @@ final class ShardStorageTest {
   @Test
   void onlyAReadOfTheSplittingAttemptsTargetLeavesOutTheOldColumn() {
     backfillRows();
-    Table secondAttempt =
-        Plan.parse("plan.yaml", DUAL.migration().planText())
-            .attach(DUAL.withStage(Migration.Stage.RETAINED), 9);
+    Table secondAttempt = attachSecondAttempt();
     byte[] whole = getTable().get("a");
 
     assertThat(getTable().getForRead("b", RecordMappers.create(DUAL), "v2", false))
@@ -200,6 +198,22 @@ final class ShardStorageTest {
         .isEqualTo(whole);
     assertThat(getTable().getForRead("a", RecordMappers.create(secondAttempt), "v2", false))
         .isEqualTo(whole);
+  }
+
+  @Test
+  void onlyAReadOfTheSameAttemptSkipsAPendingRewrite() {
+    putRow(V1, "a", OLD_VALUE);
+    byte[] stored = getTable().get("a");
+    getTable().beginRewrite(++position, DUAL);
+    Table secondAttempt = attachSecondAttempt();
+
+    assertThat(getTable().getForRead("a", RecordMappers.create(DUAL), "v1", false))
+        .isEqualTo(stored);
+    for (Table table : List.of(secondAttempt, DUAL.withStage(Migration.Stage.DISCARDED))) {
+      assertThat(getTable().getForRead("a", RecordMappers.create(table), "v1", false))
+          .isEqualTo(getTable().get("a"))
+          .isNotEqualTo(stored);
+    }
   }
 
   @Test
@@ -355,6 +369,11 @@ final class ShardStorageTest {
       total = total.add(runStep(1));
     }
     return total;
+  }
+
+  private static Table attachSecondAttempt() {
+    return Plan.parse("plan.yaml", DUAL.migration().planText())
+        .attach(DUAL.withStage(Migration.Stage.RETAINED), 9);
   }
 
   private void backfillRows() {
