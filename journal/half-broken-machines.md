@@ -28,3 +28,9 @@ A leader that stalls for less than the election timeout is never replaced, and `
 Only the last was built. A node above 10% over about 3 s transfers one group every 200 ms, to followers below 2.5%. It gets none back for 30 s.
 In simulation, with stalls of 200 ms every 600 ms, the group left after three stalls of the processor, and after four of inbound or outbound packets.
 One stall, or 40 on all nodes together, moved nothing. The thresholds were chosen by reasoning, and not tuned.
+
+## A dead node's shards all went to one peer
+
+On separate machines at Dovetail's load per node, a power loss delayed a write by 1,073 ms. All six shards of the node had the same second replica,
+which then led 11 of 16 shards and saturated. New clusters now alternate the followers' order. A hash of the shard in the election's ranking would also
+help existing clusters, but splits six shards evenly only a third of the time, and was not built.

@@ -1,6 +1,7 @@
 package io.twoshape.core.cluster;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -40,12 +41,15 @@ final class InitialPlacement {
   List<List<Integer>> placeShards(int shardCount) {
     int nodeCount = nodes.size();
     return IntStream.range(0, shardCount)
-        .map(shard -> shardCount < nodeCount ? shard * nodeCount / shardCount : shard % nodeCount)
-        .mapToObj(this::selectReplicas)
+        .mapToObj(
+            shard ->
+                selectReplicas(
+                    shardCount < nodeCount ? shard * nodeCount / shardCount : shard % nodeCount,
+                    shard / nodeCount))
         .toList();
   }
 
-  private List<Integer> selectReplicas(int leaderIndex) {
+  private List<Integer> selectReplicas(int leaderIndex, int followerRotation) {
     int ringSize = nodes.size() % replicationFactor == 0 ? replicationFactor : nodes.size();
     int ringStart = leaderIndex - leaderIndex % ringSize;
     Set<String> usedHosts = new HashSet<>();
@@ -59,6 +63,8 @@ final class InitialPlacement {
         replicas.add(nodes.get(index).id());
       }
     }
+    // Followers campaign in this order. Varying it spreads a failed leader's shards over its peers.
+    Collections.rotate(replicas.subList(1, replicas.size()), followerRotation);
     return List.copyOf(replicas);
   }
 }

@@ -11,6 +11,19 @@ import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
 
 class InitialPlacementTest {
+  @Property
+  void shardsOfAFailedLeaderGoToBothFollowers(@ForAll @IntRange(min = 3, max = 12) int nodeCount) {
+    List<NodeInfo> nodes =
+        IntStream.rangeClosed(1, nodeCount)
+            .mapToObj(id -> new NodeInfo(id, NodeInfo.Role.STORE, Site.A, "db" + id, 1, 2))
+            .toList();
+
+    assertThat(new InitialPlacement(nodes, 3).placeShards(4 * nodeCount))
+        .filteredOn(replicas -> replicas.get(0) == 1)
+        .map(replicas -> replicas.get(1))
+        .containsExactlyInAnyOrder(2, 2, 3, 3);
+  }
+
   @Property(seed = "1", tries = 200)
   void replicasShareAHostOnlyIfTheSiteHasTooFewHosts(
       @ForAll @Size(min = 3, max = 12) List<@IntRange(max = 4) Integer> hosts) {
