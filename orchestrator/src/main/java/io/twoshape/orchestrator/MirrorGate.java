@@ -1,5 +1,6 @@
 package io.twoshape.orchestrator;
 
+import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.driver.MirrorReport;
 import io.twoshape.core.driver.MirrorStatistics;
 import io.twoshape.core.driver.ShardDriver;
@@ -238,7 +239,7 @@ final class MirrorGate {
       return "times out at source node " + statistics.source().failedNodeId();
     }
     if (!statistics.target().isWithinLimit()) {
-      return "times out at target node " + statistics.target().failedNodeId();
+      ErrorCode refusal = statistics.target().refusal(); return (refusal == null ? "times out" : "gets " + refusal) + " at target node " + statistics.target().failedNodeId();
     }
     return "mirrors "
         + statistics.target().requestCount()

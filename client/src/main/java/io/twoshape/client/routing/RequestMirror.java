@@ -1,5 +1,6 @@
 package io.twoshape.client.routing;
 
+import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.driver.MirrorStatistics;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
@@ -26,7 +27,7 @@ final class RequestMirror {
   private static final long IDLE_NANOS_MAX = 10_000_000_000L;
 
   private static final long UNANSWERED = -1;
-  private static final long REFUSED = Long.MAX_VALUE;
+  
 
   /** The latencies of one call and of its copy. */
   static final class Sample {
@@ -38,7 +39,7 @@ final class RequestMirror {
     private long sentNanos;
 
     private long sourceNanos = UNANSWERED;
-    private long targetNanos = UNANSWERED;
+    private long targetNanos = UNANSWERED; private @Nullable ErrorCode targetRefusal;
 
     private Sample(Attempt attempt) {
       firstAttempt = attempt;
@@ -55,14 +56,13 @@ final class RequestMirror {
   private static final class LatencyAccumulator {
     private int servedCount;
     private int failedCount;
-    private int failedNodeId;
+    private int failedNodeId; private @Nullable ErrorCode refusal;
     private long sumNanos;
     private long minNanos = Long.MAX_VALUE;
 
-    void addLatency(NodeState node, long nanos, long latencyMaxNanos) {
-      if (nanos == UNANSWERED || nanos > latencyMaxNanos) {
+    void addLatency(NodeState node, long nanos, long latencyMaxNanos, @Nullable ErrorCode code) { if (code != null || nanos == UNANSWERED || nanos > latencyMaxNanos) {
         failedCount++;
-        failedNodeId = node.id;
+        failedNodeId = node.id; refusal = code;
       } else {
         servedCount++;
         sumNanos += nanos;
@@ -75,8 +75,7 @@ final class RequestMirror {
       return new MirrorStatistics.Latencies(
           servedCount + failedCount,
           failedCount,
-          failedNodeId,
-          TimeUnit.NANOSECONDS.toMicros(meanDelayNanos));
+          failedNodeId, refusal, TimeUnit.NANOSECONDS.toMicros(meanDelayNanos));
     }
   }
 
@@ -131,7 +130,7 @@ final class RequestMirror {
     Sample sample = samplesByCallId.get(reply.callId());
     if (sample != null && sample.targetNanos == UNANSWERED) {
       sample.targetNanos =
-          reply.result() instanceof Result.Retry ? REFUSED : loop.nanoTime() - sample.sentNanos;
+          loop.nanoTime() - sample.sentNanos; sample.targetRefusal = reply.result() instanceof Result.Retry retry ? retry.code() : null;
     }
   }
 
@@ -157,9 +156,9 @@ final class RequestMirror {
       if (sample.hasEnded(nowNanos)) {
         samples.remove();
         NodeState sourceNode = sample.firstAttempt.node;
-        source.addLatency(sourceNode, sample.sourceNanos, sample.latencyMaxNanos);
+        source.addLatency(sourceNode, sample.sourceNanos, sample.latencyMaxNanos, null);
         if (sample.target != null) {
-          target.addLatency(sample.target, sample.targetNanos, sample.latencyMaxNanos);
+          target.addLatency(sample.target, sample.targetNanos, sample.latencyMaxNanos, sample.targetRefusal);
         }
         recipient = recipient == null || sample.sourceNanos != UNANSWERED ? sourceNode : recipient;
       }

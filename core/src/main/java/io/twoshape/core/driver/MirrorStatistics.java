@@ -1,5 +1,7 @@
 package io.twoshape.core.driver;
 
+import io.twoshape.core.row.ErrorCode;
+import org.jspecify.annotations.Nullable;
 /**
  * What one client measured in one interval before a cutover.
  *
@@ -13,10 +15,11 @@ public record MirrorStatistics(long clientId, Latencies source, Latencies target
    *
    * @param failedCount those that were not served within the latency limit
    * @param failedNodeId the node of one of those
+   * @param refusal that node's answer; null if it had none in time
    * @param meanDelayMicros by how much the others' mean latency exceeds their lowest
    */
   public record Latencies(
-      int requestCount, int failedCount, int failedNodeId, long meanDelayMicros) {
+      int requestCount, int failedCount, int failedNodeId, @Nullable ErrorCode refusal, long meanDelayMicros) {
     /** Returns whether the 99th percentile is within the limit. */
     public boolean isWithinLimit() {
       return failedCount <= requestCount / 100;

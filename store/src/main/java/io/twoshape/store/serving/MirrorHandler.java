@@ -47,7 +47,7 @@ public final class MirrorHandler {
    * As {@link #handleCall}, after the round trip to a quorum that a real request would wait for.
    */
   public void handleCallAsLeader(Call call) {
-    if (unconfirmedBytes >= UNCONFIRMED_BYTES_MAX || log.isOverloaded()) {
+    if (unconfirmedBytes >= UNCONFIRMED_BYTES_MAX || (call.isWrite() && log.isOverloaded())) {
       refuseCall(call, ErrorCode.OVERLOADED);
       return;
     }
