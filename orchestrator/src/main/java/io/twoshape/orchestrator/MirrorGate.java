@@ -33,13 +33,6 @@ final class MirrorGate {
   /** Mirroring can itself close another gate briefly, and must then go on warming the target. */
   private static final Duration BLOCKED_TIMEOUT = Duration.ofSeconds(5);
 
-  private static final Duration PROOF_PERIOD = Duration.ofSeconds(1);
-
-  /** A target that is slower than the source is probably still warming up, but may stay so. */
-  private static final Duration WARM_UP_TIMEOUT = Duration.ofSeconds(10);
-
-  private static final long DELAY_TOLERANCE_MICROS = 5_000;
-  private static final int FAILING_PERCENT_MAX = 10;
   private static final int LISTED_CLIENT_COUNT_MAX = 5;
 
   /**
@@ -47,7 +40,7 @@ final class MirrorGate {
    */
   private static final Duration COOL_DOWN = Duration.ofMillis(500);
 
-  private static final Duration PROOF_AGE_MAX = Duration.ofSeconds(3);
+  private static final Duration PROOF_AGE_MAX = Duration.ofSeconds(10);
 
   private record Proof(String summary, long nanos) {}
 
@@ -55,13 +48,7 @@ final class MirrorGate {
   private ShardDriver.@Nullable Mirroring mirroring;
   private @Nullable Proof proof;
   private long lastDueNanos;
-  private long lastFailingNanos;
-
-  /** For how long, in total, the target has served the whole load for this step. */
-  private long warmUpNanos;
-
-  private long lastJudgedNanos;
-  private long lastSlowerNanos;
+  private @Nullable MirrorVerdict verdict;
 
   MirrorGate(LeaderContext context) {
     this.context = context;
@@ -74,7 +61,7 @@ final class MirrorGate {
     GatedStep step = needsProof() ? nextStep.get() : null;
     if (step == null || step.gates().stream().noneMatch(gate -> gate.name().equals(NAME))) {
       proof = null;
-      warmUpNanos = 0;
+      verdict = null;
       stopMirroring();
     } else if (proof == null || hasElapsed(PROOF_AGE_MAX, proof.nanos)) {
       proof = null;
@@ -85,7 +72,7 @@ final class MirrorGate {
 
   /** Returns whether the app servers' real requests exceed the latency limit. */
   boolean isSourceOverloaded() {
-    return exceedsTolerance(listReports(), statistics -> !statistics.source().isWithinLimit());
+    return MirrorVerdict.isSourceOverloaded(listReports());
   }
 
   Gate createGate(Command.PhaseChange command, boolean leavesOverload) {
@@ -128,34 +115,21 @@ final class MirrorGate {
             .allMatch(gate -> gate.open() || CONCURRENT_GATE_NAMES.contains(gate.name()))) {
       lastDueNanos = context.loop().nanoTime();
       if (mirroring == null) {
-        mirroring = context.shards().startMirroring(context.settings().cutoverLagMax());
-      }
-    } else if (hasElapsed(BLOCKED_TIMEOUT, lastDueNanos)) {
+        mirroring = context.shards().startMirroring(context.settings().cutoverLagMax()); } if (verdict == null) { verdict = new MirrorVerdict(context.loop()); } } else if (hasElapsed(BLOCKED_TIMEOUT, lastDueNanos)) {
       stopMirroring();
     }
   }
 
   private void judgeReports(List<MirrorReport> reports) {
-    long nowNanos = context.loop().nanoTime();
-    if (reports.isEmpty() || exceedsTolerance(reports, MirrorGate::isFailing)) {
-      lastFailingNanos = nowNanos;
-      lastSlowerNanos = nowNanos;
-    } else {
-      warmUpNanos += nowNanos - lastJudgedNanos;
-      lastSlowerNanos = isTargetSlower(reports) ? nowNanos : lastSlowerNanos;
-    }
-    lastJudgedNanos = nowNanos;
-    if (hasElapsed(
-        PROOF_PERIOD,
-        warmUpNanos < WARM_UP_TIMEOUT.toNanos() ? lastSlowerNanos : lastFailingNanos)) {
-      proof = new Proof(summarizeReports(reports), nowNanos);
+    if (verdict != null && verdict.judgeReports(reports)) {
+      proof = new Proof(summarizeReports(reports), context.loop().nanoTime());
       stopMirroring();
     }
   }
 
   private String summarizeReports(List<MirrorReport> reports) {
     List<MirrorReport> failing =
-        reports.stream().filter(report -> isFailing(report.statistics())).toList();
+        reports.stream().filter(report -> MirrorVerdict.isFailing(report.statistics())).toList();
     return "%d of %d clients have all their requests served at both sites with a delay under %d ms%s"
         .formatted(
             reports.size() - failing.size(),
@@ -196,30 +170,6 @@ final class MirrorGate {
     return mirroring == null
         ? List.of()
         : Objects.requireNonNullElse(mirroring.listReports(), List.of());
-  }
-
-  private static boolean exceedsTolerance(
-      List<MirrorReport> reports, Predicate<MirrorStatistics> problem) {
-    return 100 * reports.stream().map(MirrorReport::statistics).filter(problem).count()
-        > (long) FAILING_PERCENT_MAX * reports.size();
-  }
-
-  private static boolean isFailing(MirrorStatistics statistics) {
-    return !statistics.source().isWithinLimit()
-        || !statistics.target().isWithinLimit()
-        || !statistics.isFullyMirrored();
-  }
-
-  private static boolean isTargetSlower(List<MirrorReport> reports) {
-    return reports.stream()
-            .map(MirrorReport::statistics)
-            .mapToDouble(
-                statistics ->
-                    statistics.target().meanDelayMicros()
-                        - 2.0 * statistics.source().meanDelayMicros())
-            .average()
-            .orElse(0)
-        > DELAY_TOLERANCE_MICROS;
   }
 
   private static String describeFailures(List<MirrorReport> failing) {

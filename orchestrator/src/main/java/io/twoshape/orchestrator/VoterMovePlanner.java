@@ -1,5 +1,7 @@
 package io.twoshape.orchestrator;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.DecisionSite;
@@ -30,14 +32,23 @@ final class VoterMovePlanner {
    */
   private static final long BACKLOG_MILLIS_MAX = 10;
 
-  private final LeaderContext context;
+  private static final int LAG_SAMPLE_COUNT_MAX = 5;
+
+ private final LeaderContext context;
   private final ControlVoters voters;
-  private final ControlQuorums quorums;
+  private final ControlQuorums quorums; private int lagSampleCount;
 
   VoterMovePlanner(LeaderContext context, ControlVoters voters, ControlQuorums quorums) {
     this.context = context;
     this.voters = voters;
     this.quorums = quorums;
+  }
+
+  /** Returns whether to measure the lag again: one high sample may be a collector pause, and no backlog. */
+  boolean tryRepeatPreflight(Goal goal) {
+    boolean repeating = context.getDecisionSite() == DecisionSite.SOURCE && findFixedSite(goal) == null && hasBacklog() && ++lagSampleCount < LAG_SAMPLE_COUNT_MAX;
+    lagSampleCount = repeating ? lagSampleCount : 0;
+    return repeating;
   }
 
   /**
@@ -94,7 +105,10 @@ final class VoterMovePlanner {
     return new Gate(name, false, "the control voters have not finished moving to site " + site);
   }
 
-  private DecisionSite chooseSite(Goal goal) {
+  private DecisionSite chooseSite(Goal goal) { return Objects.requireNonNullElse(findFixedSite(goal), hasBacklog() ? DecisionSite.SOURCE : DecisionSite.TARGET); }
+
+/** Returns null if the lag decides. */
+private @Nullable DecisionSite findFixedSite(Goal goal) {
     // The gate lets this pass only for a rollback whose source cannot hold the voters.
     if (!voters.areVotersSettled()) {
       return DecisionSite.TARGET;
@@ -105,14 +119,11 @@ final class VoterMovePlanner {
         || !quorums.hasQuorum(source.getOther())) {
       return DecisionSite.SOURCE;
     }
-    if (goal.command() instanceof Command.PhaseChange change && change.decideAt() != null) {
-      return change.decideAt();
-    }
+    return goal.command() instanceof Command.PhaseChange change ? change.decideAt() : null; }
+
+ private boolean hasBacklog() {
     long lagMillisMax =
         context.shards().getLinkRoundTrip().toMillis() + USUAL_LAG_MILLIS + BACKLOG_MILLIS_MAX;
-    return context.listStatuses(source).stream()
-            .allMatch(status -> status.replication().lagMillis() <= lagMillisMax)
-        ? DecisionSite.TARGET
-        : DecisionSite.SOURCE;
+    return context.listStatuses(context.getEpoch().primarySite()).stream().anyMatch(status -> status.replication().lagMillis() > lagMillisMax);
   }
 }
