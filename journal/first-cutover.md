@@ -167,6 +167,7 @@ after 71-74 ms, but committed the handover after 85-131 ms. A warm switch takes 
 
 After the first two changes, the translator and the session table were no longer in the list, and two runs had first pauses of 112 and 113 ms, against 97 to 121 ms for later ones.
 Another cluster took three cores during most of these runs, so the list is better evidence than the pauses. The sample also covers a plan's own expressions, which the rehearsal cannot know.
+[Mirrored requests](mirrored-requests.md) have since replaced it.
 
 Without effect, in one run each:
 

@@ -197,7 +197,10 @@ final class GoalRunner {
       return List.of();
     }
     if (step.to().sealed()) {
-      if (voterMoves.tryRepeatPreflight(goal)) { return List.of(); } List<Change> voterMove = voterMoves.planMove(goal);
+      if (voterMoves.tryRepeatPreflight(goal)) {
+        return List.of();
+      }
+      List<Change> voterMove = voterMoves.planMove(goal);
       if (!voterMove.isEmpty()) {
         return voterMove;
       }

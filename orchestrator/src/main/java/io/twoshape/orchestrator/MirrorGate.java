@@ -1,9 +1,9 @@
 package io.twoshape.orchestrator;
 
-import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.driver.MirrorReport;
 import io.twoshape.core.driver.MirrorStatistics;
 import io.twoshape.core.driver.ShardDriver;
+import io.twoshape.core.row.ErrorCode;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.DecisionSite;
 import io.twoshape.orchestrator.api.Gate;
@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -115,7 +114,12 @@ final class MirrorGate {
             .allMatch(gate -> gate.open() || CONCURRENT_GATE_NAMES.contains(gate.name()))) {
       lastDueNanos = context.loop().nanoTime();
       if (mirroring == null) {
-        mirroring = context.shards().startMirroring(context.settings().cutoverLagMax()); } if (verdict == null) { verdict = new MirrorVerdict(context.loop()); } } else if (hasElapsed(BLOCKED_TIMEOUT, lastDueNanos)) {
+        mirroring = context.shards().startMirroring(context.settings().cutoverLagMax());
+      }
+      if (verdict == null) {
+        verdict = new MirrorVerdict(context.loop());
+      }
+    } else if (hasElapsed(BLOCKED_TIMEOUT, lastDueNanos)) {
       stopMirroring();
     }
   }
@@ -189,7 +193,10 @@ final class MirrorGate {
       return "times out at source node " + statistics.source().failedNodeId();
     }
     if (!statistics.target().isWithinLimit()) {
-      ErrorCode refusal = statistics.target().refusal(); return (refusal == null ? "times out" : "gets " + refusal) + " at target node " + statistics.target().failedNodeId();
+      ErrorCode refusal = statistics.target().refusal();
+      return (refusal == null ? "times out" : "gets " + refusal)
+          + " at target node "
+          + statistics.target().failedNodeId();
     }
     return "mirrors "
         + statistics.target().requestCount()

@@ -35,18 +35,23 @@ final class MirrorVerdict {
   }
 
   static boolean isFailing(MirrorStatistics statistics) {
-    return !statistics.source().isWithinLimit() || !statistics.target().isWithinLimit() || !statistics.isFullyMirrored();
+    return !statistics.source().isWithinLimit()
+        || !statistics.target().isWithinLimit()
+        || !statistics.isFullyMirrored();
   }
 
   /** Returns whether the app servers' real requests exceed the latency limit. */
   static boolean isSourceOverloaded(List<MirrorReport> reports) {
-    return exceedsPercent(FAILING_PERCENT_MAX, reports, statistics -> !statistics.source().isWithinLimit());
+    return exceedsPercent(
+        FAILING_PERCENT_MAX, reports, statistics -> !statistics.source().isWithinLimit());
   }
 
   /** Takes each client's latest report, and returns whether the target is proven now. */
   boolean judgeReports(List<MirrorReport> reports) {
     recordClientProofs(reports);
-    if (reports.isEmpty() || exceedsPercent(FAILING_PERCENT_MAX, reports, MirrorVerdict::isFailing) || isTargetSlower(reports)) {
+    if (reports.isEmpty()
+        || exceedsPercent(FAILING_PERCENT_MAX, reports, MirrorVerdict::isFailing)
+        || isTargetSlower(reports)) {
       lastColdNanos = loop.nanoTime();
     }
     return hasElapsed(PROOF_PERIOD, lastColdNanos)
@@ -54,7 +59,10 @@ final class MirrorVerdict {
             && !reports.isEmpty()
             && !isSourceOverloaded(reports)
             && !exceedsPercent(50, reports, MirrorVerdict::isFailing)
-            && !exceedsPercent(FAILING_PERCENT_MAX, reports, statistics -> !proofNanosByClient.containsKey(statistics.clientId())));
+            && !exceedsPercent(
+                FAILING_PERCENT_MAX,
+                reports,
+                statistics -> !proofNanosByClient.containsKey(statistics.clientId())));
   }
 
   private void recordClientProofs(List<MirrorReport> reports) {
@@ -78,12 +86,20 @@ final class MirrorVerdict {
   }
 
   private static boolean isTargetSlower(List<MirrorReport> reports) {
-    return reports.stream().map(MirrorReport::statistics)
-        .mapToDouble(statistics -> statistics.target().meanDelayMicros() - 2.0 * statistics.source().meanDelayMicros())
-        .average().orElse(0) > DELAY_TOLERANCE_MICROS;
+    return reports.stream()
+            .map(MirrorReport::statistics)
+            .mapToDouble(
+                statistics ->
+                    statistics.target().meanDelayMicros()
+                        - 2.0 * statistics.source().meanDelayMicros())
+            .average()
+            .orElse(0)
+        > DELAY_TOLERANCE_MICROS;
   }
 
-  private static boolean exceedsPercent(long percent, List<MirrorReport> reports, Predicate<MirrorStatistics> problem) {
-    return 100 * reports.stream().map(MirrorReport::statistics).filter(problem).count() > percent * reports.size();
+  private static boolean exceedsPercent(
+      long percent, List<MirrorReport> reports, Predicate<MirrorStatistics> problem) {
+    return 100 * reports.stream().map(MirrorReport::statistics).filter(problem).count()
+        > percent * reports.size();
   }
 }

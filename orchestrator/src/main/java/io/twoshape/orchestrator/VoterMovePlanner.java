@@ -1,7 +1,5 @@
 package io.twoshape.orchestrator;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.DecisionSite;
@@ -11,6 +9,8 @@ import io.twoshape.orchestrator.log.Goal;
 import io.twoshape.orchestrator.placement.ControlVoters;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses where a cutover is decided. A move of the control voters to the target is stored in the
@@ -34,9 +34,10 @@ final class VoterMovePlanner {
 
   private static final int LAG_SAMPLE_COUNT_MAX = 5;
 
- private final LeaderContext context;
+  private final LeaderContext context;
   private final ControlVoters voters;
-  private final ControlQuorums quorums; private int lagSampleCount;
+  private final ControlQuorums quorums;
+  private int lagSampleCount;
 
   VoterMovePlanner(LeaderContext context, ControlVoters voters, ControlQuorums quorums) {
     this.context = context;
@@ -44,9 +45,16 @@ final class VoterMovePlanner {
     this.quorums = quorums;
   }
 
-  /** Returns whether to measure the lag again: one high sample may be a collector pause, and no backlog. */
+  /**
+   * Returns whether to measure the lag again: one high sample may be a collector pause, and no
+   * backlog.
+   */
   boolean tryRepeatPreflight(Goal goal) {
-    boolean repeating = context.getDecisionSite() == DecisionSite.SOURCE && findFixedSite(goal) == null && hasBacklog() && ++lagSampleCount < LAG_SAMPLE_COUNT_MAX;
+    boolean repeating =
+        context.getDecisionSite() == DecisionSite.SOURCE
+            && findFixedSite(goal) == null
+            && hasBacklog()
+            && ++lagSampleCount < LAG_SAMPLE_COUNT_MAX;
     lagSampleCount = repeating ? lagSampleCount : 0;
     return repeating;
   }
@@ -105,10 +113,13 @@ final class VoterMovePlanner {
     return new Gate(name, false, "the control voters have not finished moving to site " + site);
   }
 
-  private DecisionSite chooseSite(Goal goal) { return Objects.requireNonNullElse(findFixedSite(goal), hasBacklog() ? DecisionSite.SOURCE : DecisionSite.TARGET); }
+  private DecisionSite chooseSite(Goal goal) {
+    return Objects.requireNonNullElse(
+        findFixedSite(goal), hasBacklog() ? DecisionSite.SOURCE : DecisionSite.TARGET);
+  }
 
-/** Returns null if the lag decides. */
-private @Nullable DecisionSite findFixedSite(Goal goal) {
+  /** Returns null if the lag decides. */
+  private @Nullable DecisionSite findFixedSite(Goal goal) {
     // The gate lets this pass only for a rollback whose source cannot hold the voters.
     if (!voters.areVotersSettled()) {
       return DecisionSite.TARGET;
@@ -119,11 +130,13 @@ private @Nullable DecisionSite findFixedSite(Goal goal) {
         || !quorums.hasQuorum(source.getOther())) {
       return DecisionSite.SOURCE;
     }
-    return goal.command() instanceof Command.PhaseChange change ? change.decideAt() : null; }
+    return goal.command() instanceof Command.PhaseChange change ? change.decideAt() : null;
+  }
 
- private boolean hasBacklog() {
+  private boolean hasBacklog() {
     long lagMillisMax =
         context.shards().getLinkRoundTrip().toMillis() + USUAL_LAG_MILLIS + BACKLOG_MILLIS_MAX;
-    return context.listStatuses(context.getEpoch().primarySite()).stream().anyMatch(status -> status.replication().lagMillis() > lagMillisMax);
+    return context.listStatuses(context.getEpoch().primarySite()).stream()
+        .anyMatch(status -> status.replication().lagMillis() > lagMillisMax);
   }
 }

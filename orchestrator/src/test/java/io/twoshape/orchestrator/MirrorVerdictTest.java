@@ -35,7 +35,10 @@ class MirrorVerdictTest {
 
   @Test
   void faultThatMovesFromClientToClientOnlyDelaysTheProof() {
-    assertThat(findProofMillis((client, millis) -> millis / 2000 % CLIENT_COUNT == client ? FAILING : HEALTHY)).hasValue(15_000);
+    assertThat(
+            findProofMillis(
+                (client, millis) -> millis / 2000 % CLIENT_COUNT == client ? FAILING : HEALTHY))
+        .hasValue(15_000);
   }
 
   @Test
@@ -52,8 +55,15 @@ class MirrorVerdictTest {
   private OptionalInt findProofMillis(BiFunction<Integer, Integer, Latencies> selectTarget) {
     for (int millis = 0; millis < 60_000; millis += 200) {
       int nowMillis = millis;
-      if (verdict.judgeReports(IntStream.range(0, CLIENT_COUNT)
-          .mapToObj(client -> new MirrorReport("app", new MirrorStatistics(client, HEALTHY, selectTarget.apply(client, nowMillis)))).toList())) {
+      if (verdict.judgeReports(
+          IntStream.range(0, CLIENT_COUNT)
+              .mapToObj(
+                  client ->
+                      new MirrorReport(
+                          "app",
+                          new MirrorStatistics(
+                              client, HEALTHY, selectTarget.apply(client, nowMillis))))
+              .toList())) {
         return OptionalInt.of(millis);
       }
       world.runFor(Duration.ofMillis(200));

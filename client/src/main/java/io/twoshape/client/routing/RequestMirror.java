@@ -1,7 +1,7 @@
 package io.twoshape.client.routing;
 
-import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.driver.MirrorStatistics;
+import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
 import io.twoshape.rpc.message.ClientMessage;
@@ -27,7 +27,6 @@ final class RequestMirror {
   private static final long IDLE_NANOS_MAX = 10_000_000_000L;
 
   private static final long UNANSWERED = -1;
-  
 
   /** The latencies of one call and of its copy. */
   static final class Sample {
@@ -39,7 +38,8 @@ final class RequestMirror {
     private long sentNanos;
 
     private long sourceNanos = UNANSWERED;
-    private long targetNanos = UNANSWERED; private @Nullable ErrorCode targetRefusal;
+    private long targetNanos = UNANSWERED;
+    private @Nullable ErrorCode targetRefusal;
 
     private Sample(Attempt attempt) {
       firstAttempt = attempt;
@@ -56,13 +56,16 @@ final class RequestMirror {
   private static final class LatencyAccumulator {
     private int servedCount;
     private int failedCount;
-    private int failedNodeId; private @Nullable ErrorCode refusal;
+    private int failedNodeId;
+    private @Nullable ErrorCode refusal;
     private long sumNanos;
     private long minNanos = Long.MAX_VALUE;
 
-    void addLatency(NodeState node, long nanos, long latencyMaxNanos, @Nullable ErrorCode code) { if (code != null || nanos == UNANSWERED || nanos > latencyMaxNanos) {
+    void addLatency(NodeState node, long nanos, long latencyMaxNanos, @Nullable ErrorCode code) {
+      if (code != null || nanos == UNANSWERED || nanos > latencyMaxNanos) {
         failedCount++;
-        failedNodeId = node.id; refusal = code;
+        failedNodeId = node.id;
+        refusal = code;
       } else {
         servedCount++;
         sumNanos += nanos;
@@ -75,7 +78,9 @@ final class RequestMirror {
       return new MirrorStatistics.Latencies(
           servedCount + failedCount,
           failedCount,
-          failedNodeId, refusal, TimeUnit.NANOSECONDS.toMicros(meanDelayNanos));
+          failedNodeId,
+          refusal,
+          TimeUnit.NANOSECONDS.toMicros(meanDelayNanos));
     }
   }
 
@@ -129,8 +134,8 @@ final class RequestMirror {
   void onReply(ClientMessage.MirroredReply reply) {
     Sample sample = samplesByCallId.get(reply.callId());
     if (sample != null && sample.targetNanos == UNANSWERED) {
-      sample.targetNanos =
-          loop.nanoTime() - sample.sentNanos; sample.targetRefusal = reply.result() instanceof Result.Retry retry ? retry.code() : null;
+      sample.targetNanos = loop.nanoTime() - sample.sentNanos;
+      sample.targetRefusal = reply.result() instanceof Result.Retry retry ? retry.code() : null;
     }
   }
 
@@ -158,7 +163,8 @@ final class RequestMirror {
         NodeState sourceNode = sample.firstAttempt.node;
         source.addLatency(sourceNode, sample.sourceNanos, sample.latencyMaxNanos, null);
         if (sample.target != null) {
-          target.addLatency(sample.target, sample.targetNanos, sample.latencyMaxNanos, sample.targetRefusal);
+          target.addLatency(
+              sample.target, sample.targetNanos, sample.latencyMaxNanos, sample.targetRefusal);
         }
         recipient = recipient == null || sample.sourceNanos != UNANSWERED ? sourceNode : recipient;
       }

@@ -2,6 +2,7 @@ package io.twoshape.core.driver;
 
 import io.twoshape.core.row.ErrorCode;
 import org.jspecify.annotations.Nullable;
+
 /**
  * What one client measured in one interval before a cutover.
  *
@@ -19,7 +20,11 @@ public record MirrorStatistics(long clientId, Latencies source, Latencies target
    * @param meanDelayMicros by how much the others' mean latency exceeds their lowest
    */
   public record Latencies(
-      int requestCount, int failedCount, int failedNodeId, @Nullable ErrorCode refusal, long meanDelayMicros) {
+      int requestCount,
+      int failedCount,
+      int failedNodeId,
+      @Nullable ErrorCode refusal,
+      long meanDelayMicros) {
     /** Returns whether the 99th percentile is within the limit. */
     public boolean isWithinLimit() {
       return failedCount <= requestCount / 100;

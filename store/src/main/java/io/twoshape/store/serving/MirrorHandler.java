@@ -29,10 +29,10 @@ public final class MirrorHandler {
   }
 
   public void handleCall(Call call) {
-    long epoch = shard.state().getEpoch().number();
-    if (call.request().epoch() != epoch) {
-      refuseCall(
-          call, call.request().epoch() < epoch ? ErrorCode.STALE_EPOCH : ErrorCode.EPOCH_AHEAD);
+    // The request's epoch is ignored: one that the application has fixed says nothing about this
+    // replica.
+    if (shard.state().getEpoch().number() == 0) {
+      refuseCall(call, ErrorCode.EPOCH_AHEAD);
       return;
     }
     switch (call.request().operation()) {

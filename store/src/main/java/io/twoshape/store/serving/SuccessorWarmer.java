@@ -67,7 +67,6 @@ public final class SuccessorWarmer {
     if (successorId == NodeInfo.NO_NODE
         || warm
         || call.prefetched()
-        || call.request().epoch() != shard.state().getEpoch().number()
         || call.request().operation() instanceof Operation.Scan) {
       return;
     }
