@@ -35,3 +35,8 @@ limit on later backups in docs/guarantees.md.
 
 The first 400 seeds with the new faults had 11 failures of `IDENTICAL_LOGS`, all in the check itself: after the standby was reverted it had
 forgotten the whole log, and took a replay of older entries for a gap. It now returns to its own state at the time of the backup. 600 such seeds then passed.
+
+Seed 8105 of a later run stopped for good: a standby's log activated a copy that none of its reverted disks had, so every replica waited for a snapshot from another.
+Manifests that are older than the logs on all standby nodes do the same. A leader that sees this on every voter now reports the group as lost.
+
+A new node that heard its peers' empty logs once, and then nothing, kept that answer and had a forming standby recreated. Such an answer now counts for two election timeouts.

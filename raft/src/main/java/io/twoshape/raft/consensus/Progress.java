@@ -36,6 +36,7 @@ final class Progress {
   private @Nullable LogPosition barrier;
   private boolean probing;
   private boolean fetching;
+private boolean snapshotNeeded;
   private boolean reading;
   private boolean closed;
 
@@ -58,7 +59,9 @@ final class Progress {
     return matchIndex;
   }
 
-  boolean isFetching() {
+  boolean needsSnapshot() { return snapshotNeeded && health.isAnswering(); }
+
+boolean isFetching() {
     return fetching;
   }
 
@@ -118,6 +121,7 @@ final class Progress {
     }
     health.onReply(reply, replica.node.stalls.getGraceTicks(followerId));
     fetching = reply.fetching();
+snapshotNeeded = reply.requiredSnapshotIndex() != 0 || (reply.mismatch() != null && reply.mismatch().hint().index() < retained.getBaseIndex());
     if (reply.admitted()) {
       matchIndex = Math.max(matchIndex, reply.durableIndex());
       confirmedRound = Math.max(confirmedRound, reply.round());

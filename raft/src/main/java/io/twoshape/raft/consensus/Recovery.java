@@ -30,7 +30,9 @@ final class Recovery {
   private final Set<Integer> contactIds = new TreeSet<>();
   private Map<Integer, RecoveryReply> replies = new TreeMap<>();
   private Map<Integer, RecoveryReply> previousReplies = Map.of();
-  private long pollId;
+  private final Map<Integer, Long> replyTicksByPeer = new TreeMap<>();
+private long tickNumber;
+private long pollId;
   private @Nullable LogPosition floor;
   private boolean caughtUp;
 
@@ -71,7 +73,7 @@ final class Recovery {
     return listRequiredPeers(findBestLog()).stream().filter(peerId -> !hasEntries(peerId)).toList();
   }
 
-  boolean isGroupLost() {
+  boolean isGroupLost() { if (needsSnapshotOnEveryVoter()) { return true; }
     if (isCaughtUp()) {
       return false;
     }
@@ -81,11 +83,11 @@ final class Recovery {
             ? replica.getGoal().map(goal -> goal.target().voters()).orElse(voters)
             : voters,
         voterId ->
-            (voterId == node.nodeId || replies.containsKey(voterId)) && !hasEntries(voterId));
+            (voterId == node.nodeId || hasRecentReply(voterId)) && !hasEntries(voterId));
   }
 
   /** Polls also after admission: the floor may be an unsynced entry that no log holds any more. */
-  void pollPeers() {
+  void pollPeers() { tickNumber++;
     if (!isCaughtUp()) {
       contactIds.addAll(listRequiredPeers(findBestLog()));
       replica.getGoal().ifPresent(goal -> contactIds.addAll(goal.target().voters()));
@@ -110,7 +112,7 @@ final class Recovery {
   }
 
   void onReply(int senderId, RecoveryReply reply) {
-    if (!caughtUp && reply.pollId() == pollId) {
+    if (!caughtUp && reply.pollId() == pollId) { replyTicksByPeer.put(senderId, tickNumber);
       replies.put(
           senderId,
           new RecoveryReply(
@@ -125,7 +127,18 @@ final class Recovery {
     }
   }
 
-  private void evaluatePoll() {
+  /** Only a leader can tell. No voter can then supply the snapshot. */
+private boolean needsSnapshotOnEveryVoter() {
+  return replica.applier.getRequiredSnapshotIndex() != 0 && replica.getRole() instanceof Leader leader
+      && log.getLastConfiguration().getVoters().stream().allMatch(id -> id == node.nodeId || leader.getFollower(id).needsSnapshot());
+}
+
+/** A peer that has been silent since its reply may have filled its log meanwhile. */
+private boolean hasRecentReply(int peerId) {
+  return replies.containsKey(peerId) && tickNumber - replyTicksByPeer.getOrDefault(peerId, 0L) <= 2L * node.timing.electionTicks();
+}
+
+private void evaluatePoll() {
     LogSummary best = findBestLog();
     List<Integer> requiredIds = listRequiredPeers(best);
     requiredIds.forEach(this::addContact);
