@@ -23,17 +23,17 @@ class RestartRecoveryTest {
   /** Long enough for heartbeats and polls, and too short for any timeout. */
   private static final Duration EXCHANGE_TIME = Duration.ofMillis(70);
 
-@Test
-void emptyLogsOfPeersThatNoLongerAnswerDoNotProveALostGroup() {
-  TestCluster cluster = TestCluster.startGroup(3);
-  cluster.nodes.forEach(node -> node.restartOn(cluster.world.createDisk()));
-  cluster.runUntil(() -> cluster.getStatus(3).lost());
+  @Test
+  void emptyLogsOfPeersThatNoLongerAnswerDoNotProveALostGroup() {
+    TestCluster cluster = TestCluster.startGroup(3);
+    cluster.nodes.forEach(node -> node.restartOn(cluster.world.createDisk()));
+    cluster.runUntil(() -> cluster.getStatus(3).lost());
 
-  cluster.network.isolate(3);
-  cluster.world.runFor(cluster.settings.electionTimeout().multipliedBy(3));
+    cluster.network.isolate(3);
+    cluster.world.runFor(cluster.settings.electionTimeout().multipliedBy(3));
 
-  assertThat(cluster.getStatus(3).lost()).isFalse();
-}
+    assertThat(cluster.getStatus(3).lost()).isFalse();
+  }
 
   @Test
   void forgottenVoteDoesNotLetADeposedLeaderCommit() {

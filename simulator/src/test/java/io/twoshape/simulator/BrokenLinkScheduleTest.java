@@ -1,6 +1,5 @@
 package io.twoshape.simulator;
 
-import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
@@ -12,6 +11,7 @@ import io.twoshape.store.replication.StreamChannel;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -25,13 +25,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BrokenLinkScheduleTest extends ScriptedCluster {
   private static final List<Integer> CONTROL_IDS = List.of(1, 2, 3, 7, 8, 9);
 
-  /** A new group needs all of its founders, and the rows are loaded before those of site B finish. */
-@BeforeEach
-void awaitBootstrap() {
-  pollUntil(() -> getStoreNodes(Site.B).stream().allMatch(node -> node.findStore().findUnreadyReason().isEmpty()));
-}
+  /**
+   * A new group needs all of its founders, and the rows are loaded before those of site B finish.
+   */
+  @BeforeEach
+  void awaitBootstrap() {
+    pollUntil(
+        () ->
+            getStoreNodes(Site.B).stream()
+                .allMatch(node -> node.findStore().findUnreadyReason().isEmpty()));
+  }
 
-static Stream<Arguments> listCuts() {
+  static Stream<Arguments> listCuts() {
     return Stream.of(
         Arguments.of(List.of(4), List.of(10), "nodes 4 and 10 is broken; node"),
         Arguments.of(List.of(10), List.of(4), "nodes 4 and 10 is broken; node"),

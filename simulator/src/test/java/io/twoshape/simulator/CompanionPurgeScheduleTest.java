@@ -107,6 +107,23 @@ class CompanionPurgeScheduleTest extends ScriptedCluster {
     assertThat(node.getDisk().listFilesContaining(OLD_ADDRESS)).isEmpty();
   }
 
+  @Test
+  void nodeThatMissedThePurgeAndLostItsManifestsErasesItsLog() {
+    writeRow(createPut(findKey(0), "address", OLD_ADDRESS));
+    runMillis(1000);
+    SimNode node = getStoreNodes(Site.B).getLast();
+    node.losePower();
+    harness.finishMigrations(1);
+    node.getDisk().listFiles().stream()
+        .filter(name -> name.endsWith(".manifest"))
+        .forEach(node.getDisk()::delete);
+
+    cluster.restartNode(node);
+    runMillis(10_000);
+
+    assertThat(node.getDisk().listFilesContaining(OLD_ADDRESS)).isEmpty();
+  }
+
   private void finishPurge() {
     harness.finishMigrations(1);
     StoredRowChecks.requirePurged(cluster, getEpoch(), Shipments.RETIRED_TEXTS.getFirst());

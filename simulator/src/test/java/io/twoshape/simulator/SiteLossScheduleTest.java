@@ -69,20 +69,25 @@ class SiteLossScheduleTest extends ScriptedCluster {
   }
 
   @Test
-void standbyWhoseLogActivatesACopyThatNoReplicaHasIsRecreated() {
-  Map<SimNode, SimDisk> disksBeforeCopy = cluster.copyDisks(getStoreNodes(Site.B));
-  writeRow(createPut(KEY, "status", "booked"));
-  advanceTo(Phase.READ_FLIP);
+  void standbyWhoseLogActivatesACopyThatNoReplicaHasIsRecreated() {
+    Map<SimNode, SimDisk> disksBeforeCopy = cluster.copyDisks(getStoreNodes(Site.B));
+    writeRow(createPut(KEY, "status", "booked"));
+    advanceTo(Phase.READ_FLIP);
 
-  disksBeforeCopy.forEach((node, backup) -> { node.losePower(); node.getDisk().restoreFile("shard-0.manifest", backup); });
-  getStoreNodes(Site.B).forEach(cluster::restartNode);
+    disksBeforeCopy.forEach(
+        (node, backup) -> {
+          node.losePower();
+          node.getDisk().restoreFile("shard-0.manifest", backup);
+        });
+    getStoreNodes(Site.B).forEach(cluster::restartNode);
 
-  moveToStandby();
-  assertStatus("booked");
-  assertThat(waitForLeader(Site.B, 0).findReplica(0).group().getIncarnation()).isPositive();
-}
+    moveToStandby();
+    assertStatus("booked");
+    assertThat(waitForLeader(Site.B, 0).findReplica(0).group().getIncarnation()).isPositive();
+  }
 
-@Test void standbyOnOldDisksWithLowerTermsIsCopiedAgain() {
+  @Test
+  void standbyOnOldDisksWithLowerTermsIsCopiedAgain() {
     advanceTo(Phase.READ_FLIP);
     runMillis(2000);
     Map<SimNode, SimDisk> disks = cluster.copyDisks(getStoreNodes(Site.B));

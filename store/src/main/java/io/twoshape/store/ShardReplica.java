@@ -314,7 +314,7 @@ public final class ShardReplica implements StateMachine {
 
   /** A node that was down at the end of a purge learns of it only through its replicas. */
   private void eraseLogIfPurged(Epoch previous, Epoch next) {
-    if (next.number() > previous.number() && next.hasPurgedColumnOf(previous)) {
+    if (next.number() > previous.number() && next.hasPurgedColumnSince(previous)) {
       shard.node().raft().eraseLogHistory();
     }
   }

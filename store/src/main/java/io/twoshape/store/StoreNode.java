@@ -119,7 +119,8 @@ public final class StoreNode implements ControlLink.Node, NodeContext.Control {
 
   @Override
   public void onEpoch(Epoch committed) {
-    if (committed.hasPurgedColumnOf(epoch)) {
+    // After a start, each replica finds out whether it has missed a purge.
+    if (committed.hasPurgedColumnSince(epoch) && (epoch.number() > 0 || getReplicas().isEmpty())) {
       // Earlier log entries hold the purged columns, even if their replicas have moved away.
       raft.eraseLogHistory();
     }

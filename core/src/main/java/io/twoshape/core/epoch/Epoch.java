@@ -61,14 +61,12 @@ public record Epoch(
     return new EpochSummary(number, phase, primarySite, sealed);
   }
 
-  /** Returns whether a column of {@code earlier} is in no shape of this epoch. */
-  public boolean hasPurgedColumnOf(Epoch earlier) {
-    return earlier.tables.stream()
-        .anyMatch(
-            previous -> {
-              Table current = findTable(previous.name());
-              return current != null
-                  && !current.listStoredColumnIds().containsAll(previous.listStoredColumnIds());
-            });
+  /** Returns whether a column has been purged since {@code earlier}, which may not have had it. */
+  public boolean hasPurgedColumnSince(Epoch earlier) {
+    return countPurgedColumns() > earlier.countPurgedColumns();
+  }
+
+  private long countPurgedColumns() {
+    return tables.stream().mapToLong(Table::countPurgedColumns).sum();
   }
 }

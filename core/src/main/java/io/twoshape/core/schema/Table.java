@@ -3,6 +3,8 @@ package io.twoshape.core.schema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +79,14 @@ public record Table(
     return (migration == null ? Stream.of(shape) : Stream.of(shape, migration.target()))
         .flatMap(stored -> stored.listColumnIds().stream())
         .toList();
+  }
+
+  /** Counts the columns that some shape has had, and that neither shape has now. */
+  public long countPurgedColumns() {
+    Set<Integer> storedIds = Set.copyOf(listStoredColumnIds());
+    return IntStream.range(key.id() + 1, nextColumnId)
+        .filter(columnId -> !storedIds.contains(columnId))
+        .count();
   }
 
   /** Returns this table with its migration at {@code stage}. */

@@ -36,7 +36,7 @@ final class Progress {
   private @Nullable LogPosition barrier;
   private boolean probing;
   private boolean fetching;
-private boolean snapshotNeeded;
+  private boolean snapshotNeeded;
   private boolean reading;
   private boolean closed;
 
@@ -59,9 +59,11 @@ private boolean snapshotNeeded;
     return matchIndex;
   }
 
-  boolean needsSnapshot() { return snapshotNeeded && health.isAnswering(); }
+  boolean needsSnapshot() {
+    return snapshotNeeded && health.isAnswering();
+  }
 
-boolean isFetching() {
+  boolean isFetching() {
     return fetching;
   }
 
@@ -121,7 +123,10 @@ boolean isFetching() {
     }
     health.onReply(reply, replica.node.stalls.getGraceTicks(followerId));
     fetching = reply.fetching();
-snapshotNeeded = reply.requiredSnapshotIndex() != 0 || (reply.mismatch() != null && reply.mismatch().hint().index() < retained.getBaseIndex());
+    snapshotNeeded =
+        reply.requiredSnapshotIndex() != 0
+            || (reply.mismatch() != null
+                && reply.mismatch().hint().index() < retained.getBaseIndex());
     if (reply.admitted()) {
       matchIndex = Math.max(matchIndex, reply.durableIndex());
       confirmedRound = Math.max(confirmedRound, reply.round());

@@ -31,8 +31,8 @@ final class Recovery {
   private Map<Integer, RecoveryReply> replies = new TreeMap<>();
   private Map<Integer, RecoveryReply> previousReplies = Map.of();
   private final Map<Integer, Long> replyTicksByPeer = new TreeMap<>();
-private long tickNumber;
-private long pollId;
+  private long tickNumber;
+  private long pollId;
   private @Nullable LogPosition floor;
   private boolean caughtUp;
 
@@ -73,7 +73,10 @@ private long pollId;
     return listRequiredPeers(findBestLog()).stream().filter(peerId -> !hasEntries(peerId)).toList();
   }
 
-  boolean isGroupLost() { if (needsSnapshotOnEveryVoter()) { return true; }
+  boolean isGroupLost() {
+    if (needsSnapshotOnEveryVoter()) {
+      return true;
+    }
     if (isCaughtUp()) {
       return false;
     }
@@ -82,12 +85,12 @@ private long pollId;
         voters.isEmpty()
             ? replica.getGoal().map(goal -> goal.target().voters()).orElse(voters)
             : voters,
-        voterId ->
-            (voterId == node.nodeId || hasRecentReply(voterId)) && !hasEntries(voterId));
+        voterId -> (voterId == node.nodeId || hasRecentReply(voterId)) && !hasEntries(voterId));
   }
 
   /** Polls also after admission: the floor may be an unsynced entry that no log holds any more. */
-  void pollPeers() { tickNumber++;
+  void pollPeers() {
+    tickNumber++;
     if (!isCaughtUp()) {
       contactIds.addAll(listRequiredPeers(findBestLog()));
       replica.getGoal().ifPresent(goal -> contactIds.addAll(goal.target().voters()));
@@ -112,7 +115,8 @@ private long pollId;
   }
 
   void onReply(int senderId, RecoveryReply reply) {
-    if (!caughtUp && reply.pollId() == pollId) { replyTicksByPeer.put(senderId, tickNumber);
+    if (!caughtUp && reply.pollId() == pollId) {
+      replyTicksByPeer.put(senderId, tickNumber);
       replies.put(
           senderId,
           new RecoveryReply(
@@ -128,17 +132,21 @@ private long pollId;
   }
 
   /** Only a leader can tell. No voter can then supply the snapshot. */
-private boolean needsSnapshotOnEveryVoter() {
-  return replica.applier.getRequiredSnapshotIndex() != 0 && replica.getRole() instanceof Leader leader
-      && log.getLastConfiguration().getVoters().stream().allMatch(id -> id == node.nodeId || leader.getFollower(id).needsSnapshot());
-}
+  private boolean needsSnapshotOnEveryVoter() {
+    return replica.applier.getRequiredSnapshotIndex() != 0
+        && replica.getRole() instanceof Leader leader
+        && log.getLastConfiguration().getVoters().stream()
+            .allMatch(id -> id == node.nodeId || leader.getFollower(id).needsSnapshot());
+  }
 
-/** A peer that has been silent since its reply may have filled its log meanwhile. */
-private boolean hasRecentReply(int peerId) {
-  return replies.containsKey(peerId) && tickNumber - replyTicksByPeer.getOrDefault(peerId, 0L) <= 2L * node.timing.electionTicks();
-}
+  /** A peer that has been silent since its reply may have filled its log meanwhile. */
+  private boolean hasRecentReply(int peerId) {
+    return replies.containsKey(peerId)
+        && tickNumber - replyTicksByPeer.getOrDefault(peerId, 0L)
+            <= 2L * node.timing.electionTicks();
+  }
 
-private void evaluatePoll() {
+  private void evaluatePoll() {
     LogSummary best = findBestLog();
     List<Integer> requiredIds = listRequiredPeers(best);
     requiredIds.forEach(this::addContact);

@@ -86,7 +86,7 @@ public final class ShardCopies {
       if (copy != null && !copy.isReceiving()) {
         Epoch epoch = copy.getBase().epoch();
         if (position > copy.getBase().position()
-            || (latest.number() > epoch.number() && latest.hasPurgedColumnOf(epoch))) {
+            || (latest.number() > epoch.number() && latest.hasPurgedColumnSince(epoch))) {
           deleteImport(kind);
         }
       }
