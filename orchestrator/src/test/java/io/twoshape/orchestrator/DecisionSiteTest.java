@@ -3,6 +3,8 @@ package io.twoshape.orchestrator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.MirrorReport;
+import io.twoshape.core.driver.MirrorStatistics;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.Command;
@@ -61,6 +63,33 @@ class DecisionSiteTest {
             expectedSite == DecisionSite.SOURCE ? List.of(1, 2, 3) : List.of(4, 5, 6));
     cluster.assertDone(request);
     assertThat(listDecisionSites()).containsExactly(expectedSite);
+  }
+
+  @Test
+  void briefLagIsNoBacklog() {
+    cluster.world.runFor(Duration.ofSeconds(3));
+    store.getShard(Site.A, 5).lagMillis = 100;
+    CommandRequest request = cluster.startCommand(CUTOVER);
+    cluster.world.runFor(Duration.ofMillis(150));
+    store.getShard(Site.A, 5).lagMillis = 30;
+
+    cluster.assertDone(request);
+    assertThat(listDecisionSites()).containsExactly(DecisionSite.TARGET);
+  }
+
+  @Test
+  void mirroringEndsBeforeTheMoveAndIsNotRepeatedAfterIt() {
+    var latencies = new MirrorStatistics.Latencies(100, 0, 0, null, 0);
+    store.mirrorReports =
+        List.of(new MirrorReport("app", new MirrorStatistics(1, latencies, latencies)));
+    CommandRequest request = cluster.startCommand(CUTOVER);
+    cluster.waitUntil(() -> store.mirroring);
+    cluster.waitUntil(this::isMoveUnderway);
+    assertThat(store.mirroring).isFalse();
+    store.mirrorReports = null;
+
+    cluster.assertDone(request);
+    assertThat(listDecisionSites()).containsExactly(DecisionSite.TARGET);
   }
 
   @Test
