@@ -36,7 +36,7 @@ Only the chosen ones were built, so the others have no measurements.
 
 ## Results
 
-Simulated shard of 600 rows. Bytes sent are a multiple of the shard's values; a transfer without a fault takes about 1.12.
+Simulated shard of 600 rows. Bytes sent are a multiple of the shard's values; a site copy with a 2 s link cut, which interrupts nothing, takes 1.13.
 
 | Faults | Without the mechanism | With it |
 | --- | --- | --- |

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.row.VersionedRow;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.rpc.message.Result;
 import io.twoshape.simulator.cluster.SimNode;
@@ -12,6 +13,8 @@ import io.twoshape.simulator.invariant.StoredRowChecks;
 import io.twoshape.simulator.workload.Shipments;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -122,6 +125,27 @@ class CompanionPurgeScheduleTest extends ScriptedCluster {
     runMillis(10_000);
 
     assertThat(node.getDisk().listFilesContaining(OLD_ADDRESS)).isEmpty();
+  }
+
+  @Test
+  void nodeThatWasDownFinishesThePurgeAlthoughItsRowsAlreadyMatch() {
+    SimNode node = getStoreNodes(Site.A).getLast();
+    node.losePower();
+    harness.finishMigrations(1);
+    for (VersionedRow row : harness.scanTable("v2")) {
+      CompletableFuture<Result> result = new CompletableFuture<>();
+      client.write("v2", createDelete(row.key()), result::complete);
+      awaitResult(result, Result.Written.class);
+    }
+    cluster.restartNode(node);
+    Runnable releaseSteps = holdPool(Site.A, EventLoop.Pool.BACKGROUND);
+    runMillis(3000);
+    Optional<String> divergence = StoredRowChecks.findDivergence(cluster, getEpoch());
+    releaseSteps.run();
+    runMillis(1000);
+
+    assertThat(divergence.orElseThrow()).contains("has not finished the rewrite");
+    assertThat(node.getStores().listFiles()).noneMatch(name -> name.contains("companion"));
   }
 
   private void finishPurge() {

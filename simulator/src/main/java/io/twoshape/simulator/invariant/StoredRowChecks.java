@@ -48,6 +48,12 @@ public final class StoredRowChecks {
           return Optional.of(node + " keeps a spare file of a deleted store");
         }
         ShardContext replica = node.findReplica(shard);
+        // A replica that was away finishes by itself. Its rows do not show that if all are newer.
+        if (replica != null
+            && replica.state().getRewrite().done()
+            && replica.state().getStorage().hasPendingRewrite()) {
+          return Optional.of("%s has not finished the rewrite of shard %d".formatted(node, shard));
+        }
         if (replica != null
             && stores.stream().anyMatch(rows -> rows.size() != replica.state().getRowCount())) {
           return Optional.of("the row count of shard %d on %s is wrong".formatted(shard, node));
