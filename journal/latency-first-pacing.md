@@ -32,3 +32,8 @@ One process wrote 2,000 bytes and called `fdatasync` about every millisecond, be
 
 Neither is built. A priority orders only what waits in the guest's scheduler, and a node already runs one sync of a run file at a time. Log writes get their priority
 through the limit on write latency instead.
+
+## The price
+
+The governor cannot tell who causes latency. 2 million rows migrated in 14.5 s with the old governor. With the new one they took 87 s, while other programs raised the machine's load from under 2 to over 4 threads per core
+and the write p99 to 1.1 s. That pair shows the cost of a long stay near the floor, and compares nothing else.

@@ -62,3 +62,8 @@ Each standby replica must store the row once, and each primary replica must rewr
 
 With one translation and block copies to all five other replicas, the stages sum to 2.74 + 5 x 0.51 + 0.87 + 3 x 0.09 + 6 x 0.28 + 1.87 = 10.0 µs.
 Reaching 8 µs would also take dropping the check that the shapes agree.
+
+## One large shard
+
+One shard of 7.75 million rows at `memory_mib` 512, which is the ratio of 31 million at 2048, was offered 940 writes/s and 3,900 reads/s. Its leader backfilled in 54 s, and four minutes after expand no store node had over 444 MiB resident.
+The run was stopped at a quarter of the site copy, for lack of disk space, so it has no verification and no verdict.
