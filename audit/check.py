@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""Checks a history recorded by run.py. The exit status is 1 if it has a violation."""
+"""Checks a history recorded by run.py or incidents.py. The exit status is 1 if it has a violation."""
 
 import argparse
+import gc
 import itertools
 import json
 import math
@@ -10,6 +11,9 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 from cluster import MEMORY_MIB, NO_REPLY
+from edits import EDITED_KEY_PREFIX, check_edited_row
+from outcomes import check_incident, check_java_calls
+from plans import get_shapes
 from rows import check_row
 
 PAUSE_SECONDS_MAX = 2
@@ -17,7 +21,6 @@ DEFAULT_SWITCH_INTERVAL_MS = 2000
 UNKNOWN_STATUSES = (NO_REPLY, 504)
 RETRYABLE_STATUSES = (*UNKNOWN_STATUSES, 503)
 FINAL_STATUSES = (200, 404, 412)
-WRITABLE_SHAPES = {"baseline": ["v1"], "expand": ["v1"], "contract": ["v2"]}
 V2_DEFAULT_PHASES = ("read-flip", "site-cutover", "contract")
 
 
@@ -39,24 +42,30 @@ class Checker:
         by_type = group_by(records, "type")
         self.attempts, self.commands = by_type["attempt"], by_type["command"]
         self.faults, self.scans = by_type["fault"], by_type["scan"]
-        self.file_searches, self.memory_samples = by_type["v1_files"], by_type["memory"]
-        self.final_status = by_type["row_count"][0]
-        self.copy = by_type["copy"][0]
-        interval_ms = by_type["settings"][0]["switch_interval_ms"]
-        self.switch_interval_ms = DEFAULT_SWITCH_INTERVAL_MS if interval_ms is None else interval_ms
+        self.incidents, self.java_calls = by_type["incident"], by_type["java_call"]
         # An epoch can have several entries, and the first has the time of its creation.
         self.epochs = {epoch["number"]: epoch for epoch in reversed(by_type["epochs"][0]["epochs"])}
-        self.seals = sorted(number for number, epoch in self.epochs.items() if epoch["sealed"])
-        self.floor_steps = [
-            {**command, "epoch": previous["epoch"] + 1}
-            for previous, command in zip(self.commands, self.commands[1:])
-            if previous["name"] == "rollback" and command["name"] in ("discard", "start")]
+        self.plan_steps = list(self.find_plan_steps())
+        self.floor_steps = [step for step in self.plan_steps if step["raises_floor"]]
         self.attempts_by_write = group_by(
             (attempt for attempt in self.attempts if "write_id" in attempt), "write_id")
         self.observations = list(self.find_observations())
         self.writes = list(self.find_applied_writes())
-        self.switch_write_seconds = []
-        self.unbounded_write_seconds = []
+        self.edit_counts = Counter()
+
+    def find_plan_steps(self):
+        """Yields each command that changes the plan, with its first epoch."""
+        plan = None
+        for previous, command in itertools.pairwise([None, *self.commands]):
+            if command["name"] in ("start", "amend", "discard"):
+                epoch = previous["epoch"] + 1 if command["name"] == "discard" else command["epoch"]
+                raises_floor = bool(plan) and get_shapes(plan) == get_shapes(command["plan"])
+                yield {**command, "epoch": epoch, "raises_floor": raises_floor}
+                plan = command["plan"]
+
+    def get_shapes(self, epoch):
+        return get_shapes(next((step["plan"] for step in reversed(self.plan_steps)
+                                if step["epoch"] <= epoch), None))
 
     def find_answers(self, statuses):
         """Yields each write's first answer with such a status, starting at its first attempt."""
@@ -97,7 +106,33 @@ class Checker:
     def check_rows(self):
         writes, observations = group_by(self.writes, "key"), group_by(self.observations, "key")
         for key in {*writes, *observations}:
-            yield from check_row(writes[key], observations[key], self.floor_steps)
+            if not key.startswith(EDITED_KEY_PREFIX):
+                yield from check_row(writes[key], observations[key], self.floor_steps)
+
+    def check_edited_rows(self):
+        requests = [*(write for write in self.find_answers((*FINAL_STATUSES, 400))
+                      if write["status"] != 400 or not self.has_unwritable_attempt(write)),
+                    *(read for read in self.attempts
+                      if read["method"] == "GET" and read["key"] and read["status"] in (200, 404))]
+        requests.sort(key=lambda request: request["start"])
+        for key, row_requests in group_by(requests, "key").items():
+            if key.startswith(EDITED_KEY_PREFIX):
+                yield from check_edited_row(row_requests, self.plan_steps, self.edit_counts)
+
+    def check_version_values(self):
+        """Needs no model, and distinguishes null from absent."""
+        first_reads = {}
+        for read in self.observations:
+            if "row" in (reply := read["reply"]):
+                first = first_reads.setdefault((read["key"], reply["version"], reply["shape"]), read)
+                if first["reply"]["row"] != reply["row"]:
+                    yield "changed_value", {"first": first, "second": read}
+
+    def check_outcomes(self):
+        for incident in self.incidents:
+            yield from check_incident(incident)
+        for calls in group_by(self.java_calls, "row").values():
+            yield from check_java_calls(calls)
 
     def check_retries(self):
         for answer in self.find_answers(FINAL_STATUSES):
@@ -130,7 +165,15 @@ class Checker:
                 yield "two_writable_sites", attempt
 
     def is_writable(self, shape, epoch):
-        return shape in WRITABLE_SHAPES.get(self.epochs[epoch]["phase"], ["v1", "v2"])
+        old, new = self.get_shapes(epoch)
+        shapes_by_phase = {"baseline": [old], "expand": [old], "contract": [new]}
+        return shape in shapes_by_phase.get(self.epochs[epoch]["phase"], [old, new])
+
+    def has_unwritable_attempt(self, refusal):
+        """A refusal names the current epoch, but may repeat an earlier attempt's answer."""
+        return any(not self.is_writable(refusal["shape"], earlier["epoch"])
+                   for earlier in self.attempts_by_write[refusal["write_id"]]
+                   if earlier["start"] < refusal["end"] and earlier["status"] != 409)
 
     def is_status_allowed(self, attempt):
         status, shape, reply = attempt["status"], attempt["shape"], attempt["reply"]
@@ -142,27 +185,62 @@ class Checker:
         if "write_id" in attempt:
             if status == 409:
                 return attempt["epoch"] < reply["epoch"]
+            if status == 400 and attempt["key"].startswith(EDITED_KEY_PREFIX):
+                return True  # check_edited_rows and check_retries decide.
             if status in (400, 410):
-                # A refusal names the current epoch, but may repeat an earlier attempt's answer.
-                return any(not self.is_writable(shape, earlier["epoch"])
-                           for earlier in self.attempts_by_write[attempt["write_id"]]
-                           if earlier["start"] <= attempt["start"] and earlier["status"] != 409)
+                return self.has_unwritable_attempt(attempt)
             return self.is_writable(shape, reply["epoch"]) if status == 200 else status in (404, 412)
+        shape = attempt.get("cursor_shape", shape)
+        old_shape, new_shape = self.get_shapes(reply["epoch"])
         if shape == "default":
             default_shape = "v2" if phase in V2_DEFAULT_PHASES else "v1"
             return status == 404 or (status == 200 and reply["shape"] == default_shape)
-        if (phase, shape) == ("contract", "v1"):
+        if (phase, shape) == ("contract", old_shape):
             return status == 410
-        if (phase, shape) == ("baseline", "v2"):
+        if (phase, shape) == ("baseline", new_shape):
             # The shape is readable only in the baseline epoch that a rollback created.
             if self.epochs.get(reply["epoch"] - 1, {}).get("phase") != "expand":
                 return status in (400, 410)
-        return status in (200, 404)
+        return status == 404 or (status == 200 and reply["shape"] == shape)
 
     def check_statuses(self):
         for attempt in self.attempts:
             if not self.is_status_allowed(attempt):
                 yield "wrong_status", attempt
+
+    def find_violations(self):
+        return [violation for name in dir(self) if name.startswith("check_")
+                for violation in getattr(self, name)()]
+
+    def summarize_coverage(self):
+        return {
+            "incidents": Counter(incident["name"] for incident in self.incidents),
+            "Java calls": Counter(f"{call['method']}: {call['outcome']}" for call in self.java_calls),
+            "requests by status": Counter(attempt["status"] for attempt in self.attempts),
+            "applied writes by phase": Counter(
+                self.epochs[write["reply"]["epoch"]]["phase"] for write in self.writes),
+            "row observations": len(self.observations),
+            "complete scans": len(self.scans),
+            "writes sent more than once": sum(
+                len(attempts) > 1 for attempts in self.attempts_by_write.values()),
+            "faults": Counter(fault["name"] for fault in self.faults),
+            "edits": self.edit_counts}
+
+
+class MigrationChecker(Checker):
+    """Adds the checks that need a complete history of run.py."""
+
+    def __init__(self, records):
+        super().__init__(records)
+        by_type = group_by(records, "type")
+        self.file_searches, self.memory_samples = by_type["v1_files"], by_type["memory"]
+        self.final_status = by_type["row_count"][0]
+        self.copy = by_type["copy"][0]
+        interval_ms = by_type["settings"][0]["switch_interval_ms"]
+        self.switch_interval_ms = DEFAULT_SWITCH_INTERVAL_MS if interval_ms is None else interval_ms
+        self.seals = sorted(number for number, epoch in self.epochs.items() if epoch["sealed"])
+        self.switch_write_seconds = []
+        self.unbounded_write_seconds = []
 
     def check_pauses(self):
         """Skips writes during cuts between nodes, and those sent to a node that had a fault.
@@ -222,22 +300,9 @@ class Checker:
             if largest["peak_mib"] > MEMORY_MIB:
                 yield "memory_exceeded", largest
 
-    def find_violations(self):
-        return [*self.check_rows(), *self.check_retries(), *self.check_epochs(),
-                *self.check_statuses(), *self.check_pauses(), *self.check_scans(),
-                *self.check_purge(), *self.check_row_count(), *self.check_memory(),
-                *self.check_switch_intervals(), *self.check_copy()]
-
     def summarize_coverage(self):
         return {
-            "requests by status": Counter(attempt["status"] for attempt in self.attempts),
-            "applied writes by phase": Counter(
-                self.epochs[write["reply"]["epoch"]]["phase"] for write in self.writes),
-            "row observations": len(self.observations),
-            "complete scans": len(self.scans),
-            "writes sent more than once": sum(
-                len(attempts) > 1 for attempts in self.attempts_by_write.values()),
-            "faults": Counter(fault["name"] for fault in self.faults),
+            **super().summarize_coverage(),
             "transfers of the first site copy": {
                 name: self.copy[name] for name in ("started_count", "resumed_count")},
             "unpurged stores at each kill during the purge": [
@@ -257,13 +322,19 @@ class Checker:
             "slowest without a bound, seconds": round(max(self.unbounded_write_seconds, default=0), 3)}
 
 
+def create_checker(records):
+    is_migration = any(record["type"] == "row_count" for record in records)
+    return (MigrationChecker if is_migration else Checker)(records)
+
+
 def read_history(path):
+    gc.disable()  # The records have no cycles, and each collection would traverse all of them.
     with path.open() as file:
         return [json.loads(line) for line in file]
 
 
 def report_history(path):
-    checker = Checker(read_history(path))
+    checker = create_checker(read_history(path))
     counts = Counter()
     for name, evidence in checker.find_violations():
         counts[name] += 1

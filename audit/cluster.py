@@ -5,10 +5,12 @@ import json
 import os
 import random
 import re
+import signal
 import subprocess
 import time
 import uuid
-from contextlib import closing, suppress
+from collections import Counter
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 ROUND_TRIP_MICROS = 20_000
@@ -50,15 +52,66 @@ class Cluster:
                      "--set", f"memory_mib={MEMORY_MIB}",
                      *(f"--set={name}={value}" for name, value in settings.items()
                        if value is not None))
+        self.load_config()
+
+    def initialize_cluster(self, host, topology):
+        """Starts the cluster as docs/deployment.md does, with bundles and bootstrap markers."""
+        topology_path = self.directory.parent / "topology.yaml"
+        topology_path.write_text(json.dumps(topology))
+        self.run_cli("cluster", "init", topology_path)
+        self.run_cli("node", "start", "--host", host)
+        self.load_config()
+
+    def load_config(self):
         self.nodes = self.read_nodes()
         self.app_token = (self.directory / "app.token").read_text().strip()
         self.operator_token = (self.directory / "operator.token").read_text().strip()
 
-    def run_cli(self, *arguments):
+    def start_cli(self, *arguments, environment=None, output=subprocess.PIPE):
         command = [str(word) for word in (self.executable, *arguments, "--dir", self.directory)]
-        result = subprocess.run(command, capture_output=True, text=True, timeout=300)
-        if result.returncode:
-            raise RuntimeError(f"{command} exited with {result.returncode}: {result.stderr}")
+        return subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output, text=True,
+                                stderr=subprocess.STDOUT, env={**os.environ, **(environment or {})})
+
+    def run_cli(self, *arguments, environment=None):
+        """Returns the command's standard output and standard error."""
+        with self.start_cli(*arguments, environment=environment) as process:
+            try:
+                output = process.communicate(timeout=300)[0]
+            finally:
+                process.kill()
+        if process.returncode:
+            raise RuntimeError(f"{process.args} exited with {process.returncode}: {output}")
+        return output
+
+    @contextmanager
+    def run_nodes(self, node_ids):
+        """Runs nodes that may never become ready, and kills them on exit."""
+        with (self.directory / "logs/foreground.log").open("a") as log:
+            processes = [self.start_cli("node", "run", "--id", node_id, output=log)
+                         for node_id in node_ids]
+        try:
+            yield processes
+        finally:
+            for process in processes:
+                process.kill()
+                process.wait()
+
+    def is_running(self, node_id):
+        """Compares the command line, because another process may have reused the recorded id."""
+        with suppress(OSError):
+            command_line = Path(f"/proc/{self.read_nodes()[node_id]['pid']}/cmdline").read_text()
+            return str(self.directory) in command_line
+        return False
+
+    def kill_nodes(self, node_ids):
+        for node_id in filter(self.is_running, node_ids):
+            with suppress(ProcessLookupError):
+                self.send_signal(node_id, signal.SIGKILL)
+        wait_until(lambda: not any(map(self.is_running, node_ids)), f"exit of nodes {node_ids}")
+        time.sleep(0.5)  # A process loses its command line before its last thread ends.
+
+    def get_data_directory(self, node_id):
+        return self.directory / f"data/node-{node_id}"
 
     def read_nodes(self):
         config = json.loads((self.directory / "cluster.json").read_text())
@@ -88,7 +141,7 @@ class Cluster:
     def list_split_stores(self, node_id):
         """Returns the names of the node's stores that have a companion file."""
         return {name.split(".")[0]
-                for name in os.listdir(Path(self.nodes[node_id]["data_directory"], "rows"))
+                for name in os.listdir(self.get_data_directory(node_id) / "rows")
                 if name.endswith(".companion.run")}
 
     def list_copying_shards(self):
@@ -136,12 +189,17 @@ class Cluster:
     def run_command(self, command):
         """Runs an operator command to its end, and returns the number of the active epoch."""
         body = {"id": str(uuid.uuid4()), "operator": "audit", "command": command}
+        blockers = Counter()
 
         def poll_result():
             reply = self.call_control_leader("POST", "/v1/commands", body)
+            blockers[reply.get("blocker", "no reply of a leader").split(":")[0]] += 1
             return reply.get("type") in ("done", "refused") and reply
 
-        result = wait_until(poll_result, f"end of command {command}")
+        try:
+            result = wait_until(poll_result, f"end of command {command}")
+        except TimeoutError as error:
+            raise TimeoutError(f"{error}; replies by blocker: {blockers}") from None
         if result["type"] == "refused":
             raise RuntimeError(f"command {command} was refused: {result['reason']}")
         return result["epoch"]["number"]

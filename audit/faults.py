@@ -6,9 +6,11 @@ import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 
 from cluster import ROUND_TRIP_MICROS, wait_until
+from disks import copy_with_tar, mix_backups
 from workload import HOT_KEYS, Client
 
 # In a cut, these ids stand for a site's clients, which include its nodes' HTTP gateways.
@@ -18,6 +20,7 @@ COPY_BITS_PER_SECOND = 16_000_000
 COPY_PROGRESS_BYTES = 6_500_000
 # Longer than a transfer's timeout of 5 s.
 COPY_CUT_SECONDS = 6
+CHECKPOINT_TIMEOUT_SECONDS = 6
 
 
 class FaultInjector:
@@ -46,7 +49,8 @@ class FaultInjector:
         node_id = random.choice(self.cluster.find_node_ids(role, site))
         if role == "control" and random.random() < 0.7:
             node_id = self.cluster.control_leader_id
-        faults = [self.kill_node, self.freeze_node, self.wipe_disk, self.restore_old_disk]
+        faults = [self.kill_node, self.freeze_node, self.wipe_disk, self.restore_old_disk,
+                  self.restore_running_copy, self.restore_mixed_files]
         fault = random.choice(faults + ([self.read_from_deposed_leader] if role == "store" else []))
         start = time.monotonic()
         fault(node_id)
@@ -67,24 +71,44 @@ class FaultInjector:
         self.cluster.run_cli("node", "start", "--id", node_id)
 
     def wipe_disk(self, node_id):
-        data_directory = self.cluster.nodes[node_id]["data_directory"]
-        self.kill_node(node_id, lambda: shutil.rmtree(data_directory))
+        self.kill_node(node_id, lambda: shutil.rmtree(self.cluster.get_data_directory(node_id)))
+
+    def create_backup(self, node_id, is_frozen=True):
+        backup_directory = self.cluster.directory.parent / f"backup-{node_id}-{time.monotonic_ns()}"
+        copy_files = partial(copy_with_tar, self.cluster.get_data_directory(node_id), backup_directory)
+        if is_frozen:  # SIGSTOP is asynchronous.
+            self.freeze_node(node_id, lambda: (time.sleep(0.1), copy_files()))
+        else:
+            copy_files(delay_seconds_per_mib=0.01)
+        return backup_directory
+
+    def restore_backups(self, node_id, backup_directories):
+        def replace_files():
+            shutil.rmtree(self.cluster.get_data_directory(node_id))
+            mix_backups(backup_directories, self.cluster.get_data_directory(node_id))
+
+        self.wait_for_trigger()
+        self.kill_node(node_id, replace_files)
+        for directory in backup_directories:
+            shutil.rmtree(directory)
 
     def restore_old_disk(self, node_id):
-        data_directory = self.cluster.nodes[node_id]["data_directory"]
-        backup_directory = self.cluster.directory / f"backup-{node_id}"
+        self.restore_backups(node_id, [self.create_backup(node_id)])
 
-        def restore_backup():
-            shutil.rmtree(data_directory)
-            backup_directory.rename(data_directory)
+    def restore_running_copy(self, node_id):
+        self.restore_backups(node_id, [self.create_backup(node_id, is_frozen=False)])
 
-        def create_backup():
-            time.sleep(0.1)  # SIGSTOP is asynchronous.
-            shutil.copytree(data_directory, backup_directory)
+    def restore_mixed_files(self, node_id):
+        """Mixes two backups. A checkpoint separates them if the node writes one in time."""
+        def list_checkpoint_times():
+            return {path: path.stat().st_mtime_ns for pattern in ("*.manifest", "control-state")
+                    for path in self.cluster.get_data_directory(node_id).glob(f"state/{pattern}")}
 
-        self.freeze_node(node_id, create_backup)
-        self.wait_for_trigger()
-        self.kill_node(node_id, restore_backup)
+        first_backup = self.create_backup(node_id)
+        with suppress(TimeoutError, FileNotFoundError):
+            times = list_checkpoint_times()
+            wait_until(lambda: list_checkpoint_times() != times, "checkpoint", CHECKPOINT_TIMEOUT_SECONDS)
+        self.restore_backups(node_id, [first_backup, self.create_backup(node_id)])
 
     def kill_during_purge(self, node_id, split_stores):
         """Kills the node as soon as one of split_stores has lost its companion files."""
@@ -159,7 +183,7 @@ class FaultInjector:
         def read_row(key):
             client = Client("probe", self.cluster, self.recorder)
             client.node_id = node_id
-            client.send_attempt({"method": "GET", "key": key, "shape": None})
+            client.send_attempt({"method": "GET", "key": key, "shape": "default"})
 
         def queue_reads():
             time.sleep(1.5)

@@ -27,7 +27,7 @@ def apply_write(row, write):
     """Returns the columns of both shapes after the write. None is an absent row."""
     if write["method"] == "DELETE":
         return None
-    if write["method"] == "DERIVE":  # The second attempt has the same plan, so it changes no value.
+    if write["method"] == "DERIVE":  # Each attempt has the same plan, so it changes no value.
         return derive_v2(row) if row and write["name"] == "discard" else row
     row, shape = row or {}, write["shape"]
     kept = {name: value for name, value in row.items()

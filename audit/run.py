@@ -14,7 +14,10 @@ from pathlib import Path
 
 from check import report_history
 from cluster import Cluster, wait_until
+from editor import Editor
+from edits import omit_nulls
 from faults import FaultInjector
+from plans import format_plan
 from workload import (COLD_KEYS, HOT_KEYS, LARGE_KEYS, STATIC_KEYS, UNRETRIED_KEYS, V1_ADDRESS,
                       Client, Recorder, generate_address)
 
@@ -23,7 +26,9 @@ CLIENT_COUNT = 48
 # With all clients in one interpreter, a retry waited up to 0.7 s for its lock.
 CLIENTS_PER_PROCESS = 8
 LARGE_ROW_CLIENT_COUNT = 16
+EDITOR_COUNT = 8
 PURGE_TIMEOUT_SECONDS = 30
+PLAN = {"to": "v2"}
 
 
 @contextmanager
@@ -67,24 +72,50 @@ def repeat_in_subprocess(actions):
 
 
 class Audit:
-    def __init__(self, cluster, recorder, switch_seconds, decide_at):
+    """A subclass starts the cluster, and has the method record_history."""
+
+    def __init__(self, cluster, recorder, options):
         self.cluster = cluster
         self.recorder = recorder
-        self.switch_seconds = switch_seconds
-        self.decide_at = decide_at
+        self.options = options
         self.faults = FaultInjector(cluster, recorder)
-        self.bulk_clients = [Client(f"bulk{index}", cluster, recorder) for index in range(32)]
 
-    def run_command(self, command_type, delay_seconds=1.5, is_switch=False, **fields):
+    def run_command(self, command_type, delay_seconds=1.5, is_switch=False, plan=None, **fields):
         start = time.monotonic()
         if command_type in ("advance", "rollback"):
-            fields["decide_at"] = self.decide_at
-        epoch = self.cluster.run_command({"type": command_type, **fields})
+            fields = {"decide_at": self.options.decide_at,
+                      "allow_saturated": self.options.allow_saturated, **fields}
+        if plan:
+            fields.update(file_name="audit.yaml", plan_text=format_plan(plan))
+        epoch = self.cluster.run_command({"type": command_type, **omit_nulls(fields)})
         self.recorder.append_record("command", start, name=command_type, epoch=epoch,
-                                    is_switch=is_switch)
+                                    is_switch=is_switch, plan=plan)
         print(f"epoch {epoch}: {command_type} {fields.get('to', '')}"
               f" ({time.monotonic() - start:.1f} s)", file=sys.stderr)
         time.sleep(delay_seconds)
+
+    def list_node_faults(self):
+        """Returns one action per set of Raft groups, so that a group loses one disk at a time."""
+        return [partial(self.faults.inject_node_fault, *nodes)
+                for nodes in (["control"], ["store", "a"], ["store", "b"])]
+
+    def record_epochs(self):
+        entries = wait_until(lambda: self.cluster.call_control_leader("GET", "/v1/history"),
+                             "control history")
+        self.recorder.append_record(
+            "epochs", time.monotonic(),
+            epochs=[{**entry["epoch"], "time_millis": entry["time_millis"]} for entry in entries])
+
+
+class MigrationAudit(Audit):
+    def __init__(self, cluster, recorder, options):
+        settings = {"jvm_options": options.jvm_options,
+                    "switch_interval_ms": options.switch_interval_ms}
+        cluster.start_cluster(options.shards, settings)
+        recorder.append_record("settings", time.monotonic(), **settings)
+        super().__init__(cluster, recorder, options)
+        self.switch_seconds = options.switch_seconds
+        self.bulk_clients = [Client(f"bulk{index}", cluster, recorder) for index in range(32)]
 
     def visit_keys(self, keys, action):
         def visit_partition(index, client):
@@ -129,8 +160,7 @@ class Audit:
             list(kills)
 
     def start_migration(self):
-        plan = ROOT / "examples/split-address.yaml"
-        self.run_command("start", file_name=plan.name, plan_text=plan.read_text())
+        self.run_command("start", plan=PLAN)
 
     def read_and_delete_static_rows(self):
         self.visit_keys(STATIC_KEYS, lambda client, key: (
@@ -143,23 +173,23 @@ class Audit:
         self.run_command("advance", to="read-flip")
 
     def switch_sites(self, duration_seconds):
+        """Passes the mirror gate, which under these faults would allow few switches."""
+        run_switch = partial(self.run_command, delay_seconds=0.2, is_switch=True, allow_saturated=True)
         deadline = time.monotonic() + duration_seconds
         while time.monotonic() < deadline:
-            self.run_command("advance", to="site-cutover", delay_seconds=0.2, is_switch=True)
-            self.run_command("rollback", to="read-flip", delay_seconds=0.2, is_switch=True)
+            run_switch("advance", to="site-cutover")
+            run_switch("rollback", to="read-flip")
 
     def run_migration(self):
-        # One thread per set of Raft groups, so that at most one disk of a group is lost at a time.
-        control_faults = [self.faults.poll_seal, partial(self.faults.inject_node_fault, "control")]
-        node_faults = [*control_faults,
-                       partial(self.faults.inject_node_fault, "store", "a"),
-                       partial(self.faults.inject_node_fault, "store", "b")]
+        node_faults = [self.faults.poll_seal, *self.list_node_faults()]
+        control_faults = node_faults[:2]
         link_faults = [self.faults.inject_link_fault, self.faults.cut_clients]
         all_faults = node_faults + link_faults
         drained_id = self.cluster.find_node_ids("store", "a")[0]
         with repeat_in_background(all_faults):
             self.advance_to_read_flip()
             self.run_command("advance", to="site-cutover", is_switch=True)
+            self.run_command("amend", plan=PLAN, delay_seconds=0)
             self.read_and_delete_static_rows()
             self.run_command("rollback", to="baseline", force=True)
             self.read_all_rows("v1", "v2")
@@ -210,6 +240,9 @@ class Audit:
                     repeat_in_subprocess(small_row_actions[start:start + CLIENTS_PER_PROCESS]))
             processes.enter_context(
                 repeat_in_subprocess([create_client("scanner").scan_table, self.record_memory]))
+            processes.enter_context(repeat_in_subprocess(
+                [Editor(f"editor{index}", self.cluster, self.recorder).edit_random_row
+                 for index in range(EDITOR_COUNT)]))
             self.run_command("throttle", rows_per_second_max=1200)
             # The large writes would fill the slowed link, and the memory for retained changes.
             self.faults.interrupt_copy(self.start_migration)
@@ -217,43 +250,45 @@ class Audit:
             self.run_migration()
         self.read_all_rows("v1", "v2")
         self.record_row_count()
-        entries = wait_until(lambda: self.cluster.call_control_leader("GET", "/v1/history"),
-                             "control history")
-        self.recorder.append_record(
-            "epochs", time.monotonic(),
-            epochs=[{**entry["epoch"], "time_millis": entry["time_millis"]} for entry in entries])
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
+def create_parser(description):
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("output_directory", type=Path, help="must not exist")
     parser.add_argument("--shards", type=int, default=6)
-    parser.add_argument("--switch-seconds", type=float, default=30,
-                        help="duration of each of the three series of site switches")
-    parser.add_argument("--switch-interval-ms", type=int,
-                        help="the nodes' switch_interval_ms; 0 gives back-to-back switches")
     parser.add_argument("--decide-at", choices=["source", "target"],
                         help="where cutovers are decided (default: the cluster chooses)")
+    parser.add_argument("--allow-saturated", action="store_true",
+                        help="for an overloaded machine, where the gates would start no cutover")
     parser.add_argument("--jvm-options", default="-XX:ActiveProcessorCount=4",
                         help="for the nodes; the default enables I/O threads on any machine")
     parser.add_argument("--executable", type=Path, default=ROOT / "twoshape")
+    return parser
+
+
+def run_audit(audit_class, parser):
+    """Returns the exit status."""
     options = parser.parse_args()
     if options.output_directory.exists():
         parser.error(f"output_directory {options.output_directory} exists")
     options.output_directory.mkdir(parents=True)
     history_path = options.output_directory / "history.jsonl"
     cluster = Cluster(options.executable.resolve(), options.output_directory.resolve() / "cluster")
-    try:
-        settings = {"jvm_options": options.jvm_options,
-                    "switch_interval_ms": options.switch_interval_ms}
-        cluster.start_cluster(options.shards, settings)
-        with history_path.open("ab", buffering=0) as file:
-            recorder = Recorder(file)
-            recorder.append_record("settings", time.monotonic(), **settings)
-            Audit(cluster, recorder, options.switch_seconds, options.decide_at).record_history()
-    finally:
-        cluster.run_cli("cluster", "stop")
+    with history_path.open("ab", buffering=0) as file, ExitStack() as cleanup:
+        cleanup.callback(cluster.run_cli, "cluster", "stop")
+        audit = audit_class(cluster, Recorder(file), options)
+        cleanup.callback(audit.record_epochs)  # With these, check.py also reads an aborted run.
+        audit.record_history()
     return report_history(history_path)
+
+
+def main():
+    parser = create_parser(__doc__)
+    parser.add_argument("--switch-seconds", type=float, default=30,
+                        help="duration of each of the three series of site switches")
+    parser.add_argument("--switch-interval-ms", type=int,
+                        help="the nodes' switch_interval_ms; 0 gives back-to-back switches")
+    return run_audit(MigrationAudit, parser)
 
 
 if __name__ == "__main__":

@@ -52,7 +52,7 @@ class Client:
         self.connections = {node_id: cluster.create_connection(node_id, REQUEST_TIMEOUT_SECONDS)
                             for node_id in cluster.find_node_ids("store")}
         self.epoch = 1
-        self.scan_cursor = None
+        self.scan_request = None
         self.answered_writes = []
         self.choose_node()
 
@@ -135,11 +135,10 @@ class Client:
         """Reads every page, and records the keys in the order of their arrival."""
         time.sleep(random.uniform(3, 10))
         start, keys = time.monotonic(), []
-        request = {"method": "GET", "key": None, "shape": "default", "cursor": None}
+        request = {"method": "GET", "key": None, "shape": "default"}
         while (page := self.send_until_answered(request))["status"] == 200:
             keys += [row["key"] for row in page["reply"]["rows"]]
-            request["cursor"] = page["reply"].get("next_cursor")
-            if not request["cursor"]:
+            if not (request := create_next_page_request(request, page["reply"])):
                 self.recorder.append_record("scan", start, keys=keys)
                 return
 
@@ -174,8 +173,15 @@ class Client:
                 self.send_attempt({**request, "headers": {}}, self.epoch)
                 self.read_row(key, shape)
             case "scan":
-                request = {"method": "GET", "key": None, "shape": shape, "cursor": self.scan_cursor}
-                self.scan_cursor = self.send_attempt(request)["reply"].get("next_cursor")
+                request = self.scan_request or {"method": "GET", "key": None,
+                                                "shape": random.choice([shape, "default"])}
+                self.scan_request = create_next_page_request(request, self.send_attempt(request)["reply"])
+
+
+def create_next_page_request(request, reply):
+    """The field cursor_shape is recorded, and not sent."""
+    return reply.get("next_cursor") and {"cursor_shape": reply["shape"], **request,
+                                         "cursor": reply["next_cursor"]}
 
 
 def generate_street():
