@@ -98,6 +98,7 @@ public final class ByteWriter {
   }
 
   private void growBuffer(int length) {
-    buffer = Arrays.copyOf(buffer, Math.max(buffer.length * 2, size + length));
+    // The margin keeps the small fields that follow a large one from doubling the buffer.
+    buffer = Arrays.copyOf(buffer, Math.max(buffer.length * 2, size + length + length / 16));
   }
 }

@@ -146,6 +146,10 @@ public final class Codecs {
     return Codec.of(
         (output, list) -> {
           output.writeVarLong(list.size());
+          if (list instanceof EncodedList<E> encoded) {
+            encoded.writeElements(output);
+            return;
+          }
           for (E element : list) {
             elementCodec.write(output, element);
           }

@@ -1,5 +1,7 @@
 package io.twoshape.store.state;
 
+import io.twoshape.rpc.message.SessionId;
+import io.twoshape.store.state.SessionTable.SessionImage;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.rpc.message.Result;
 import io.twoshape.store.state.SessionTable.Answer;
@@ -27,6 +29,13 @@ final class Session {
   /** Null instead of empty. */
   private @Nullable NavigableMap<Long, Answer> otherAnswers;
 
+  static Session fromImage(SessionImage image) {
+    Session session = new Session();
+    session.completeBelow(image.completedBelow());
+    image.answers().forEach(session::addAnswer);
+    return session;
+  }
+
   long getCompletedBelow() {
     return completedBelow;
   }
@@ -50,13 +59,13 @@ final class Session {
     return otherAnswers == null ? null : otherAnswers.get(sequence);
   }
 
-  NavigableMap<Long, Answer> copyAnswers() {
+  SessionImage createImage(SessionId id) {
     NavigableMap<Long, Answer> answers =
         otherAnswers == null ? new TreeMap<>() : new TreeMap<>(otherAnswers);
     if (inlineSite != null) {
       answers.put(inlineSequence, createInlineAnswer(inlineSite));
     }
-    return answers;
+    return new SessionImage(id, completedBelow, answers);
   }
 
   /** Drops the answers below {@code sequence}, which the client has received. */

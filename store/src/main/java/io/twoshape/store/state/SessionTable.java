@@ -1,5 +1,8 @@
 package io.twoshape.store.state;
 
+import io.twoshape.core.codec.ByteSlice;
+import io.twoshape.core.codec.ByteWriter;
+import io.twoshape.core.codec.EncodedList;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.rpc.message.Result;
 import io.twoshape.rpc.message.SessionId;
@@ -8,7 +11,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,25 +35,35 @@ public final class SessionTable {
     }
   }
 
+  record SessionSize(SessionId id, long estimatedBytes) {}
+
   static final int ENTRY_BYTES = 32;
+
+  /** Above the number of app servers, whose sessions change with every write. */
+  private static final int ACTIVE_COUNT_MAX = 1024;
 
   /** An eviction frees a tenth of the table, so it can pass over three tenths. */
   private static final int EVICTION_CANDIDATE_FACTOR = 4;
 
-  private final Map<SessionId, Session> sessions = new LinkedHashMap<>();
+  // Every active session was used later than every idle one. The division affects no answer.
+  private final Map<SessionId, Session> activeSessions = new LinkedHashMap<>();
+  private final IdleSessions idleSessions = new IdleSessions();
+  private final int activeCountMax;
   private long useCount;
   private long watermark;
   private long estimatedBytes;
 
   SessionTable(Image image) {
+    this(image, ACTIVE_COUNT_MAX);
+  }
+
+  SessionTable(Image image, int activeCountMax) {
+    this.activeCountMax = activeCountMax;
     watermark = image.watermark;
     for (SessionImage stored : image.sessions) {
-      Session session = new Session();
-      session.setLastUse(++useCount);
-      session.completeBelow(stored.completedBelow);
-      stored.answers.forEach(session::addAnswer);
-      sessions.put(stored.id, session);
-      estimatedBytes += session.estimateBytes();
+      long sessionBytes = Session.fromImage(stored).estimateBytes();
+      idleSessions.addSession(stored, sessionBytes);
+      estimatedBytes += sessionBytes;
     }
   }
 
@@ -60,7 +72,8 @@ public final class SessionTable {
    * refused.
    */
   public @Nullable Result findResult(SessionId id, long sequence, long fingerprint) {
-    Session session = sessions.get(id);
+    Session active = activeSessions.get(id);
+    Session session = active != null ? active : decodeIdleSession(id);
     if (session == null
         ? id.createdMillis() <= watermark
         : sequence < session.getCompletedBelow()) {
@@ -90,7 +103,7 @@ public final class SessionTable {
   }
 
   public List<SessionId> listSessionsCreatedAfter(long timeMillis) {
-    return sessions.keySet().stream().filter(id -> id.createdMillis() > timeMillis).toList();
+    return streamByLastUse().map(SessionSize::id).filter(id -> id.createdMillis() > timeMillis).toList();
   }
 
   /**
@@ -98,36 +111,59 @@ public final class SessionTable {
    * those with the earliest dates, which raise the watermark least.
    */
   public List<SessionId> selectOldestSessions(long bytes) {
-    List<SessionId> candidates =
-        selectPrefix(
-            streamByLastUse().map(Map.Entry::getKey).toList(), EVICTION_CANDIDATE_FACTOR * bytes);
-    candidates.sort(Comparator.comparingLong(SessionId::createdMillis));
-    return selectPrefix(candidates, bytes);
+    List<SessionSize> candidates = selectPrefix(streamByLastUse(), EVICTION_CANDIDATE_FACTOR * bytes);
+    candidates.sort(Comparator.comparingLong(session -> session.id.createdMillis()));
+    return selectPrefix(candidates.stream(), bytes).stream().map(SessionSize::id).toList();
   }
 
-  private List<SessionId> selectPrefix(Iterable<SessionId> ids, long bytes) {
-    List<SessionId> prefix = new ArrayList<>();
+  private static List<SessionSize> selectPrefix(Stream<SessionSize> sessions, long bytes) {
+    List<SessionSize> prefix = new ArrayList<>();
     long prefixBytes = 0;
-    for (var iterator = ids.iterator(); iterator.hasNext() && prefixBytes < bytes; ) {
+    for (var iterator = sessions.iterator(); prefixBytes < bytes && iterator.hasNext(); ) {
       prefix.add(iterator.next());
-      prefixBytes += Objects.requireNonNull(sessions.get(prefix.getLast())).estimateBytes();
+      prefixBytes += prefix.getLast().estimatedBytes;
     }
     return prefix;
   }
 
-  private Stream<Map.Entry<SessionId, Session>> streamByLastUse() {
-    return sessions.entrySet().stream()
+  private Stream<SessionSize> streamByLastUse() {
+    return Stream.concat(
+        idleSessions.streamSizes(),
+        streamActiveByLastUse().map(entry -> new SessionSize(entry.getKey(), entry.getValue().estimateBytes())));
+  }
+
+  private Stream<Map.Entry<SessionId, Session>> streamActiveByLastUse() {
+    return activeSessions.entrySet().stream()
         .sorted(Comparator.comparingLong(entry -> entry.getValue().getLastUse()));
   }
 
-  void addReceipt(Change.Receipt receipt) {
-    Session session = sessions.get(receipt.session());
+  private @Nullable Session decodeIdleSession(SessionId id) {
+    SessionImage stored = idleSessions.findSession(id);
+    return stored == null ? null : Session.fromImage(stored);
+  }
+
+  private Session activateSession(SessionId id) {
+    if (activeSessions.size() >= activeCountMax) {
+      for (var entry : streamActiveByLastUse().limit(1 + activeCountMax / 4).toList()) {
+        idleSessions.addSession(entry.getValue().createImage(entry.getKey()), entry.getValue().estimateBytes());
+        activeSessions.remove(entry.getKey());
+      }
+    }
+    Session session = decodeIdleSession(id);
     if (session == null) {
       session = new Session();
-      sessions.put(receipt.session(), session);
+      estimatedBytes += session.estimateBytes();
     } else {
-      estimatedBytes -= session.estimateBytes();
+      idleSessions.removeSession(id);
     }
+    activeSessions.put(id, session);
+    return session;
+  }
+
+  void addReceipt(Change.Receipt receipt) {
+    Session active = activeSessions.get(receipt.session());
+    Session session = active != null ? active : activateSession(receipt.session());
+    estimatedBytes -= session.estimateBytes();
     session.setLastUse(++useCount);
     session.completeBelow(receipt.completedBelow());
     session.addAnswer(receipt.sequence(), new Answer(receipt.fingerprint(), receipt.result()));
@@ -136,21 +172,18 @@ public final class SessionTable {
 
   void expireSessions(List<SessionId> ids) {
     for (SessionId id : ids) {
-      estimatedBytes -= Objects.requireNonNull(sessions.remove(id)).estimateBytes();
+      Session active = activeSessions.remove(id);
+      estimatedBytes -= active != null ? active.estimateBytes() : idleSessions.removeSession(id);
       watermark = Math.max(watermark, id.createdMillis());
     }
   }
 
   Image createImage() {
+    List<SessionImage> active = streamActiveByLastUse().map(entry -> entry.getValue().createImage(entry.getKey())).toList();
+    ByteWriter content = idleSessions.copyContent(2 * ENTRY_BYTES * active.size());
+    active.forEach(session -> IdleSessions.CODEC.write(content, session));
     return new Image(
         watermark,
-        streamByLastUse()
-            .map(
-                entry ->
-                    new SessionImage(
-                        entry.getKey(),
-                        entry.getValue().getCompletedBelow(),
-                        entry.getValue().copyAnswers()))
-            .toList());
+        new EncodedList<>(SessionImage.class, idleSessions.getSessionCount() + active.size(), ByteSlice.of(content.getBuffer(), 0, content.size())));
   }
 }

@@ -1,5 +1,7 @@
 package io.twoshape.store.state;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
@@ -28,15 +30,7 @@ final class SessionTableTest {
       SessionId session = new SessionId(i / 5 + random.nextInt(10), random.nextInt(2));
       long sequence = 1L + random.nextInt(5);
       if (table.findResult(session, sequence, 0) == null) {
-        recorded.add(
-            new Change.Receipt(
-                session,
-                sequence,
-                random.nextLong(sequence + 1),
-                0,
-                random.nextBoolean()
-                    ? new Result.Written(i, i / 2, Site.B)
-                    : new Result.Refused(ErrorCode.NOT_FOUND, "no such row", i)));
+        recorded.add(createReceipt(random, session, sequence, i));
         table.addReceipt(recorded.getLast());
         neverRestored.addReceipt(recorded.getLast());
       }
@@ -59,6 +53,45 @@ final class SessionTableTest {
     }
   }
 
+  @Property(seed = "1", tries = 50)
+  void idleSessionsBehaveLikeActiveOnes(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    SessionTable table = new SessionTable(SessionTable.Image.EMPTY, 1 + random.nextInt(20));
+    SessionTable expected = new SessionTable(SessionTable.Image.EMPTY, Integer.MAX_VALUE);
+    for (int i = 1; i <= 2000; i++) {
+      SessionId session = new SessionId(i / 10 + random.nextInt(30), random.nextInt(4));
+      long sequence = i / 100 + random.nextInt(5);
+      Result result = expected.findResult(session, sequence, 0);
+      assertThat(table.findResult(session, sequence, 0)).isEqualTo(result);
+      if (result == null) {
+        Change.Receipt receipt = createReceipt(random, session, sequence, i);
+        table.addReceipt(receipt);
+        expected.addReceipt(receipt);
+      }
+      if (random.nextInt(50) == 0) {
+        List<SessionId> oldest = expected.selectOldestSessions(1000);
+        assertThat(table.selectOldestSessions(1000)).isEqualTo(oldest);
+        table.expireSessions(oldest);
+        expected.expireSessions(oldest);
+        assertThat(table.listSessionsCreatedAfter(i / 10)).isEqualTo(expected.listSessionsCreatedAfter(i / 10));
+        assertThat(CODEC.decode(CODEC.encode(table.createImage()))).isEqualTo(expected.createImage());
+      }
+      assertThat(table.estimateBytes()).isEqualTo(expected.estimateBytes());
+    }
+  }
+
+  @Test
+  void checkpointOfAFullTableCreatesNoObjectPerSession() {
+    SessionTable table = new SessionTable(SessionTable.Image.EMPTY);
+    for (int i = 0; i < 60_000; i++) {
+      table.addReceipt(new Change.Receipt(new SessionId(i, -i), 0, 0, i, new Result.Written(i, 1, Site.A)));
+    }
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    int imageBytes = CODEC.encode(table.createImage()).length;
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(4L * imageBytes);
+  }
+
   @Test
   void requestIdAnswersOnlyItsOwnWrite() {
     SessionTable table = new SessionTable(SessionTable.Image.EMPTY);
@@ -71,5 +104,10 @@ final class SessionTableTest {
         .isInstanceOfSatisfying(
             Result.Refused.class,
             refused -> assertThat(refused.code()).isEqualTo(ErrorCode.BAD_REQUEST));
+  }
+
+  private static Change.Receipt createReceipt(SplittableRandom random, SessionId session, long sequence, int version) {
+    return new Change.Receipt(session, sequence, random.nextLong(sequence + 1), 0,
+        random.nextBoolean() ? new Result.Written(version, version / 2, Site.B) : new Result.Refused(ErrorCode.NOT_FOUND, "no such row", version));
   }
 }
