@@ -5,6 +5,9 @@ import java.util.Arrays;
 
 /** A growable output buffer. {@link ByteReader} is its inverse. */
 public final class ByteWriter {
+  /** For longer text, the JDK's vectorized encoder is worth its temporary array. */
+  private static final int SHORT_TEXT_LENGTH_MAX = 32;
+
   private byte[] buffer;
   private int size;
 
@@ -28,12 +31,15 @@ public final class ByteWriter {
   /** Writes unsigned LEB128. A negative value takes ten bytes. */
   public void writeVarLong(long value) {
     reserve(10);
+    byte[] target = buffer;
+    int offset = size;
     long rest = value;
     while ((rest & ~0x7fL) != 0) {
-      buffer[size++] = (byte) (rest | 0x80);
+      target[offset++] = (byte) (rest | 0x80);
       rest >>>= 7;
     }
-    buffer[size++] = (byte) rest;
+    target[offset] = (byte) rest;
+    size = offset + 1;
   }
 
   public void writeVarInt(int value) {
@@ -71,7 +77,9 @@ public final class ByteWriter {
   }
 
   public void writeString(String value) {
-    writeBytes(value.getBytes(StandardCharsets.UTF_8));
+    if (value.length() > SHORT_TEXT_LENGTH_MAX || !tryWriteShortAscii(value)) {
+      writeBytes(value.getBytes(StandardCharsets.UTF_8));
+    }
   }
 
   public int size() {
@@ -89,6 +97,25 @@ public final class ByteWriter {
 
   public byte[] toByteArray() {
     return Arrays.copyOf(buffer, size);
+  }
+
+  private boolean tryWriteShortAscii(String value) {
+    int length = value.length();
+    reserve(1 + length);
+    byte[] target = buffer;
+    int start = size + 1;
+    int allBits = 0;
+    for (int i = 0; i < length; i++) {
+      char next = value.charAt(i);
+      target[start + i] = (byte) next;
+      allBits |= next;
+    }
+    if (allBits >= 0x80) {
+      return false;
+    }
+    target[size] = (byte) length;
+    size = start + length;
+    return true;
   }
 
   private void reserve(int length) {

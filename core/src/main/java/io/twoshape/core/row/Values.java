@@ -49,6 +49,8 @@ public final class Values {
     int type = input.readByte();
     if (type == TEXT || type == BYTES) {
       input.skip(input.readVarInt());
+    } else if (type == INTEGER) {
+      input.readVarLong();
     } else {
       readContent(type, input);
     }

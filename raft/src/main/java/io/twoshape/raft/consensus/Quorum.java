@@ -15,6 +15,12 @@ final class Quorum {
 
   /** Returns the highest value that a majority has reached, or 0 if there are no voters. */
   static long findMajorityValue(List<Integer> voters, IntToLongFunction valueByVoter) {
+    // This runs for every reply, and the usual group needs no array.
+    if (voters.size() == 3) {
+      long first = valueByVoter.applyAsLong(voters.get(0));
+      long second = valueByVoter.applyAsLong(voters.get(1));
+      return Math.clamp(valueByVoter.applyAsLong(voters.get(2)), Math.min(first, second), Math.max(first, second));
+    }
     long[] values = new long[voters.size()];
     for (int i = 0; i < values.length; i++) {
       values[i] = valueByVoter.applyAsLong(voters.get(i));

@@ -1,5 +1,8 @@
 package io.twoshape.rpc.transport;
 
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import io.twoshape.core.codec.ByteReader;
 import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.core.runtime.EventLoop;
@@ -17,12 +20,14 @@ final class ClientOutputQueue {
   private static final int BATCH_BYTES = 32 << 10;
 
   private static final long QUEUED_BYTES_MAX = 32 << 20;
+  private static final int SPARE_BATCH_COUNT_MAX = 16;
 
   private final EventLoop protocolLoop;
   private final EventLoop ioLoop;
   private final Sink sink;
-  private final ByteWriter batch = new ByteWriter();
   private final AtomicLong queuedBytes = new AtomicLong();
+  private final Queue<ByteWriter> spareBatches = new ArrayBlockingQueue<>(SPARE_BATCH_COUNT_MAX);
+  private ByteWriter batch = new ByteWriter();
 
   ClientOutputQueue(EventLoop protocolLoop, EventLoop ioLoop, Sink sink) {
     this.protocolLoop = protocolLoop;
@@ -54,21 +59,25 @@ final class ClientOutputQueue {
 
   private void submitBatch() {
     if (batch.size() > 0) {
-      byte[] frames = batch.toByteArray();
-      batch.clear();
-      queuedBytes.addAndGet(frames.length);
+      ByteWriter frames = batch;
+      batch = Objects.requireNonNullElseGet(spareBatches.poll(), ByteWriter::new);
+      queuedBytes.addAndGet(frames.size());
       ioLoop.execute(() -> writeBatch(frames));
     }
   }
 
-  private void writeBatch(byte[] frames) {
-    ByteReader input = new ByteReader(frames);
+  private void writeBatch(ByteWriter frames) {
+    ByteReader input = new ByteReader(frames.getBuffer(), 0, frames.size());
     while (input.hasRemaining()) {
       int clientId = -input.readVarInt();
       int protocolId = input.readByte();
       int length = input.readVarInt();
-      sink.writeFrame(clientId, new Frame(protocolId, frames, input.skip(length), length));
+      sink.writeFrame(clientId, new Frame(protocolId, frames.getBuffer(), input.skip(length), length));
     }
-    queuedBytes.addAndGet(-frames.length);
+    queuedBytes.addAndGet(-frames.size());
+    if (frames.size() <= 2 * BATCH_BYTES) {
+      frames.clear();
+      spareBatches.offer(frames);
+    }
   }
 }

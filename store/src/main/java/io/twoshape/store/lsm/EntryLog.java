@@ -1,5 +1,6 @@
 package io.twoshape.store.lsm;
 
+import io.twoshape.core.codec.ByteSlice;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -77,6 +78,18 @@ final class EntryLog {
         : readBytes(address + HEADER_BYTES + readInt(address), length);
   }
 
+  /** Points {@code key} at the entry's key, which is valid until the slabs are freed. */
+  void wrapKey(int address, ByteSlice key) {
+    wrapBytes(address + HEADER_BYTES, readInt(address), key);
+  }
+
+  /** As {@link #wrapKey}. For a tombstone, {@code value} is empty and the result is false. */
+  boolean wrapValue(int address, ByteSlice value) {
+    int length = readInt(address + Integer.BYTES);
+    wrapBytes(address + HEADER_BYTES + readInt(address), Math.max(0, length), value);
+    return length >= 0;
+  }
+
   /**
    * Loads the bytes from each of the first {@code count} addresses on into the CPU cache, unless
    * they pass {@code endAddress}. These loads are independent, so their cache misses overlap.
@@ -118,6 +131,14 @@ final class EntryLog {
 
   private int readInt(int address) {
     return (int) INT.get(getChunk(address), getChunkOffset(address));
+  }
+
+  private void wrapBytes(int start, int length, ByteSlice target) {
+    if (length > 0 && start + length <= computeSlabEnd(start)) {
+      target.wrap(getChunk(start), getChunkOffset(start), length);
+    } else {
+      target.wrap(readBytes(start, length), 0, length);
+    }
   }
 
   private byte[] readBytes(int start, int length) {

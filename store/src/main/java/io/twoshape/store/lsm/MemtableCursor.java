@@ -30,11 +30,8 @@ final class MemtableCursor extends Cursor {
       return false;
     }
     int address = batch[batchIndex++];
-    byte[] keyBytes = log.readKey(address);
-    byte[] valueBytes = log.readValue(address);
-    key.wrap(keyBytes, 0, keyBytes.length);
-    value.wrap(valueBytes, 0, valueBytes.length);
-    tombstone = StoreVersion.isTombstone(valueBytes);
+    log.wrapKey(address, key);
+    tombstone = !log.wrapValue(address, value);
     return true;
   }
 
