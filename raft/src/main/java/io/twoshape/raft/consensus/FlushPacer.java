@@ -6,9 +6,6 @@ package io.twoshape.raft.consensus;
  * (journal/scale.md).
  */
 final class FlushPacer {
-  /** At most 4,000 frames a second to each peer, for about 0.3 ms of latency under load. */
-  private static final long INTERVAL_NANOS_MIN = 250_000;
-
   /** Bounds the interval, and the effect of a peer that was paused. */
   private static final long ROUND_TRIP_NANOS_MAX = 12_000_000;
 
@@ -23,6 +20,6 @@ final class FlushPacer {
   }
 
   long getIntervalNanos() {
-    return Math.max(INTERVAL_NANOS_MIN, roundTripNanos / FRAMES_PER_ROUND_TRIP);
+    return roundTripNanos / FRAMES_PER_ROUND_TRIP;
   }
 }

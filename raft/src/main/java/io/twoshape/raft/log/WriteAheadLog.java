@@ -21,8 +21,13 @@ final class WriteAheadLog {
    */
   private static final int BULK_BATCH_BYTES_MIN = 256 << 10;
 
-  /** Each fsync costs kernel CPU time, so a fast disk is not synced as often as it could be. */
-  private static final Duration SYNC_INTERVAL = Duration.ofMillis(1);
+  /**
+   * Each fsync costs CPU time, so a busy log waits between two, in proportion to its last batch. Below
+   * 4 MB/s that wait is shorter than the fsync itself, and adds no latency.
+   */
+  private static final long SYNC_INTERVAL_NANOS_PER_BYTE = 250;
+
+  private static final long SYNC_INTERVAL_NANOS_MAX = 1_000_000;
 
   private final EventLoop loop;
   private final Disk disk;
@@ -39,6 +44,7 @@ final class WriteAheadLog {
   private Batch filling = new Batch();
   private Batch writing = new Batch();
   private long batchNumber;
+  private long syncIntervalNanos;
   private long writtenBytes;
   private long durableLocation;
   private long expiryLocation = -1;
@@ -71,7 +77,7 @@ final class WriteAheadLog {
     this.disk = disk;
     this.segmentBytes = segmentBytes;
     this.stateRecords = stateRecords;
-    syncTask = new PacedTask(loop, SYNC_INTERVAL, this::startWrite);
+    syncTask = new PacedTask(loop, () -> syncIntervalNanos, this::startWrite);
     spareFiles = new SpareFiles(loop, disk, segmentBytes);
     segmentStore = new SegmentStore(loop, disk, spareFiles, replayed);
     segment = replayed.segments().isEmpty() ? new Segment(0, 0, 0) : replayed.segments().getLast();
@@ -189,6 +195,7 @@ final class WriteAheadLog {
     int sequence = segment.sequence();
     int offset = segmentLength;
     segmentLength += batch.bytes.size();
+    syncIntervalNanos = Math.min(SYNC_INTERVAL_NANOS_MAX, batch.bytes.size() * SYNC_INTERVAL_NANOS_PER_BYTE);
     writtenBytes += batch.bytes.size();
     filling = writing;
     writing = batch;

@@ -13,7 +13,6 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import io.twoshape.core.runtime.EventLoop;
-import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.EnumMap;
@@ -49,7 +48,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private static final int COMPACTION_THREAD_COUNT = 4;
 
   private static final class PacedLoop extends SingleThreadIoEventLoop {
-    private final PollPacer pacer = new PollPacer(System.nanoTime(), PacedLoop::readCpuNanos);
+    private final PollPacer pacer = new PollPacer(System.nanoTime());
 
     PacedLoop(String name) {
       super(
@@ -69,13 +68,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
       }
       return super.runIo();
     }
-
-    private static long readCpuNanos() {
-      return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-    }
   }
 
-  private final SingleThreadIoEventLoop nettyLoop;
+  private final PacedLoop nettyLoop;
   private final Map<Pool, ThreadPoolExecutor> pools = new EnumMap<>(Pool.class);
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final Consumer<Throwable> onFatalError;
@@ -118,6 +113,16 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** Starts the pools' threads now, instead of from the loop when they are first needed. */
   public void startPoolThreads() {
     pools.values().forEach(ThreadPoolExecutor::prestartAllCoreThreads);
+  }
+
+  /** Counts a read at either end of a client's connection. Their rate paces the loop's polls. */
+  public void countClientRead() {
+    nettyLoop.pacer.countSocketRead();
+  }
+
+  /** As {@link #countClientRead}, for requests that an I/O loop has passed to this one. */
+  public void countClientRequests(int requestCount) {
+    nettyLoop.pacer.countHandOffs(requestCount);
   }
 
   public SingleThreadIoEventLoop getNettyLoop() {

@@ -1,38 +1,43 @@
 package io.twoshape.rpc.loop;
 
-import java.util.function.LongSupplier;
-
 /**
- * Spaces out the socket polls of a busy loop. A thread that waits on a timer instead of its sockets
- * costs the senders no wake-up, and handles their messages in batches. The interval grows with the
- * thread's CPU use, so a lightly loaded loop polls without delay (journal/transport-threading.md).
+ * Spaces out the socket polls of a loop that handles many requests. A thread that waits on a timer costs the
+ * senders no wake-up, and handles their messages in batches. That pays only if a poll finds several
+ * requests, so the interval follows their rate. CPU use is no measure of it, because
+ * wake-ups keep a lightly loaded thread half busy too (journal/request-latency.md).
  */
 final class PollPacer {
-  static final long INTERVAL_NANOS_MAX = 600_000;
+  static final long SOCKET_INTERVAL_NANOS_MAX = 600_000;
+
+  /** A request passes the protocol loop three times, and reaches it in a batch already. */
+  static final long HAND_OFF_INTERVAL_NANOS_MAX = 250_000;
+
   static final long WINDOW_NANOS = 50_000_000;
+  private static final double UNPACED_EVENTS_PER_SECOND_MAX = 8_000;
+  private static final double FULLY_PACED_EVENTS_PER_SECOND = 18_000;
 
-  private static final double UNPACED_UTILIZATION_MAX = 0.15;
-  private static final double FULLY_PACED_UTILIZATION = 0.45;
-
-  /** Keeps a short-lived loop from loading the classes of the CPU clock. */
-  private static final int WINDOW_POLL_COUNT_MIN = 100;
-
-  private final LongSupplier cpuClock;
   private long windowStartNanos;
-  private long windowStartCpuNanos;
-  private int windowPollCount;
+  private long socketReadCount;
+  private long handOffCount;
   private long intervalNanos;
   private long lastPollNanos;
 
-  PollPacer(long nowNanos, LongSupplier cpuClock) {
-    this.cpuClock = cpuClock;
+  PollPacer(long nowNanos) {
     windowStartNanos = nowNanos;
     lastPollNanos = nowNanos;
   }
 
+  void countSocketRead() {
+    socketReadCount++;
+  }
+
+  void countHandOffs(int requestCount) {
+    handOffCount += requestCount;
+  }
+
   /** Returns how long to wait before the next poll. */
   long computeDelayNanos(long nowNanos, boolean hasTasks) {
-    if (++windowPollCount >= WINDOW_POLL_COUNT_MIN && nowNanos - windowStartNanos >= WINDOW_NANOS) {
+    if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
       finishWindow(nowNanos);
     }
     long delayNanos = hasTasks ? 0 : Math.max(0, lastPollNanos + intervalNanos - nowNanos);
@@ -41,14 +46,15 @@ final class PollPacer {
   }
 
   private void finishWindow(long nowNanos) {
-    long cpuNanos = cpuClock.getAsLong();
-    double utilization = (double) (cpuNanos - windowStartCpuNanos) / (nowNanos - windowStartNanos);
-    double fraction =
-        (utilization - UNPACED_UTILIZATION_MAX)
-            / (FULLY_PACED_UTILIZATION - UNPACED_UTILIZATION_MAX);
-    intervalNanos = (long) (INTERVAL_NANOS_MAX * Math.max(0, Math.min(1, fraction)));
+    intervalNanos = (long) Math.max(SOCKET_INTERVAL_NANOS_MAX * computeLoadFraction(socketReadCount, nowNanos), HAND_OFF_INTERVAL_NANOS_MAX * computeLoadFraction(handOffCount, nowNanos));
     windowStartNanos = nowNanos;
-    windowStartCpuNanos = cpuNanos;
-    windowPollCount = 0;
+    socketReadCount = 0;
+    handOffCount = 0;
+  }
+
+  private double computeLoadFraction(long eventCount, long nowNanos) {
+    double eventsPerSecond = eventCount * 1e9 / (nowNanos - windowStartNanos);
+    double fraction = (eventsPerSecond - UNPACED_EVENTS_PER_SECOND_MAX) / (FULLY_PACED_EVENTS_PER_SECOND - UNPACED_EVENTS_PER_SECOND_MAX);
+    return Math.max(0, Math.min(1, fraction));
   }
 }

@@ -107,6 +107,7 @@ final class ClientWorker implements Connection.Listener {
     Runnable refund = quota.createRefund();
     owner.loop.execute(
         () -> {
+          owner.loop.countClientRequests(batch.size());
           batch.forEach(Runnable::run);
           owner.loop.getNettyLoop().executeAfterEventLoopIteration(refund);
         });

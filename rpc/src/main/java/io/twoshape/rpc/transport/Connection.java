@@ -201,6 +201,9 @@ final class Connection extends ByteToMessageDecoder {
   @Override
   protected void decode(ChannelHandlerContext handlerContext, ByteBuf input, List<Object> output) {
     liveness.onBytesReceived();
+    if (group.ownedByClient || (remote != null && !remote.isNode())) {
+      group.loop.countClientRead();
+    }
     if (!inputSuspended && group.listener.acceptsInput()) {
       handleFrames(input);
       return;

@@ -1,5 +1,6 @@
 package io.twoshape.rpc.transport;
 
+import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.rpc.loop.NettyEventLoop;
 import java.time.Duration;
 import java.util.HashSet;
@@ -12,6 +13,7 @@ final class ConnectionGroup {
   final LinkEmulator link;
   final OutputBudget budget;
   final Connection.Listener listener;
+  final boolean ownedByClient;
 
   private final Set<Connection> connections = new HashSet<>();
   private boolean closed;
@@ -22,6 +24,7 @@ final class ConnectionGroup {
     this.link = new LinkEmulator(loop, self);
     this.budget = new OutputBudget(outputBytesMax);
     this.listener = listener;
+    ownedByClient = self.nodeId() == NodeInfo.NO_NODE;
     // A random phase keeps the many clients of one loop from delaying it with simultaneous ticks.
     long phaseNanos = ThreadLocalRandom.current().nextLong(LivenessMonitor.TICK_INTERVAL.toNanos());
     loop.schedule(Duration.ofNanos(phaseNanos), this::onTick);

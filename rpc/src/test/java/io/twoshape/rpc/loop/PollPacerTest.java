@@ -6,30 +6,35 @@ import org.junit.jupiter.api.Test;
 
 final class PollPacerTest {
   private long nowNanos;
-  private long cpuNanos;
-  private final PollPacer pacer = new PollPacer(0, () -> cpuNanos);
+  private final PollPacer pacer = new PollPacer(0);
 
   @Test
-  void intervalFollowsTheUtilization() {
-    assertThat(measureInterval(0.1)).isZero();
-    assertThat(measureInterval(0.3)).isStrictlyBetween(0L, PollPacer.INTERVAL_NANOS_MAX);
-    assertThat(measureInterval(0.9)).isEqualTo(PollPacer.INTERVAL_NANOS_MAX);
-    assertThat(measureInterval(0.1)).isZero();
+  void intervalFollowsTheRateOfSocketReads() {
+    assertThat(measureInterval(6_000, 6_000)).isZero();
+    assertThat(measureInterval(12_000, 0)).isStrictlyBetween(0L, PollPacer.SOCKET_INTERVAL_NANOS_MAX);
+    assertThat(measureInterval(25_000, 25_000)).isEqualTo(PollPacer.SOCKET_INTERVAL_NANOS_MAX);
+    assertThat(measureInterval(6_000, 0)).isZero();
+  }
+
+  @Test
+  void protocolLoopBehindIoThreadsWaitsLess() {
+    assertThat(measureInterval(0, 50_000)).isEqualTo(PollPacer.HAND_OFF_INTERVAL_NANOS_MAX);
   }
 
   @Test
   void loopWithTasksOrALongIterationDoesNotWait() {
-    measureInterval(0.9);
+    measureInterval(25_000, 0);
     assertThat(pacer.computeDelayNanos(nowNanos, true)).isZero();
-    assertThat(pacer.computeDelayNanos(nowNanos + PollPacer.INTERVAL_NANOS_MAX, false)).isZero();
+    assertThat(pacer.computeDelayNanos(nowNanos + PollPacer.SOCKET_INTERVAL_NANOS_MAX, false)).isZero();
   }
 
-  private long measureInterval(double utilization) {
-    for (int poll = 0; poll < 1000; poll++) {
-      pacer.computeDelayNanos(nowNanos, true);
+  private long measureInterval(int readsPerSecond, int handOffsPerSecond) {
+    int windowsPerSecond = (int) (1_000_000_000 / PollPacer.WINDOW_NANOS);
+    for (int i = 0; i < readsPerSecond / windowsPerSecond; i++) {
+      pacer.countSocketRead();
     }
+    pacer.countHandOffs(handOffsPerSecond / windowsPerSecond);
     nowNanos += PollPacer.WINDOW_NANOS;
-    cpuNanos += (long) (utilization * PollPacer.WINDOW_NANOS);
     pacer.computeDelayNanos(nowNanos, true);
     return pacer.computeDelayNanos(nowNanos, false);
   }

@@ -16,6 +16,11 @@ public final class LoadGenerator {
   // About half of what a loop can send, so that it rarely queues and soon catches up after a stall.
   private static final int REQUESTS_PER_SECOND_PER_LOOP = 24_000;
 
+  /** A loop that sends more paces its polls, which no single app server would. */
+  private static final int UNPACED_REQUESTS_PER_SECOND_PER_LOOP = 6_000;
+
+  private static final int CORES_PER_UNPACED_LOOP = 4;
+
   private final ClientLoops loops;
   private final List<LoadWorker> workers = new ArrayList<>();
   private long frozenSinceMicros;
@@ -46,13 +51,10 @@ public final class LoadGenerator {
 
   /** Returns how many event loops carry one generator's share of the load without queueing. */
   public static int computeLoopCount(Scenario scenario, GeneratorShare share, int coreCount) {
-    long needed =
-        (long)
-            Math.ceil(
-                scenario.load().getRequestsPerSecond()
-                    / share.count()
-                    / REQUESTS_PER_SECOND_PER_LOOP);
-    return Math.clamp(needed, 1, coreCount);
+    long rate = (long) Math.ceil(scenario.load().getRequestsPerSecond() / share.count());
+    long neededCount = Math.ceilDiv(rate, REQUESTS_PER_SECOND_PER_LOOP);
+    long unpacedCount = Math.min(Math.ceilDiv(rate, UNPACED_REQUESTS_PER_SECOND_PER_LOOP), coreCount / CORES_PER_UNPACED_LOOP);
+    return Math.clamp(Math.max(neededCount, unpacedCount), 1, coreCount);
   }
 
   /** Returns how far the slowest loop is behind its schedule. */

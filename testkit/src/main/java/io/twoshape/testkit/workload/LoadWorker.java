@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Drives the app servers of one event loop from a single timer. It is used on that loop only. */
 final class LoadWorker {
-  // Waking for every arrival would cost more than the requests. The delay counts as latency.
-  private static final long TICK_MICROS_MIN = 200;
   private static final long TICK_MICROS_MAX = 20_000;
   private static final int REQUESTS_PER_TICK_MAX = 128;
 
@@ -139,14 +137,7 @@ final class LoadWorker {
             ? TICK_MICROS_MAX
             : startMicros + arrivals.getNextMicros() - RunClock.readMicros();
     backlogMicros = -delayMicros;
-    boolean behindSchedule = backlogMicros > TICK_MICROS_MIN;
-    getLoop()
-        .schedule(
-            behindSchedule
-                ? Duration.ZERO
-                : Duration.ofNanos(
-                    1000 * Math.clamp(delayMicros, TICK_MICROS_MIN, TICK_MICROS_MAX)),
-            this::onTick);
+    getLoop().schedule(Duration.ofNanos(1000 * Math.clamp(delayMicros, 0, TICK_MICROS_MAX)), this::onTick);
   }
 
   // The load of frozen servers moves to the others, as a load balancer would move it.
