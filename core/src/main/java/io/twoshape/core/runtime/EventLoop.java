@@ -61,14 +61,6 @@ public interface EventLoop {
    */
   default void sleep(long nanos) {}
 
-  /**
-   * Runs a garbage collection now if one would soon pause the process, and then {@code onReady} on
-   * the loop.
-   */
-  default void collectGarbageIfDue(Runnable onReady) {
-    onReady.run();
-  }
-
   /** Runs {@code task} after every {@code interval}, for the life of the loop. */
   default void scheduleRepeating(Duration interval, Runnable task) {
     schedule(

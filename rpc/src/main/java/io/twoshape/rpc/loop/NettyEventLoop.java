@@ -192,13 +192,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     LockSupport.parkNanos(nanos);
   }
 
-  @Override
-  public void collectGarbageIfDue(Runnable onReady) {
-
-    // The requests that queued during the pause take about as long again.
-    offload(Pool.STORAGE, EarlyCollector::collectIfDue, elapsed -> schedule(elapsed, onReady));
-  }
-
   /** Runs {@code task} now, on the loop's thread, and treats an exception from it as fatal. */
   public void runTask(Runnable task) {
     try {

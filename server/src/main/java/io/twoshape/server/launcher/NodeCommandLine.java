@@ -127,7 +127,6 @@ final class NodeCommandLine {
         // It shrinks when the old generation needs the space. At a fixed size it would take the
         // reserve for survivors, and a full collection would follow (journal/node-memory.md).
         "-XX:NewSize=8m",
-        "-XX:G1ReservePercent=15",
         // Marking must start before the other half is full: a pause that grows the heap touches new
         // pages, and can outlast the election timeout. See journal/scale.md.
         "-XX:InitiatingHeapOccupancyPercent=30",

@@ -198,8 +198,8 @@ public final class ControlLink {
       answeredRefreshId = 0;
     }
     if (received.refreshId() != (sameTerm ? previous.refreshId() : 0)) {
-      // A seal follows a refresh, and a collector pause on any leader would add to the write pause.
-      loop.collectGarbageIfDue(() -> answerRefresh(received));
+      answeredRefreshId = Math.max(answeredRefreshId, received.refreshId());
+      sendHeartbeat();
     }
     if (!received.work().equals(previous.work())) {
       node.onWork(received.work());
@@ -209,13 +209,6 @@ public final class ControlLink {
     boolean newSeal = epoch.sealed() && received.sequence() != previous.sequence();
     if (heartbeatDue || !newSeal) {
       reportNow();
-    }
-  }
-
-  private void answerRefresh(Order request) {
-    if (request.term() == order.term()) {
-      answeredRefreshId = Math.max(answeredRefreshId, request.refreshId());
-      sendHeartbeat();
     }
   }
 

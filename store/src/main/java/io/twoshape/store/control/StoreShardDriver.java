@@ -128,7 +128,6 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
 
   @Override
   public void refreshStatuses(Runnable onRefreshed) {
-    loop.collectGarbageIfDue(() -> {});
     getReports()
         .awaitRefresh(getTerm().orders().requestRefresh(), map.getShardCount(), onRefreshed);
   }
