@@ -157,7 +157,9 @@ public final class Codecs {
         input -> {
           int size = input.readLength();
           if (size <= 1) {
-            return size == 0 ? Collections.emptyList() : Collections.singletonList(elementCodec.read(input));
+            return size == 0
+                ? Collections.emptyList()
+                : Collections.singletonList(elementCodec.read(input));
           }
           List<E> list = new ArrayList<>(size);
           for (int i = 0; i < size; i++) {

@@ -19,7 +19,10 @@ final class Quorum {
     if (voters.size() == 3) {
       long first = valueByVoter.applyAsLong(voters.get(0));
       long second = valueByVoter.applyAsLong(voters.get(1));
-      return Math.clamp(valueByVoter.applyAsLong(voters.get(2)), Math.min(first, second), Math.max(first, second));
+      return Math.clamp(
+          valueByVoter.applyAsLong(voters.get(2)),
+          Math.min(first, second),
+          Math.max(first, second));
     }
     long[] values = new long[voters.size()];
     for (int i = 0; i < values.length; i++) {

@@ -3,7 +3,6 @@ package io.twoshape.raft.log;
 import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.EventLoop;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -22,8 +21,8 @@ final class WriteAheadLog {
   private static final int BULK_BATCH_BYTES_MIN = 256 << 10;
 
   /**
-   * Each fsync costs CPU time, so a busy log waits between two, in proportion to its last batch. Below
-   * 4 MB/s that wait is shorter than the fsync itself, and adds no latency.
+   * Each fsync costs CPU time, so a busy log waits between two, in proportion to its last batch.
+   * Below 4 MB/s that wait is shorter than the fsync itself, and adds no latency.
    */
   private static final long SYNC_INTERVAL_NANOS_PER_BYTE = 250;
 
@@ -195,7 +194,8 @@ final class WriteAheadLog {
     int sequence = segment.sequence();
     int offset = segmentLength;
     segmentLength += batch.bytes.size();
-    syncIntervalNanos = Math.min(SYNC_INTERVAL_NANOS_MAX, batch.bytes.size() * SYNC_INTERVAL_NANOS_PER_BYTE);
+    syncIntervalNanos =
+        Math.min(SYNC_INTERVAL_NANOS_MAX, batch.bytes.size() * SYNC_INTERVAL_NANOS_PER_BYTE);
     writtenBytes += batch.bytes.size();
     filling = writing;
     writing = batch;

@@ -1,9 +1,9 @@
 package io.twoshape.rpc.loop;
 
 /**
- * Spaces out the socket polls of a loop that handles many requests. A thread that waits on a timer costs the
- * senders no wake-up, and handles their messages in batches. That pays only if a poll finds several
- * requests, so the interval follows their rate. CPU use is no measure of it, because
+ * Spaces out the socket polls of a loop that handles many requests. A thread that waits on a timer
+ * costs the senders no wake-up, and handles their messages in batches. That pays only if a poll
+ * finds several requests, so the interval follows their rate. CPU use is no measure of it, because
  * wake-ups keep a lightly loaded thread half busy too (journal/request-latency.md).
  */
 final class PollPacer {
@@ -46,7 +46,11 @@ final class PollPacer {
   }
 
   private void finishWindow(long nowNanos) {
-    intervalNanos = (long) Math.max(SOCKET_INTERVAL_NANOS_MAX * computeLoadFraction(socketReadCount, nowNanos), HAND_OFF_INTERVAL_NANOS_MAX * computeLoadFraction(handOffCount, nowNanos));
+    intervalNanos =
+        (long)
+            Math.max(
+                SOCKET_INTERVAL_NANOS_MAX * computeLoadFraction(socketReadCount, nowNanos),
+                HAND_OFF_INTERVAL_NANOS_MAX * computeLoadFraction(handOffCount, nowNanos));
     windowStartNanos = nowNanos;
     socketReadCount = 0;
     handOffCount = 0;
@@ -54,7 +58,9 @@ final class PollPacer {
 
   private double computeLoadFraction(long eventCount, long nowNanos) {
     double eventsPerSecond = eventCount * 1e9 / (nowNanos - windowStartNanos);
-    double fraction = (eventsPerSecond - UNPACED_EVENTS_PER_SECOND_MAX) / (FULLY_PACED_EVENTS_PER_SECOND - UNPACED_EVENTS_PER_SECOND_MAX);
+    double fraction =
+        (eventsPerSecond - UNPACED_EVENTS_PER_SECOND_MAX)
+            / (FULLY_PACED_EVENTS_PER_SECOND - UNPACED_EVENTS_PER_SECOND_MAX);
     return Math.max(0, Math.min(1, fraction));
   }
 }

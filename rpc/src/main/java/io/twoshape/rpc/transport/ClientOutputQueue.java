@@ -1,12 +1,12 @@
 package io.twoshape.rpc.transport;
 
-import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.ArrayBlockingQueue;
 import io.twoshape.core.codec.ByteReader;
 import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.rpc.transport.FrameCodec.Frame;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Carries encoded frames from the protocol loop to an I/O loop, in batches. */
@@ -72,7 +72,8 @@ final class ClientOutputQueue {
       int clientId = -input.readVarInt();
       int protocolId = input.readByte();
       int length = input.readVarInt();
-      sink.writeFrame(clientId, new Frame(protocolId, frames.getBuffer(), input.skip(length), length));
+      sink.writeFrame(
+          clientId, new Frame(protocolId, frames.getBuffer(), input.skip(length), length));
     }
     queuedBytes.addAndGet(-frames.size());
     if (frames.size() <= 2 * BATCH_BYTES) {

@@ -11,7 +11,8 @@ final class PollPacerTest {
   @Test
   void intervalFollowsTheRateOfSocketReads() {
     assertThat(measureInterval(6_000, 6_000)).isZero();
-    assertThat(measureInterval(12_000, 0)).isStrictlyBetween(0L, PollPacer.SOCKET_INTERVAL_NANOS_MAX);
+    assertThat(measureInterval(12_000, 0))
+        .isStrictlyBetween(0L, PollPacer.SOCKET_INTERVAL_NANOS_MAX);
     assertThat(measureInterval(25_000, 25_000)).isEqualTo(PollPacer.SOCKET_INTERVAL_NANOS_MAX);
     assertThat(measureInterval(6_000, 0)).isZero();
   }
@@ -25,7 +26,8 @@ final class PollPacerTest {
   void loopWithTasksOrALongIterationDoesNotWait() {
     measureInterval(25_000, 0);
     assertThat(pacer.computeDelayNanos(nowNanos, true)).isZero();
-    assertThat(pacer.computeDelayNanos(nowNanos + PollPacer.SOCKET_INTERVAL_NANOS_MAX, false)).isZero();
+    assertThat(pacer.computeDelayNanos(nowNanos + PollPacer.SOCKET_INTERVAL_NANOS_MAX, false))
+        .isZero();
   }
 
   private long measureInterval(int readsPerSecond, int handOffsPerSecond) {

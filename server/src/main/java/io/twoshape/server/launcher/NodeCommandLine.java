@@ -121,7 +121,6 @@ final class NodeCommandLine {
         "-XX:MaxTenuringThreshold=2",
         // The event loops mostly wait for memory.
         "-XX:+UseCompactObjectHeaders",
-        "-XX:AllocatePrefetchDistance=512",
         // A pause takes as long with a large young generation, and is rarer.
         "-XX:MaxNewSize=" + initialHeapBytes / 2,
         // It shrinks when the old generation needs the space. At a fixed size it would take the

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Encoded sessions in the order of their addition, with a hash index. A full table has 65,000, so
- * they are kept in a few arrays: a checkpoint copies bytes, and the garbage collector traces nothing.
+ * they are kept in a few arrays: a checkpoint copies bytes, and the garbage collector traces
+ * nothing.
  */
 final class IdleSessions {
   static final Codec<SessionImage> CODEC = Codecs.derive(SessionImage.class);
@@ -138,7 +139,9 @@ final class IdleSessions {
         slots[slot] != 0;
         slot = computeNextSlot(slot)) {
       int index = slots[slot] - 1;
-      if (nonces[index] == id.nonce() && createdMillis[index] == id.createdMillis() && isLive(index)) {
+      if (nonces[index] == id.nonce()
+          && createdMillis[index] == id.createdMillis()
+          && isLive(index)) {
         return index;
       }
     }
@@ -147,7 +150,8 @@ final class IdleSessions {
 
   private int computeFirstSlot(long timeMillis, long nonce) {
     long multiplier = 0x9e3779b97f4a7c15L;
-    return (int) Math.unsignedMultiplyHigh((timeMillis * multiplier + nonce) * multiplier, slots.length);
+    return (int)
+        Math.unsignedMultiplyHigh((timeMillis * multiplier + nonce) * multiplier, slots.length);
   }
 
   private int computeNextSlot(int slot) {

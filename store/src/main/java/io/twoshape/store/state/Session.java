@@ -1,10 +1,10 @@
 package io.twoshape.store.state;
 
-import io.twoshape.rpc.message.SessionId;
-import io.twoshape.store.state.SessionTable.SessionImage;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.rpc.message.Result;
+import io.twoshape.rpc.message.SessionId;
 import io.twoshape.store.state.SessionTable.Answer;
+import io.twoshape.store.state.SessionTable.SessionImage;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;

@@ -103,7 +103,10 @@ public final class SessionTable {
   }
 
   public List<SessionId> listSessionsCreatedAfter(long timeMillis) {
-    return streamByLastUse().map(SessionSize::id).filter(id -> id.createdMillis() > timeMillis).toList();
+    return streamByLastUse()
+        .map(SessionSize::id)
+        .filter(id -> id.createdMillis() > timeMillis)
+        .toList();
   }
 
   /**
@@ -111,7 +114,8 @@ public final class SessionTable {
    * those with the earliest dates, which raise the watermark least.
    */
   public List<SessionId> selectOldestSessions(long bytes) {
-    List<SessionSize> candidates = selectPrefix(streamByLastUse(), EVICTION_CANDIDATE_FACTOR * bytes);
+    List<SessionSize> candidates =
+        selectPrefix(streamByLastUse(), EVICTION_CANDIDATE_FACTOR * bytes);
     candidates.sort(Comparator.comparingLong(session -> session.id.createdMillis()));
     return selectPrefix(candidates.stream(), bytes).stream().map(SessionSize::id).toList();
   }
@@ -129,7 +133,8 @@ public final class SessionTable {
   private Stream<SessionSize> streamByLastUse() {
     return Stream.concat(
         idleSessions.streamSizes(),
-        streamActiveByLastUse().map(entry -> new SessionSize(entry.getKey(), entry.getValue().estimateBytes())));
+        streamActiveByLastUse()
+            .map(entry -> new SessionSize(entry.getKey(), entry.getValue().estimateBytes())));
   }
 
   private Stream<Map.Entry<SessionId, Session>> streamActiveByLastUse() {
@@ -145,7 +150,8 @@ public final class SessionTable {
   private Session activateSession(SessionId id) {
     if (activeSessions.size() >= activeCountMax) {
       for (var entry : streamActiveByLastUse().limit(1 + activeCountMax / 4).toList()) {
-        idleSessions.addSession(entry.getValue().createImage(entry.getKey()), entry.getValue().estimateBytes());
+        idleSessions.addSession(
+            entry.getValue().createImage(entry.getKey()), entry.getValue().estimateBytes());
         activeSessions.remove(entry.getKey());
       }
     }
@@ -179,11 +185,15 @@ public final class SessionTable {
   }
 
   Image createImage() {
-    List<SessionImage> active = streamActiveByLastUse().map(entry -> entry.getValue().createImage(entry.getKey())).toList();
+    List<SessionImage> active =
+        streamActiveByLastUse().map(entry -> entry.getValue().createImage(entry.getKey())).toList();
     ByteWriter content = idleSessions.copyContent(2 * ENTRY_BYTES * active.size());
     active.forEach(session -> IdleSessions.CODEC.write(content, session));
     return new Image(
         watermark,
-        new EncodedList<>(SessionImage.class, idleSessions.getSessionCount() + active.size(), ByteSlice.of(content.getBuffer(), 0, content.size())));
+        new EncodedList<>(
+            SessionImage.class,
+            idleSessions.getSessionCount() + active.size(),
+            ByteSlice.of(content.getBuffer(), 0, content.size())));
   }
 }

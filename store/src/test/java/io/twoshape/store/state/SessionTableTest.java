@@ -1,15 +1,15 @@
 package io.twoshape.store.state;
 
-import com.sun.management.ThreadMXBean;
-import java.lang.management.ManagementFactory;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.codec.Codec;
 import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.rpc.message.Result;
 import io.twoshape.rpc.message.SessionId;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -60,7 +60,7 @@ final class SessionTableTest {
     SessionTable expected = new SessionTable(SessionTable.Image.EMPTY, Integer.MAX_VALUE);
     for (int i = 1; i <= 2000; i++) {
       SessionId session = new SessionId(i / 10 + random.nextInt(30), random.nextInt(4));
-      long sequence = i / 100 + random.nextInt(5);
+      long sequence = i / 100L + random.nextInt(5);
       Result result = expected.findResult(session, sequence, 0);
       assertThat(table.findResult(session, sequence, 0)).isEqualTo(result);
       if (result == null) {
@@ -73,8 +73,10 @@ final class SessionTableTest {
         assertThat(table.selectOldestSessions(1000)).isEqualTo(oldest);
         table.expireSessions(oldest);
         expected.expireSessions(oldest);
-        assertThat(table.listSessionsCreatedAfter(i / 10)).isEqualTo(expected.listSessionsCreatedAfter(i / 10));
-        assertThat(CODEC.decode(CODEC.encode(table.createImage()))).isEqualTo(expected.createImage());
+        assertThat(table.listSessionsCreatedAfter(i / 10))
+            .isEqualTo(expected.listSessionsCreatedAfter(i / 10));
+        assertThat(CODEC.decode(CODEC.encode(table.createImage())))
+            .isEqualTo(expected.createImage());
       }
       assertThat(table.estimateBytes()).isEqualTo(expected.estimateBytes());
     }
@@ -84,7 +86,8 @@ final class SessionTableTest {
   void checkpointOfAFullTableCreatesNoObjectPerSession() {
     SessionTable table = new SessionTable(SessionTable.Image.EMPTY);
     for (int i = 0; i < 60_000; i++) {
-      table.addReceipt(new Change.Receipt(new SessionId(i, -i), 0, 0, i, new Result.Written(i, 1, Site.A)));
+      table.addReceipt(
+          new Change.Receipt(new SessionId(i, -i), 0, 0, i, new Result.Written(i, 1, Site.A)));
     }
     ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     long startBytes = threads.getCurrentThreadAllocatedBytes();
@@ -106,8 +109,15 @@ final class SessionTableTest {
             refused -> assertThat(refused.code()).isEqualTo(ErrorCode.BAD_REQUEST));
   }
 
-  private static Change.Receipt createReceipt(SplittableRandom random, SessionId session, long sequence, int version) {
-    return new Change.Receipt(session, sequence, random.nextLong(sequence + 1), 0,
-        random.nextBoolean() ? new Result.Written(version, version / 2, Site.B) : new Result.Refused(ErrorCode.NOT_FOUND, "no such row", version));
+  private static Change.Receipt createReceipt(
+      SplittableRandom random, SessionId session, long sequence, int version) {
+    return new Change.Receipt(
+        session,
+        sequence,
+        random.nextLong(sequence + 1),
+        0,
+        random.nextBoolean()
+            ? new Result.Written(version, version / 2, Site.B)
+            : new Result.Refused(ErrorCode.NOT_FOUND, "no such row", version));
   }
 }

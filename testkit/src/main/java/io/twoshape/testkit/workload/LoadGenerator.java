@@ -53,7 +53,10 @@ public final class LoadGenerator {
   public static int computeLoopCount(Scenario scenario, GeneratorShare share, int coreCount) {
     long rate = (long) Math.ceil(scenario.load().getRequestsPerSecond() / share.count());
     long neededCount = Math.ceilDiv(rate, REQUESTS_PER_SECOND_PER_LOOP);
-    long unpacedCount = Math.min(Math.ceilDiv(rate, UNPACED_REQUESTS_PER_SECOND_PER_LOOP), coreCount / CORES_PER_UNPACED_LOOP);
+    long unpacedCount =
+        Math.min(
+            Math.ceilDiv(rate, UNPACED_REQUESTS_PER_SECOND_PER_LOOP),
+            coreCount / CORES_PER_UNPACED_LOOP);
     return Math.clamp(Math.max(neededCount, unpacedCount), 1, coreCount);
   }
 

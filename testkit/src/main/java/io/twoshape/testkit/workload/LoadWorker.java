@@ -137,7 +137,9 @@ final class LoadWorker {
             ? TICK_MICROS_MAX
             : startMicros + arrivals.getNextMicros() - RunClock.readMicros();
     backlogMicros = -delayMicros;
-    getLoop().schedule(Duration.ofNanos(1000 * Math.clamp(delayMicros, 0, TICK_MICROS_MAX)), this::onTick);
+    getLoop()
+        .schedule(
+            Duration.ofNanos(1000 * Math.clamp(delayMicros, 0, TICK_MICROS_MAX)), this::onTick);
   }
 
   // The load of frozen servers moves to the others, as a load balancer would move it.
