@@ -36,4 +36,9 @@
       <version>${project.version}</version>
     </dependency>
   </dependencies>
+  <properties>
+    <!-- GuardRemovalTest compiles the whole system again for each guard. -->
+    <argLine>-XX:+UseParallelGC -XX:ReservedCodeCacheSize=1g -XX:TieredStopAtLevel=1 --sun-misc-unsafe-memory-access=allow --enable-native-access=ALL-UNNAMED</argLine>
+    <surefire.timeout>3600</surefire.timeout>
+  </properties>
 </project>

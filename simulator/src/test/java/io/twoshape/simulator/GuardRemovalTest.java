@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
 import java.nio.file.Path;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -117,18 +121,31 @@ class GuardRemovalTest {
       this.replacement = replacement;
       this.expectedFailure = expectedFailure;
     }
+
+    boolean isExpected(Throwable failure) {
+      return failure != null
+          && String.valueOf(failure.getMessage()).matches("(?s)" + expectedFailure);
+    }
   }
 
   @ParameterizedTest
   @EnumSource
+  @Execution(ExecutionMode.CONCURRENT)
   void simulatorCatchesTheRemovalOf(Guard guard, @TempDir Path outputDirectory) throws Exception {
     try (PatchedClassLoader patched =
         PatchedClassLoader.compilePatch(
             guard.className, guard.original, guard.replacement, outputDirectory)) {
-      for (long seed = 1; seed <= SEED_COUNT_MAX; seed++) {
-        Throwable failure = patched.runSeed(seed);
-        if (failure != null
-            && String.valueOf(failure.getMessage()).matches("(?s)" + guard.expectedFailure)) {
+      int batchSize = Runtime.getRuntime().availableProcessors();
+      for (long firstSeed = 1;
+          firstSeed <= SEED_COUNT_MAX;
+          firstSeed += Math.min(firstSeed, batchSize)) {
+        OptionalLong failingSeed =
+            LongStream.range(firstSeed, firstSeed + Math.min(firstSeed, batchSize))
+                .parallel()
+                .filter(seed -> guard.isExpected(patched.runSeed(seed)))
+                .min();
+        if (failingSeed.isPresent()) {
+          long seed = failingSeed.getAsLong();
           System.out.printf("without %s, seed %d fails%n", guard, seed);
           assertThat(Simulation.run(seed, null).failure())
               .as("seed %d with the guard", seed)

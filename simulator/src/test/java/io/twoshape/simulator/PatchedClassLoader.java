@@ -60,12 +60,16 @@ final class PatchedClassLoader extends URLClassLoader {
   }
 
   /** Runs {@code seed} on the patched classes. Returns its failure, or null if it passed. */
-  Throwable runSeed(long seed) throws ReflectiveOperationException {
-    Object result =
-        loadClass(Simulation.class.getName())
-            .getMethod("run", long.class, Consumer.class)
-            .invoke(null, seed, null);
-    return (Throwable) result.getClass().getMethod("failure").invoke(result);
+  Throwable runSeed(long seed) {
+    try {
+      Object result =
+          loadClass(Simulation.class.getName())
+              .getMethod("run", long.class, Consumer.class)
+              .invoke(null, seed, null);
+      return (Throwable) result.getClass().getMethod("failure").invoke(result);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot run seed " + seed, e);
+    }
   }
 
   @Override

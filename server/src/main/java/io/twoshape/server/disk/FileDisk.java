@@ -70,7 +70,10 @@ public final class FileDisk implements Disk {
   @Override
   public Space measureSpace() {
     // Files.getFileStore would read the mount table at every call.
-    return new Space(directory.toFile().getUsableSpace(), directory.toFile().getTotalSpace());
+    java.io.File file = directory.toFile();
+    long usableBytes = file.getUsableSpace();
+    // As in df's percentage, reserved blocks count as neither free nor used.
+    return new Space(usableBytes, file.getTotalSpace() - file.getFreeSpace() + usableBytes);
   }
 
   private record ChannelFile(FileChannel channel) implements Disk.File {
