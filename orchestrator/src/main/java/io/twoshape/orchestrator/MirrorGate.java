@@ -41,16 +41,27 @@ final class MirrorGate {
 
   private static final Duration PROOF_AGE_MAX = Duration.ofSeconds(10);
 
-  private record Proof(String summary, long nanos) {}
+  /** For a minority of clients that the mirroring has overloaded. */
+  private static final Duration OVERLOAD_COOL_DOWN = Duration.ofSeconds(2);
+
+  /** An overload that mirroring has caused ends sooner, because clients then halve its rate. */
+  private static final Duration OVERLOAD_PERIOD = Duration.ofSeconds(2);
+
+  private static final Duration OVERLOAD_GAP_MAX = Duration.ofMillis(700);
+
+  private record Proof(String summary, long nanos, Duration coolDown) {}
 
   private final LeaderContext context;
   private ShardDriver.@Nullable Mirroring mirroring;
   private @Nullable Proof proof;
   private long lastDueNanos;
+  private long overloadStartNanos;
+  private long lastOverloadNanos;
   private @Nullable MirrorVerdict verdict;
 
   MirrorGate(LeaderContext context) {
     this.context = context;
+    lastOverloadNanos = context.loop().nanoTime() - OVERLOAD_GAP_MAX.toNanos();
   }
 
   /**
@@ -69,9 +80,12 @@ final class MirrorGate {
     }
   }
 
-  /** Returns whether the app servers' real requests exceed the latency limit. */
+  /**
+   * Returns whether the app servers' real requests have exceeded the latency limit for some time.
+   */
   boolean isSourceOverloaded() {
-    return MirrorVerdict.isSourceOverloaded(listReports());
+    return !hasElapsed(OVERLOAD_GAP_MAX, lastOverloadNanos)
+        && lastOverloadNanos - overloadStartNanos >= OVERLOAD_PERIOD.toNanos();
   }
 
   Gate createGate(Command.PhaseChange command, boolean leavesOverload) {
@@ -86,7 +100,7 @@ final class MirrorGate {
       return new Gate(NAME, true, "it was open when the control voters began to move");
     }
     if (proof != null) {
-      return new Gate(NAME, hasElapsed(COOL_DOWN, proof.nanos), proof.summary);
+      return new Gate(NAME, hasElapsed(proof.coolDown, proof.nanos), proof.summary);
     }
     if (mirroring == null) {
       return new Gate(
@@ -125,8 +139,18 @@ final class MirrorGate {
   }
 
   private void judgeReports(List<MirrorReport> reports) {
+    long nowNanos = context.loop().nanoTime();
+    if (MirrorVerdict.isSourceOverloaded(reports)) {
+      overloadStartNanos =
+          hasElapsed(OVERLOAD_GAP_MAX, lastOverloadNanos) ? nowNanos : overloadStartNanos;
+      lastOverloadNanos = nowNanos;
+    }
     if (verdict != null && verdict.judgeReports(reports)) {
-      proof = new Proof(summarizeReports(reports), context.loop().nanoTime());
+      boolean anyFailing =
+          reports.stream().map(MirrorReport::statistics).anyMatch(MirrorVerdict::isFailing);
+      proof =
+          new Proof(
+              summarizeReports(reports), nowNanos, anyFailing ? OVERLOAD_COOL_DOWN : COOL_DOWN);
       stopMirroring();
     }
   }

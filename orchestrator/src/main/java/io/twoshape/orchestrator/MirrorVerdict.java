@@ -19,6 +19,14 @@ final class MirrorVerdict {
   /** A target that is slower than the source is probably still warming up, but may stay so. */
   private static final Duration WARM_UP_TIMEOUT = Duration.ofSeconds(15);
 
+  /** A table that exceeds the target's memory never stops needing the disk. */
+  private static final Duration CACHE_FILL_TIMEOUT = Duration.ofSeconds(45);
+
+  private static final int DISK_READ_PERCENT_MAX = 10;
+
+  /** In one report of each client. Any disk has that much to spare. */
+  private static final int NEGLIGIBLE_DISK_READ_COUNT = 200;
+
   private static final long DELAY_TOLERANCE_MICROS = 5_000;
   private static final int FAILING_PERCENT_MAX = 10;
 
@@ -54,6 +62,9 @@ final class MirrorVerdict {
         || isTargetSlower(reports)) {
       lastColdNanos = loop.nanoTime();
     }
+    if (isFillingCache(reports) && !hasElapsed(CACHE_FILL_TIMEOUT, startNanos)) {
+      return false;
+    }
     return hasElapsed(PROOF_PERIOD, lastColdNanos)
         || (hasElapsed(WARM_UP_TIMEOUT, startNanos)
             && !reports.isEmpty()
@@ -83,6 +94,17 @@ final class MirrorVerdict {
 
   private boolean hasElapsed(Duration duration, long sinceNanos) {
     return loop.nanoTime() - sinceNanos >= duration.toNanos();
+  }
+
+  /**
+   * Such a target may answer in time, and still have no disk capacity for the release of held
+   * requests.
+   */
+  private static boolean isFillingCache(List<MirrorReport> reports) {
+    long requestCount =
+        reports.stream().mapToLong(report -> report.statistics().target().requestCount()).sum();
+    return reports.stream().mapToLong(report -> report.statistics().diskReadCount()).sum()
+        > Math.max(NEGLIGIBLE_DISK_READ_COUNT, requestCount * DISK_READ_PERCENT_MAX / 100);
   }
 
   private static boolean isTargetSlower(List<MirrorReport> reports) {

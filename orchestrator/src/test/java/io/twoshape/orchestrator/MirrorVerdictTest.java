@@ -12,6 +12,8 @@ import java.util.OptionalInt;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MirrorVerdictTest {
   private static final Latencies HEALTHY = new Latencies(100, 0, 0, null, 1000);
@@ -22,6 +24,16 @@ class MirrorVerdictTest {
 
   private final SimWorld world = new SimWorld(1);
   private final MirrorVerdict verdict = new MirrorVerdict(world.startNode(1, Site.A).getLoop());
+
+  private int cacheFillMillis;
+
+  @ParameterizedTest
+  @CsvSource({"20000, 20000", "90000, 45000"})
+  void fastTargetIsProvenOnceItsCacheIsFilledOrCannotBe(int fillMillis, int expectedMillis) {
+    cacheFillMillis = fillMillis;
+
+    assertThat(findProofMillis((_, _) -> HEALTHY)).hasValue(expectedMillis);
+  }
 
   @Test
   void warmTargetIsProvenAfterOneSecond() {
@@ -62,7 +74,10 @@ class MirrorVerdictTest {
                       new MirrorReport(
                           "app",
                           new MirrorStatistics(
-                              client, HEALTHY, selectTarget.apply(client, nowMillis))))
+                              client,
+                              HEALTHY,
+                              selectTarget.apply(client, nowMillis),
+                              nowMillis < cacheFillMillis ? 60 : 0)))
               .toList())) {
         return OptionalInt.of(millis);
       }

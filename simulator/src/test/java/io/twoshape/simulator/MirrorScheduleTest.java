@@ -87,7 +87,7 @@ class MirrorScheduleTest extends ScriptedCluster {
             client.getProcess().getId(),
             ClientMessage.PROTOCOL,
             new ClientMessage.MirroredReply(
-                callId, new Result.Written(1, getEpoch().number(), Site.B)));
+                callId, new Result.Written(1, getEpoch().number(), Site.B), false));
     runMillis(100);
 
     assertThat(result).isNotDone();
@@ -185,10 +185,26 @@ class MirrorScheduleTest extends ScriptedCluster {
     MessageFilter backlog = delayRequestsTo(Site.B);
 
     harness.submitCommand(new Command.Rollback(Phase.READ_FLIP, false));
-    runMillis(3000);
+    runMillis(5000);
 
     assertThat(getEpoch().primarySite()).isEqualTo(Site.A);
     backlog.release();
+  }
+
+  @Test
+  void briefOverloadDoesNotHurryARollback() {
+    advanceTo(Phase.SITE_CUTOVER);
+    runMillis(3000);
+    startLoad();
+    MessageFilter backlog = delayRequestsTo(Site.B);
+    long epoch = getEpoch().number();
+
+    Submission rollback = harness.submitCommand(new Command.Rollback(Phase.READ_FLIP, false));
+    runMillis(2000);
+
+    assertThat(getEpoch().number()).isEqualTo(epoch);
+    backlog.release();
+    harness.awaitSuccess(rollback);
   }
 
   @Test

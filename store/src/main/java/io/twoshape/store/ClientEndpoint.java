@@ -219,7 +219,7 @@ final class ClientEndpoint {
         .send(
             call.client().id(),
             ClientMessage.PROTOCOL,
-            new ClientMessage.MirroredReply(call.request().callId(), result));
+            new ClientMessage.MirroredReply(call.request().callId(), result, call.prefetched()));
   }
 
   private boolean hasOnlyKeysOfShard(ClientMessage.Request request) {

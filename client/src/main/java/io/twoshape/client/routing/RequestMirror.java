@@ -40,6 +40,7 @@ final class RequestMirror {
     private long sourceNanos = UNANSWERED;
     private long targetNanos = UNANSWERED;
     private @Nullable ErrorCode targetRefusal;
+    private boolean readDisk;
 
     private Sample(Attempt attempt) {
       firstAttempt = attempt;
@@ -135,6 +136,7 @@ final class RequestMirror {
     Sample sample = samplesByCallId.get(reply.callId());
     if (sample != null && sample.targetNanos == UNANSWERED) {
       sample.targetNanos = loop.nanoTime() - sample.sentNanos;
+      sample.readDisk = reply.readDisk();
       sample.targetRefusal = reply.result() instanceof Result.Retry retry ? retry.code() : null;
     }
   }
@@ -155,11 +157,13 @@ final class RequestMirror {
     LatencyAccumulator source = new LatencyAccumulator();
     LatencyAccumulator target = new LatencyAccumulator();
     NodeState recipient = null;
+    int diskReadCount = 0;
     long nowNanos = loop.nanoTime();
     for (Iterator<Sample> samples = samplesByCallId.values().iterator(); samples.hasNext(); ) {
       Sample sample = samples.next();
       if (sample.hasEnded(nowNanos)) {
         samples.remove();
+        diskReadCount += sample.readDisk ? 1 : 0;
         NodeState sourceNode = sample.firstAttempt.node;
         source.addLatency(sourceNode, sample.sourceNanos, sample.latencyMaxNanos, null);
         if (sample.target != null) {
@@ -171,7 +175,8 @@ final class RequestMirror {
     }
     if (recipient != null) {
       var statistics =
-          new MirrorStatistics(clientId, source.summarizeLatencies(), target.summarizeLatencies());
+          new MirrorStatistics(
+              clientId, source.summarizeLatencies(), target.summarizeLatencies(), diskReadCount);
       adjustRate(statistics);
       network.send(
           recipient.getNextHop().id,

@@ -9,8 +9,10 @@ import org.jspecify.annotations.Nullable;
  * @param clientId distinguishes clients that have the same name
  * @param source its real requests
  * @param target the copies of them that it sent to the standby
+ * @param diskReadCount the copies whose rows were not in memory
  */
-public record MirrorStatistics(long clientId, Latencies source, Latencies target) {
+public record MirrorStatistics(
+    long clientId, Latencies source, Latencies target, int diskReadCount) {
   /**
    * The requests to one site.
    *

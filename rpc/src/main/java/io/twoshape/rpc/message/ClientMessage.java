@@ -84,7 +84,7 @@ public sealed interface ClientMessage {
 
   /** What the answer to a {@link MirroredRequest} would be. It must not reach an application. */
   @Tag(7)
-  record MirroredReply(long callId, Result result) implements ClientMessage {}
+  record MirroredReply(long callId, Result result, boolean readDisk) implements ClientMessage {}
 
   /** A client's measurement, which the store node passes on to the cutover's gate. */
   @Tag(8)
