@@ -40,3 +40,6 @@ Seed 8105 of a later run stopped for good: a standby's log activated a copy that
 Manifests that are older than the logs on all standby nodes do the same. A leader that sees this on every voter now reports the group as lost.
 
 A new node that heard its peers' empty logs once, and then nothing, kept that answer and had a forming standby recreated. Such an answer now counts for two election timeouts.
+
+About one seed in 2,000 later failed because a delayed `Append` of the abandoned log reached the reverted group, which had reused its term. The simulated network
+delivers messages to a restarted process. TCP does not, and every possible relay stops with the site, so the fault now drops those messages.

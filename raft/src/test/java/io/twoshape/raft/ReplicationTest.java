@@ -1,5 +1,7 @@
 package io.twoshape.raft;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.twoshape.raft.TestCluster.SETTLE_TIME;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -252,4 +254,18 @@ class ReplicationTest {
     cluster.awaitConvergence();
     assertThat(node.replicas.values()).allMatch(replica -> replica.installedSnapshotCount > 0);
   }
+
+
+@ParameterizedTest
+@ValueSource(ints = {2, 3})
+void groupIsLostOnlyIfNoVoterCanApplyACommand(int refusingCount) {
+  TestCluster cluster = TestCluster.startGroup(3);
+  for (int nodeId = 1; nodeId <= refusingCount; nodeId++) {
+    cluster.getReplica(nodeId).refuseNextCommand = true;
+  }
+  cluster.getReplica(1).propose(10);
+
+  boolean lost = cluster.world.tryRunUntil(() -> cluster.getStatus(1).lost(), SETTLE_TIME);
+  assertThat(lost).isEqualTo(refusingCount == 3);
+}
 }

@@ -1,5 +1,6 @@
 package io.twoshape.simruntime;
 
+import java.util.ArrayList;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
@@ -25,7 +26,9 @@ public final class SimNetwork {
   private final Set<Link> cutLinks = new HashSet<>();
   private final List<MessageFilter> filters = new CopyOnWriteArrayList<>();
   private final Map<Integer, Traffic> trafficByProtocol = new HashMap<>();
-  private NetworkFaults faults = NetworkFaults.NONE;
+  private final List<SimProcess> startedProcesses = new ArrayList<>();
+private final Set<SimProcess> resetProcesses = new HashSet<>();
+private NetworkFaults faults = NetworkFaults.NONE;
   private long localDelayNanos = 100_000;
   private long siteDelayNanos = 1_000_000;
   private boolean siteLinkCut;
@@ -66,7 +69,12 @@ public final class SimNetwork {
     partition(List.of(id), processes.keySet());
   }
 
-  public void setSiteLinkCut(boolean siteLinkCut) {
+  /** Drops the delayed messages that the processes of node {@code id} so far have sent within their site, as TCP does once both ends have stopped. */
+public void resetLocalConnections(int id) {
+startedProcesses.stream().filter(process -> process.getId() == id).forEach(resetProcesses::add);
+}
+
+public void setSiteLinkCut(boolean siteLinkCut) {
     this.siteLinkCut = siteLinkCut;
   }
 
@@ -123,6 +131,7 @@ public final class SimNetwork {
       throw new IllegalStateException("process " + process.getId() + " is already running");
     }
     refusingIds.remove(process.getId());
+startedProcesses.add(process);
   }
 
   void closeConnections(SimProcess crashed) {
@@ -177,7 +186,7 @@ public final class SimNetwork {
 
   private void deliver(SimProcess sender, Envelope envelope) {
     SimProcess receiver = Objects.requireNonNull(processes.get(envelope.to()));
-    if (!isReachable(sender, receiver)) {
+    if (!isReachable(sender, receiver) || (sender.getSite() == receiver.getSite() && resetProcesses.contains(sender))) {
       world.trace(() -> "cut " + envelope);
       return;
     }
