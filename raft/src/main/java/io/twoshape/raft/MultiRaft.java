@@ -1,5 +1,6 @@
 package io.twoshape.raft;
 
+import java.time.Duration;
 import io.twoshape.core.driver.DiskStatus;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.EventLoop;
@@ -28,7 +29,9 @@ public final class MultiRaft implements RaftHost {
   /** Every leader of an empty node's groups offers a snapshot at once. A refused one retries. */
   private static final int INBOUND_SNAPSHOTS_MAX = 4;
 
-  private final int nodeId;
+  private static final Duration DISK_PROBE_DELAY = Duration.ofMillis(200);
+
+private final int nodeId;
   private final EventLoop loop;
   private final Network network;
   private final RaftSettings settings;
@@ -40,13 +43,14 @@ public final class MultiRaft implements RaftHost {
   private final Set<Integer> deletedGroupIds = new HashSet<>();
   private Consumer<Runnable> bootstrapScheduler = Runnable::run;
   private long uncommittedBytes;
+private boolean diskProbeScheduled;
 
   private MultiRaft(int nodeId, RaftSettings settings, EventLoop loop, Network network, Disk disk) {
     this.nodeId = nodeId;
     this.loop = loop;
     this.network = network;
     this.settings = settings;
-    fileTransfer = new WindowedFileTransfer(loop, network);
+    fileTransfer = new WindowedFileTransfer(loop, network, this::checkDisk);
     node = new NodeContext(nodeId, settings, loop, network, disk, fileTransfer);
     removalChecks = new RemovalChecks(node);
     logFetcher = new LogFetcher(node, network, replicas.values());
@@ -152,7 +156,28 @@ public final class MultiRaft implements RaftHost {
     return fileTransfer;
   }
 
-  private void onFrame(Peer sender, RaftMessage.Frame frame) {
+  @Override
+public boolean isDiskHung() {
+return node.isDiskHung();
+}
+
+@Override
+public void probeDisk() {
+  if (!diskProbeScheduled) {
+    diskProbeScheduled = true;
+    loop.schedule(DISK_PROBE_DELAY, () -> {
+      diskProbeScheduled = false;
+      replicas.keySet().stream().findFirst().ifPresent(groupId -> node.getLog().getGroupLog(groupId).getHardState().rewriteState());
+    });
+  }
+}
+
+private boolean checkDisk() {
+probeDisk();
+return !isDiskHung();
+}
+
+private void onFrame(Peer sender, RaftMessage.Frame frame) {
     node.onFrameReceived(sender.id(), frame);
     for (RaftMessage message : frame.messages()) {
       Replica replica = replicas.get(message.groupId());

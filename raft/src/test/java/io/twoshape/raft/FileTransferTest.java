@@ -135,7 +135,7 @@ class FileTransferTest {
   }
 
   private static FileTransfer createTransfer(SimProcess process) {
-    return new WindowedFileTransfer(process.getLoop(), process.getNetwork());
+    return new WindowedFileTransfer(process.getLoop(), process.getNetwork(), () -> true);
   }
 
   private void acceptTransfers() {

@@ -11,7 +11,7 @@ import io.twoshape.simulator.cluster.Draws;
 import io.twoshape.simulator.cluster.SimCluster;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.fault.FaultInjector;
-import io.twoshape.simulator.fault.PermanentLinkFault;
+import io.twoshape.simulator.fault.PermanentFault;
 import io.twoshape.simulator.invariant.Invariant;
 import io.twoshape.simulator.invariant.VoterInvariants;
 import io.twoshape.simulator.workload.AppClient;
@@ -106,6 +106,11 @@ public final class Simulation {
     }
     harness.finishMigrations(planCount);
     load.stop();
+if (singleFault) {
+// The final checks inspect every replica, so a hung disk must first do its queued work.
+harness.cluster.getNodes().forEach(SimNode::resumeDisk);
+harness.world.runFor(Duration.ofSeconds(1));
+}
     harness.checkFinalState();
   }
 
@@ -122,14 +127,20 @@ public final class Simulation {
         new MigrationOperator(
             cluster, harness.epochs, harness.coverage, harness.plans.subList(0, planCount));
     NodeReplacer replacer = new NodeReplacer(cluster, harness.coverage);
-    if (singleFault) {
+    int replacementCount = Draws.pickOne(random, List.of(0, 0, 1, 2));
+if (singleFault) {
       harness.history.enablePauseLimit();
-      new PermanentLinkFault(cluster, harness.coverage).start(harness.epochs);
+      PermanentFault fault = new PermanentFault(cluster, harness.coverage);
+fault.start(harness.epochs);
+if (fault.isDiskFault()) {
+// A drain waits while another replica is down.
+replacementCount = 0;
+}
     } else {
       faults.start();
     }
     operator.start();
-    replacer.start(Draws.pickOne(random, List.of(0, 0, 1, 2)));
+    replacer.start(replacementCount);
     harness.world.tryRunUntil(
         () -> contractedPlanCount == planCount, Draws.drawDuration(random, 3000, 20_000));
     harness.world.runFor(Draws.drawDuration(random, 300, 3000));

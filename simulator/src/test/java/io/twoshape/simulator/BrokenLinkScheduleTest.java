@@ -1,5 +1,6 @@
 package io.twoshape.simulator;
 
+import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
@@ -47,8 +48,14 @@ class BrokenLinkScheduleTest extends ScriptedCluster {
         Arguments.of(List.of(12), List.of(10, 11), "nodes 10 and 12 is broken, and no node"));
   }
 
-  @ParameterizedTest
-  @MethodSource("listCuts")
+  /** A new group needs every voter once. */
+@BeforeEach
+void awaitStandbyLeaders() {
+cluster.listGroups(getStoreNodes(Site.B).getFirst()).forEach(this::waitForLeader);
+}
+
+@ParameterizedTest
+@MethodSource("listCuts")
   void migrationFinishesAndStatusNamesTheLink(
       List<Integer> senderIds, List<Integer> receiverIds, String expectedProblem) {
     // Groups bootstrap only once all founding nodes have answered, and the rows load before that.

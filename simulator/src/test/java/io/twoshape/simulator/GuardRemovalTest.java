@@ -90,7 +90,8 @@ class GuardRemovalTest {
         "relayId = link.getRelayId();",
         "relayId = 0;",
         "(PROGRESS|VALID_HISTORY).*"),
-    READ_INDEX(
+    HUNG_DISK_DETECTION("raft.MultiRaft", "node.isDiskHung()", "false", "PROGRESS.*"),
+READ_INDEX(
         "raft.consensus.Replica",
         "leader.confirmRead(onConfirmed);",
         "onConfirmed.accept(true);",

@@ -187,7 +187,17 @@ public final class StoreNode implements ControlLink.Node, NodeContext.Control {
   }
 
   @Override
-  public TrafficTotals getTraffic() {
+public boolean isDiskHung() {
+return raft.isDiskHung();
+}
+
+@Override
+public void probeDisk() {
+raft.probeDisk();
+}
+
+@Override
+public TrafficTotals getTraffic() {
     return traffic.getTotals();
   }
 

@@ -62,7 +62,11 @@ final class Leader implements Role {
       replica.transitionToFollower(replica.getTerm(), 0);
       return;
     }
-    syncStallTicks = log.getDurableIndex() < applier.getCommitIndex() ? syncStallTicks + 1 : 0;
+    if (node.isSyncStalled() && log.getDurableIndex() == log.getLastIndex()) {
+// Requests may be waiting for the same disk. A commit without this node shows that a follower should lead.
+appendNoOp();
+}
+syncStallTicks = log.getDurableIndex() < applier.getCommitIndex() ? syncStallTicks + 1 : 0;
     evictEntries();
     releaseEntries();
     reconfigurer.onTick();
@@ -139,7 +143,7 @@ final class Leader implements Role {
 
   boolean isHealthy(int nodeId) {
     if (nodeId == node.nodeId) {
-      return applier.isReadyToServe() && syncStallTicks < node.timing.getSyncStallTicks();
+      return applier.isReadyToServe() && syncStallTicks < node.timing.getSyncStallTicks() ;
     }
     Progress follower = followers.get(nodeId);
     return follower != null && follower.health.isHealthy();

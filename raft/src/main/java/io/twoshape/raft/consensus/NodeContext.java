@@ -88,7 +88,11 @@ public final class NodeContext {
     return syncWaitTicks > timing.electionTicks();
   }
 
-  /** Answers for a group that is not open: a wiped node may be a voter without knowing it. */
+  public boolean isDiskHung() {
+return syncWaitTicks > timing.getHungDiskTicks();
+}
+
+/** Answers for a group that is not open: a wiped node may be a voter without knowing it. */
   public void answerWithoutReplica(int senderId, RaftMessage.RecoveryQuery query) {
     Optional<HardStateStore> state = log.findGroupLog(query.groupId()).map(GroupLog::getHardState);
     if (state.map(HardStateStore::isDeleted).orElse(true)) {

@@ -33,7 +33,11 @@ public final class HardStateStore {
     storeState(new HardState(term, votedFor, false, getRemoval()));
   }
 
-  public void storeRemoval(LogSummary removal) {
+  public void rewriteState() {
+storeState(state);
+}
+
+public void storeRemoval(LogSummary removal) {
     storeState(
         new HardState(getTerm(), getVotedFor(), isDeleted(), getRemoval().selectLater(removal)));
   }

@@ -1,5 +1,6 @@
 package io.twoshape.raft.transfer;
 
+import java.util.function.BooleanSupplier;
 import io.twoshape.core.codec.Checksums;
 import io.twoshape.core.runtime.ChunkSource;
 import io.twoshape.core.runtime.EventLoop;
@@ -35,10 +36,15 @@ public final class WindowedFileTransfer implements FileTransfer {
 
   private final ByteAllowance allowance = new ByteAllowance();
 
-  public WindowedFileTransfer(EventLoop loop, Network network) {
+  /** Messages are ignored while {@code diskCheck} fails, so that their senders time out. */
+public WindowedFileTransfer(EventLoop loop, Network network, BooleanSupplier diskCheck) {
     this.loop = loop;
     this.network = network;
-    network.register(TransferMessage.PROTOCOL, (peer, message) -> onMessage(peer.id(), message));
+    network.register(TransferMessage.PROTOCOL, (peer, message) -> {
+if (diskCheck.getAsBoolean()) {
+onMessage(peer.id(), message);
+}
+});
     loop.scheduleRepeating(POLL_INTERVAL, this::onTick);
   }
 

@@ -188,7 +188,7 @@ public final class Node {
         HttpMethod.GET,
         "/readyz",
         null,
-        exchange -> sendHealth(exchange, service::findUnreadyReason));
+        exchange -> sendHealth(exchange, this::findUnreadyReason));
     int threadCount =
         self.role() == NodeInfo.Role.STORE ? runtime.config().settings().httpThreads() : 1;
 
@@ -196,7 +196,11 @@ public final class Node {
         .listen(self.host(), self.httpPort(), createLoops("http", threadCount));
   }
 
-  private void fetchEpoch(Consumer<Epoch> onEpoch) {
+  private Optional<String> findUnreadyReason() {
+return runtime.raft().isDiskHung() ? Optional.of("the disk has not completed an fsync for seconds") : service.findUnreadyReason();
+}
+
+private void fetchEpoch(Consumer<Epoch> onEpoch) {
     runtime.loop().execute(() -> onEpoch.accept(service.getEpoch()));
   }
 

@@ -58,4 +58,14 @@ record ObservedRaftHost(RaftHost host, SimNode node, List<ReplicaObserver> obser
   public FileTransfer getFileTransfer() {
     return host.getFileTransfer();
   }
+
+@Override
+public boolean isDiskHung() {
+return host.isDiskHung();
+}
+
+@Override
+public void probeDisk() {
+host.probeDisk();
+}
 }

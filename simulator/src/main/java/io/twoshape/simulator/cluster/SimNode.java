@@ -1,5 +1,6 @@
 package io.twoshape.simulator.cluster;
 
+import java.util.List;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.runtime.EventLoop;
@@ -119,7 +120,16 @@ public final class SimNode {
     bootstrapMarker = isFounder();
   }
 
-  public boolean isFounder() {
+  /** Keeps all offloaded work of the current process from starting. */
+public void hangDisk() {
+List.of(EventLoop.Pool.values()).forEach(process.getLoop()::holdPool);
+}
+
+public void resumeDisk() {
+List.of(EventLoop.Pool.values()).forEach(process.getLoop()::releasePool);
+}
+
+public boolean isFounder() {
     return initialMap.version() > 0;
   }
 

@@ -58,6 +58,10 @@ public final class ControlLink {
 
     TrafficTotals getTraffic();
 
+boolean isDiskHung();
+
+void probeDisk();
+
     DiskStatus getDiskStatus();
 
     /** Returns the recent request rate of a shard that this node leads. */
@@ -137,7 +141,8 @@ public final class ControlLink {
     } else if (message instanceof ControlMessage.MapChange(MapDelta delta)) {
       acceptDelta(sender.id(), delta);
     } else if (message instanceof ControlMessage.Prepare request) {
-      planPreloader.onRequest(sender.id(), request);
+      node.probeDisk();
+planPreloader.onRequest(sender.id(), request);
     }
   }
 
@@ -276,6 +281,10 @@ public final class ControlLink {
 
   private void sendReport() {
     reportQueued = false;
+if (node.isDiskHung() && node.getLeaderStatuses().isEmpty()) {
+// The orchestrator shows a silent node as down, and in time rebuilds its replicas elsewhere.
+return;
+}
     List<GroupStatus> groups = node.getGroupStatuses();
     List<ShardReport> shards = reports.collectShardReports(groups, heartbeatDue);
     Heartbeat heartbeat = heartbeatDue ? reports.createHeartbeat(groups, map) : null;

@@ -228,10 +228,10 @@ public final class ReplicaWorker {
   }
 
   private void sendProgress() {
-    // A replica that is cut off from its group cannot finish. If it answered, it would be waited
-    // for.
+    node.raft().probeDisk();
+// A replica without its group or its disk cannot finish, and any that answers is waited for.
     int leaderId = shard.group().getLeaderId();
-    if (leaderId == NodeInfo.NO_NODE || node.network().isUnreachable(leaderId)) {
+    if (leaderId == NodeInfo.NO_NODE || node.network().isUnreachable(leaderId) || node.raft().isDiskHung()) {
       return;
     }
     boolean rewritten = shard.state().getStorage().isFullyRewritten();

@@ -26,7 +26,8 @@ final class InboundCopy {
   private final ReceivedCopy received;
   private final Map<Integer, FileTransfer.Handle> relaysByNodeId = new TreeMap<>();
   private final Set<Integer> stagedFollowerIds = new HashSet<>();
-  private long proposedPosition;
+  private final Set<Integer> acceptingFollowerIds = new HashSet<>();
+private long proposedPosition;
 
   InboundCopy(ShardContext shard, LeaderLog log, ReceivedCopy received) {
     this.shard = shard;
@@ -117,14 +118,18 @@ final class InboundCopy {
     byte[] header =
         CopyHeader.CODEC.encode(new CopyHeader(shard.index(), image, image.position(), relay));
     FileTransfer transfers = shard.node().raft().getFileTransfer();
-    relaysByNodeId.put(
+    acceptingFollowerIds.remove(nodeId);
+relaysByNodeId.put(
         nodeId,
         transfers.send(
             nodeId,
             CopyHeader.TRANSFER_KIND,
             header,
             source,
-            reply -> source.seek(CopyHeader.Reply.CODEC.decode(reply).cursor()),
+            reply -> {
+acceptingFollowerIds.add(nodeId);
+source.seek(CopyHeader.Reply.CODEC.decode(reply).cursor());
+},
             staged -> onRelayDone(nodeId, staged, source.isForwarding())));
   }
 
@@ -148,7 +153,8 @@ final class InboundCopy {
 
   private void proposeIfStaged() {
     ShardImage image = received.findStagedImage();
-    if (image == null || !relaysByNodeId.isEmpty()) {
+    // Waiting for a silent follower's timeout could outlast the retained changes after every copy.
+if (image == null || isProposed() || relaysByNodeId.keySet().stream().anyMatch(this::isResponsive)) {
       return;
     }
     // The voters may have changed during the relay.
@@ -158,12 +164,17 @@ final class InboundCopy {
             .filter(nodeId -> isSelf(nodeId) || stagedFollowerIds.contains(nodeId))
             .count();
     if (2 * stagedCount > voterIds.size() && isNewer(image)) {
-      proposedPosition = image.position();
+      cancelRelays();
+proposedPosition = image.position();
       log.propose(new Command.InstallCopy(image));
     }
   }
 
-  private List<Integer> listFollowerIds() {
+  private boolean isResponsive(int nodeId) {
+return acceptingFollowerIds.contains(nodeId) || shard.group().getStatus().healthyMembers().contains(nodeId);
+}
+
+private List<Integer> listFollowerIds() {
     return listVoterIds().stream().filter(nodeId -> !isSelf(nodeId)).toList();
   }
 

@@ -163,7 +163,15 @@ final class LinkedCluster {
     }
 
     @Override
-    public TrafficTotals getTraffic() {
+public boolean isDiskHung() {
+return false;
+}
+
+@Override
+public void probeDisk() {}
+
+@Override
+public TrafficTotals getTraffic() {
       return new TrafficTotals(
           List.of(new TrafficTotals.ShapeTraffic("orders", "v1", 2, 1, 0)),
           LatencyCounts.EMPTY,

@@ -14,22 +14,28 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
- * The only fault of a seed: one link between two nodes breaks, one way or both, and never heals.
+ * The only fault of a seed: the link between two nodes breaks, one way or both, or a node's disk hangs.
  */
-public final class PermanentLinkFault {
+public final class PermanentFault {
   private final SimCluster cluster;
   private final Coverage coverage;
   private final RandomGenerator random;
-  private boolean injected;
+  private final boolean diskFault;
+private boolean injected;
 
-  public PermanentLinkFault(SimCluster cluster, Coverage coverage) {
+  public PermanentFault(SimCluster cluster, Coverage coverage) {
     this.cluster = cluster;
     this.coverage = coverage;
     random = cluster.getWorld().getRandom().split();
-  }
+diskFault = random.nextBoolean();
+}
+
+public boolean isDiskFault() {
+return diskFault;
+}
 
   /**
-   * Breaks the link just after a random epoch commits, and during the first cutover at the latest.
+   * Injects the fault just after a random epoch commits, and during the first cutover at the latest.
    */
   public void start(EpochInvariants epochs) {
     boolean awaitsSeal = random.nextBoolean();
@@ -41,12 +47,19 @@ public final class PermanentLinkFault {
                 .getWorld()
                 .schedule(
                     random.nextBoolean() ? Duration.ZERO : Draws.drawDuration(random, 0.1, 100),
-                    this::breakLink);
+                    diskFault ? this::hangDisk : this::breakLink);
           }
         });
   }
 
-  private void breakLink() {
+  private void hangDisk() {
+SimNode node = drawNode(random.nextInt(cluster.getSettings().shardCount()));
+coverage.count("fault: one disk hung permanently");
+cluster.getWorld().trace(() -> "fault starts: hung disk at " + node);
+node.hangDisk();
+}
+
+private void breakLink() {
     int shard = random.nextInt(cluster.getSettings().shardCount());
     List<Integer> ends =
         Stream.generate(() -> drawNode(shard).getId()).distinct().limit(2).toList();
