@@ -41,3 +41,6 @@ Each end chooses its route by its own pings. Answering by the route of the last 
 | Pings and pongs in an idle simulated cluster of 64 shards | 262 of 1,160 messages a second on 12 nodes, and 3,934 of 14,936 on 102. Each has 4 bytes. |
 
 The effect on a loaded cluster's throughput was not measured. Messages to clients pay one comparison; those to nodes a map lookup and a clock read.
+
+The test of a replica without any route also found a gap in the purge. Such a replica stored old entries after its node had erased its log, and then skipped
+them with a snapshot. Its own epoch had never had the purged column, so nothing erased them. A snapshot that skips both epochs and stored entries now erases the log.

@@ -1,5 +1,6 @@
 package io.twoshape.store;
 
+import io.twoshape.raft.GroupStatus;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.codec.Codec;
@@ -185,7 +186,8 @@ public final class ShardReplica implements StateMachine {
         .getCopies()
         .installSnapshot(
             () -> {
-              restoreImage(base.image);
+              eraseSkippedEntries(base.image.epoch());
+restoreImage(base.image);
               retained.restoreImage(base.retained, base.image.position());
             });
   }
@@ -312,7 +314,15 @@ public final class ShardReplica implements StateMachine {
     eraseLogIfPurged(previousEpoch, state.getEpoch());
   }
 
-  /** A node that was down at the end of a purge learns of it only through its replicas. */
+  /** Entries that a snapshot replaces unapplied may hold columns that this replica's epoch never had, and that are purged by now. */
+private void eraseSkippedEntries(Epoch snapshotEpoch) {
+GroupStatus group = shard.group().getStatus();
+if (group.appliedIndex() < group.commitIndex() && snapshotEpoch.number() > state.getEpoch().number() + 1) {
+shard.node().raft().eraseLogHistory();
+}
+}
+
+/** A node that was down at the end of a purge learns of it only through its replicas. */
   private void eraseLogIfPurged(Epoch previous, Epoch next) {
     if (next.number() > previous.number() && next.hasPurgedColumnSince(previous)) {
       shard.node().raft().eraseLogHistory();
