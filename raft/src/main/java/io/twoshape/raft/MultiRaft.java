@@ -1,6 +1,5 @@
 package io.twoshape.raft;
 
-import java.time.Duration;
 import io.twoshape.core.driver.DiskStatus;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.EventLoop;
@@ -16,6 +15,7 @@ import io.twoshape.raft.consensus.SnapshotHeader;
 import io.twoshape.raft.consensus.Timing;
 import io.twoshape.raft.log.GroupLog;
 import io.twoshape.raft.transfer.WindowedFileTransfer;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,7 +31,7 @@ public final class MultiRaft implements RaftHost {
 
   private static final Duration DISK_PROBE_DELAY = Duration.ofMillis(200);
 
-private final int nodeId;
+  private final int nodeId;
   private final EventLoop loop;
   private final Network network;
   private final RaftSettings settings;
@@ -43,7 +43,7 @@ private final int nodeId;
   private final Set<Integer> deletedGroupIds = new HashSet<>();
   private Consumer<Runnable> bootstrapScheduler = Runnable::run;
   private long uncommittedBytes;
-private boolean diskProbeScheduled;
+  private boolean diskProbeScheduled;
 
   private MultiRaft(int nodeId, RaftSettings settings, EventLoop loop, Network network, Disk disk) {
     this.nodeId = nodeId;
@@ -157,27 +157,32 @@ private boolean diskProbeScheduled;
   }
 
   @Override
-public boolean isDiskHung() {
-return node.isDiskHung();
-}
-
-@Override
-public void probeDisk() {
-  if (!diskProbeScheduled) {
-    diskProbeScheduled = true;
-    loop.schedule(DISK_PROBE_DELAY, () -> {
-      diskProbeScheduled = false;
-      replicas.keySet().stream().findFirst().ifPresent(groupId -> node.getLog().getGroupLog(groupId).getHardState().rewriteState());
-    });
+  public boolean isDiskHung() {
+    return node.isDiskHung();
   }
-}
 
-private boolean checkDisk() {
-probeDisk();
-return !isDiskHung();
-}
+  @Override
+  public void probeDisk() {
+    if (!diskProbeScheduled) {
+      diskProbeScheduled = true;
+      loop.schedule(
+          DISK_PROBE_DELAY,
+          () -> {
+            diskProbeScheduled = false;
+            replicas.keySet().stream()
+                .findFirst()
+                .ifPresent(
+                    groupId -> node.getLog().getGroupLog(groupId).getHardState().rewriteState());
+          });
+    }
+  }
 
-private void onFrame(Peer sender, RaftMessage.Frame frame) {
+  private boolean checkDisk() {
+    probeDisk();
+    return !isDiskHung();
+  }
+
+  private void onFrame(Peer sender, RaftMessage.Frame frame) {
     node.onFrameReceived(sender.id(), frame);
     for (RaftMessage message : frame.messages()) {
       Replica replica = replicas.get(message.groupId());

@@ -31,11 +31,16 @@ public interface RaftHost {
   /** Returns whether the log is backlogged, so that the owner should refuse new proposals. */
   boolean isOverloaded();
 
-/** Returns whether an fsync of the log has taken seconds. The owner then stops answering those who would wait for its disk. */
-boolean isDiskHung();
+  /**
+   * Returns whether an fsync of the log has taken seconds. The owner then stops answering those who
+   * would wait for its disk.
+   */
+  boolean isDiskHung();
 
-/** Writes to the log shortly, so that {@link #isDiskHung} also covers disk work that logs nothing. */
-void probeDisk();
+  /**
+   * Writes to the log shortly, so that {@link #isDiskHung} also covers disk work that logs nothing.
+   */
+  void probeDisk();
 
   /**
    * Erases the log files written so far, as soon as every group has checkpointed past them and no

@@ -1,7 +1,5 @@
 package io.twoshape.raft;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.twoshape.raft.TestCluster.SETTLE_TIME;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +13,8 @@ import io.twoshape.simruntime.SimWorld;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicationTest {
   private static final int RETAINED_SEGMENT_COUNT = 4;
@@ -255,17 +255,16 @@ class ReplicationTest {
     assertThat(node.replicas.values()).allMatch(replica -> replica.installedSnapshotCount > 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void groupIsLostOnlyIfNoVoterCanApplyACommand(int refusingCount) {
+    TestCluster cluster = TestCluster.startGroup(3);
+    for (int nodeId = 1; nodeId <= refusingCount; nodeId++) {
+      cluster.getReplica(nodeId).refuseNextCommand = true;
+    }
+    cluster.getReplica(1).propose(10);
 
-@ParameterizedTest
-@ValueSource(ints = {2, 3})
-void groupIsLostOnlyIfNoVoterCanApplyACommand(int refusingCount) {
-  TestCluster cluster = TestCluster.startGroup(3);
-  for (int nodeId = 1; nodeId <= refusingCount; nodeId++) {
-    cluster.getReplica(nodeId).refuseNextCommand = true;
+    boolean lost = cluster.world.tryRunUntil(() -> cluster.getStatus(1).lost(), SETTLE_TIME);
+    assertThat(lost).isEqualTo(refusingCount == 3);
   }
-  cluster.getReplica(1).propose(10);
-
-  boolean lost = cluster.world.tryRunUntil(() -> cluster.getStatus(1).lost(), SETTLE_TIME);
-  assertThat(lost).isEqualTo(refusingCount == 3);
-}
 }

@@ -1,7 +1,7 @@
 package io.twoshape.simruntime;
 
-import java.util.ArrayList;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -27,8 +27,8 @@ public final class SimNetwork {
   private final List<MessageFilter> filters = new CopyOnWriteArrayList<>();
   private final Map<Integer, Traffic> trafficByProtocol = new HashMap<>();
   private final List<SimProcess> startedProcesses = new ArrayList<>();
-private final Set<SimProcess> resetProcesses = new HashSet<>();
-private NetworkFaults faults = NetworkFaults.NONE;
+  private final Set<SimProcess> resetProcesses = new HashSet<>();
+  private NetworkFaults faults = NetworkFaults.NONE;
   private long localDelayNanos = 100_000;
   private long siteDelayNanos = 1_000_000;
   private boolean siteLinkCut;
@@ -69,12 +69,15 @@ private NetworkFaults faults = NetworkFaults.NONE;
     partition(List.of(id), processes.keySet());
   }
 
-  /** Drops the delayed messages that the processes of node {@code id} so far have sent within their site, as TCP does once both ends have stopped. */
-public void resetLocalConnections(int id) {
-startedProcesses.stream().filter(process -> process.getId() == id).forEach(resetProcesses::add);
-}
+  /**
+   * Drops the delayed messages that the processes of node {@code id} so far have sent within their
+   * site, as TCP does once both ends have stopped.
+   */
+  public void resetLocalConnections(int id) {
+    startedProcesses.stream().filter(process -> process.getId() == id).forEach(resetProcesses::add);
+  }
 
-public void setSiteLinkCut(boolean siteLinkCut) {
+  public void setSiteLinkCut(boolean siteLinkCut) {
     this.siteLinkCut = siteLinkCut;
   }
 
@@ -131,7 +134,7 @@ public void setSiteLinkCut(boolean siteLinkCut) {
       throw new IllegalStateException("process " + process.getId() + " is already running");
     }
     refusingIds.remove(process.getId());
-startedProcesses.add(process);
+    startedProcesses.add(process);
   }
 
   void closeConnections(SimProcess crashed) {
@@ -186,7 +189,8 @@ startedProcesses.add(process);
 
   private void deliver(SimProcess sender, Envelope envelope) {
     SimProcess receiver = Objects.requireNonNull(processes.get(envelope.to()));
-    if (!isReachable(sender, receiver) || (sender.getSite() == receiver.getSite() && resetProcesses.contains(sender))) {
+    if (!isReachable(sender, receiver)
+        || (sender.getSite() == receiver.getSite() && resetProcesses.contains(sender))) {
       world.trace(() -> "cut " + envelope);
       return;
     }

@@ -106,11 +106,11 @@ public final class Simulation {
     }
     harness.finishMigrations(planCount);
     load.stop();
-if (singleFault) {
-// The final checks inspect every replica, so a hung disk must first do its queued work.
-harness.cluster.getNodes().forEach(SimNode::resumeDisk);
-harness.world.runFor(Duration.ofSeconds(1));
-}
+    if (singleFault) {
+      // The final checks inspect every replica, so a hung disk must first do its queued work.
+      harness.cluster.getNodes().forEach(SimNode::resumeDisk);
+      harness.world.runFor(Duration.ofSeconds(1));
+    }
     harness.checkFinalState();
   }
 
@@ -128,14 +128,14 @@ harness.world.runFor(Duration.ofSeconds(1));
             cluster, harness.epochs, harness.coverage, harness.plans.subList(0, planCount));
     NodeReplacer replacer = new NodeReplacer(cluster, harness.coverage);
     int replacementCount = Draws.pickOne(random, List.of(0, 0, 1, 2));
-if (singleFault) {
+    if (singleFault) {
       harness.history.enablePauseLimit();
       PermanentFault fault = new PermanentFault(cluster, harness.coverage);
-fault.start(harness.epochs);
-if (fault.isDiskFault()) {
-// A drain waits while another replica is down.
-replacementCount = 0;
-}
+      fault.start(harness.epochs);
+      if (fault.isDiskFault()) {
+        // A drain waits while another replica is down.
+        replacementCount = 0;
+      }
     } else {
       faults.start();
     }

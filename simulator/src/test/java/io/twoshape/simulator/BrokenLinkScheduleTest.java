@@ -1,6 +1,5 @@
 package io.twoshape.simulator;
 
-import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
@@ -49,13 +48,13 @@ class BrokenLinkScheduleTest extends ScriptedCluster {
   }
 
   /** A new group needs every voter once. */
-@BeforeEach
-void awaitStandbyLeaders() {
-cluster.listGroups(getStoreNodes(Site.B).getFirst()).forEach(this::waitForLeader);
-}
+  @BeforeEach
+  void awaitStandbyLeaders() {
+    cluster.listGroups(getStoreNodes(Site.B).getFirst()).forEach(this::waitForLeader);
+  }
 
-@ParameterizedTest
-@MethodSource("listCuts")
+  @ParameterizedTest
+  @MethodSource("listCuts")
   void migrationFinishesAndStatusNamesTheLink(
       List<Integer> senderIds, List<Integer> receiverIds, String expectedProblem) {
     // Groups bootstrap only once all founding nodes have answered, and the rows load before that.

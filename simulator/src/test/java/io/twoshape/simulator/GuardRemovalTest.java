@@ -91,7 +91,7 @@ class GuardRemovalTest {
         "relayId = 0;",
         "(PROGRESS|VALID_HISTORY).*"),
     HUNG_DISK_DETECTION("raft.MultiRaft", "node.isDiskHung()", "false", "PROGRESS.*"),
-READ_INDEX(
+    READ_INDEX(
         "raft.consensus.Replica",
         "leader.confirmRead(onConfirmed);",
         "onConfirmed.accept(true);",

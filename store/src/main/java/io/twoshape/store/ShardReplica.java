@@ -1,6 +1,5 @@
 package io.twoshape.store;
 
-import io.twoshape.raft.GroupStatus;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.codec.Codec;
@@ -10,6 +9,7 @@ import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.runtime.ChunkSink;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.raft.FileTransfer;
+import io.twoshape.raft.GroupStatus;
 import io.twoshape.raft.Membership;
 import io.twoshape.raft.StateMachine;
 import io.twoshape.store.maintenance.ReplicaWorker;
@@ -187,7 +187,7 @@ public final class ShardReplica implements StateMachine {
         .installSnapshot(
             () -> {
               eraseSkippedEntries(base.image.epoch());
-restoreImage(base.image);
+              restoreImage(base.image);
               retained.restoreImage(base.retained, base.image.position());
             });
   }
@@ -314,15 +314,19 @@ restoreImage(base.image);
     eraseLogIfPurged(previousEpoch, state.getEpoch());
   }
 
-  /** Entries that a snapshot replaces unapplied may hold columns that this replica's epoch never had, and that are purged by now. */
-private void eraseSkippedEntries(Epoch snapshotEpoch) {
-GroupStatus group = shard.group().getStatus();
-if (group.appliedIndex() < group.commitIndex() && snapshotEpoch.number() > state.getEpoch().number() + 1) {
-shard.node().raft().eraseLogHistory();
-}
-}
+  /**
+   * Entries that a snapshot replaces unapplied may hold columns that this replica's epoch never
+   * had, and that are purged by now.
+   */
+  private void eraseSkippedEntries(Epoch snapshotEpoch) {
+    GroupStatus group = shard.group().getStatus();
+    if (group.appliedIndex() < group.commitIndex()
+        && snapshotEpoch.number() > state.getEpoch().number() + 1) {
+      shard.node().raft().eraseLogHistory();
+    }
+  }
 
-/** A node that was down at the end of a purge learns of it only through its replicas. */
+  /** A node that was down at the end of a purge learns of it only through its replicas. */
   private void eraseLogIfPurged(Epoch previous, Epoch next) {
     if (next.number() > previous.number() && next.hasPurgedColumnSince(previous)) {
       shard.node().raft().eraseLogHistory();

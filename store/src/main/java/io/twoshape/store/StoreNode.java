@@ -187,17 +187,17 @@ public final class StoreNode implements ControlLink.Node, NodeContext.Control {
   }
 
   @Override
-public boolean isDiskHung() {
-return raft.isDiskHung();
-}
+  public boolean isDiskHung() {
+    return raft.isDiskHung();
+  }
 
-@Override
-public void probeDisk() {
-raft.probeDisk();
-}
+  @Override
+  public void probeDisk() {
+    raft.probeDisk();
+  }
 
-@Override
-public TrafficTotals getTraffic() {
+  @Override
+  public TrafficTotals getTraffic() {
     return traffic.getTotals();
   }
 

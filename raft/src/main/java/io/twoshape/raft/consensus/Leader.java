@@ -63,10 +63,11 @@ final class Leader implements Role {
       return;
     }
     if (node.isSyncStalled() && log.getDurableIndex() == log.getLastIndex()) {
-// Requests may be waiting for the same disk. A commit without this node shows that a follower should lead.
-appendNoOp();
-}
-syncStallTicks = log.getDurableIndex() < applier.getCommitIndex() ? syncStallTicks + 1 : 0;
+      // Requests may be waiting for the same disk. A commit without this node shows that a follower
+      // should lead.
+      appendNoOp();
+    }
+    syncStallTicks = log.getDurableIndex() < applier.getCommitIndex() ? syncStallTicks + 1 : 0;
     evictEntries();
     releaseEntries();
     reconfigurer.onTick();
@@ -143,7 +144,7 @@ syncStallTicks = log.getDurableIndex() < applier.getCommitIndex() ? syncStallTic
 
   boolean isHealthy(int nodeId) {
     if (nodeId == node.nodeId) {
-      return applier.isReadyToServe() && syncStallTicks < node.timing.getSyncStallTicks() ;
+      return applier.isReadyToServe() && syncStallTicks < node.timing.getSyncStallTicks();
     }
     Progress follower = followers.get(nodeId);
     return follower != null && follower.health.isHealthy();

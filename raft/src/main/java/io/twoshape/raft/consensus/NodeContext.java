@@ -89,10 +89,10 @@ public final class NodeContext {
   }
 
   public boolean isDiskHung() {
-return syncWaitTicks > timing.getHungDiskTicks();
-}
+    return syncWaitTicks > timing.getHungDiskTicks();
+  }
 
-/** Answers for a group that is not open: a wiped node may be a voter without knowing it. */
+  /** Answers for a group that is not open: a wiped node may be a voter without knowing it. */
   public void answerWithoutReplica(int senderId, RaftMessage.RecoveryQuery query) {
     Optional<HardStateStore> state = log.findGroupLog(query.groupId()).map(GroupLog::getHardState);
     if (state.map(HardStateStore::isDeleted).orElse(true)) {

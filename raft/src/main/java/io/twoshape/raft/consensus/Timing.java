@@ -48,8 +48,8 @@ public record Timing(Duration tickInterval, int electionTicks) {
     return electionTicks * 3 / 2;
   }
 
-/** Returns how long an fsync may take before its node counts as stopped: about 3 s by default. */
-int getHungDiskTicks() {
-return electionTicks * 12;
-}
+  /** Returns how long an fsync may take before its node counts as stopped: about 3 s by default. */
+  int getHungDiskTicks() {
+    return electionTicks * 12;
+  }
 }

@@ -34,10 +34,10 @@ public final class HardStateStore {
   }
 
   public void rewriteState() {
-storeState(state);
-}
+    storeState(state);
+  }
 
-public void storeRemoval(LogSummary removal) {
+  public void storeRemoval(LogSummary removal) {
     storeState(
         new HardState(getTerm(), getVotedFor(), isDeleted(), getRemoval().selectLater(removal)));
   }

@@ -1,6 +1,5 @@
 package io.twoshape.raft.transfer;
 
-import java.util.function.BooleanSupplier;
 import io.twoshape.core.codec.Checksums;
 import io.twoshape.core.runtime.ChunkSource;
 import io.twoshape.core.runtime.EventLoop;
@@ -14,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** All transfers of one node. They share a budget of outstanding chunks, which bounds memory. */
@@ -37,14 +37,16 @@ public final class WindowedFileTransfer implements FileTransfer {
   private final ByteAllowance allowance = new ByteAllowance();
 
   /** Messages are ignored while {@code diskCheck} fails, so that their senders time out. */
-public WindowedFileTransfer(EventLoop loop, Network network, BooleanSupplier diskCheck) {
+  public WindowedFileTransfer(EventLoop loop, Network network, BooleanSupplier diskCheck) {
     this.loop = loop;
     this.network = network;
-    network.register(TransferMessage.PROTOCOL, (peer, message) -> {
-if (diskCheck.getAsBoolean()) {
-onMessage(peer.id(), message);
-}
-});
+    network.register(
+        TransferMessage.PROTOCOL,
+        (peer, message) -> {
+          if (diskCheck.getAsBoolean()) {
+            onMessage(peer.id(), message);
+          }
+        });
     loop.scheduleRepeating(POLL_INTERVAL, this::onTick);
   }
 

@@ -185,10 +185,7 @@ public final class Node {
         exchange -> fetchEpoch(epoch -> EpochView.sendEpoch(exchange, epoch)));
     routes.add(HttpMethod.GET, "/healthz", null, exchange -> sendHealth(exchange, Optional::empty));
     routes.add(
-        HttpMethod.GET,
-        "/readyz",
-        null,
-        exchange -> sendHealth(exchange, this::findUnreadyReason));
+        HttpMethod.GET, "/readyz", null, exchange -> sendHealth(exchange, this::findUnreadyReason));
     int threadCount =
         self.role() == NodeInfo.Role.STORE ? runtime.config().settings().httpThreads() : 1;
 
@@ -197,10 +194,12 @@ public final class Node {
   }
 
   private Optional<String> findUnreadyReason() {
-return runtime.raft().isDiskHung() ? Optional.of("the disk has not completed an fsync for seconds") : service.findUnreadyReason();
-}
+    return runtime.raft().isDiskHung()
+        ? Optional.of("the disk has not completed an fsync for seconds")
+        : service.findUnreadyReason();
+  }
 
-private void fetchEpoch(Consumer<Epoch> onEpoch) {
+  private void fetchEpoch(Consumer<Epoch> onEpoch) {
     runtime.loop().execute(() -> onEpoch.accept(service.getEpoch()));
   }
 

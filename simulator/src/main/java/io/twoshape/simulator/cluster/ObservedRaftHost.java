@@ -59,13 +59,13 @@ record ObservedRaftHost(RaftHost host, SimNode node, List<ReplicaObserver> obser
     return host.getFileTransfer();
   }
 
-@Override
-public boolean isDiskHung() {
-return host.isDiskHung();
-}
+  @Override
+  public boolean isDiskHung() {
+    return host.isDiskHung();
+  }
 
-@Override
-public void probeDisk() {
-host.probeDisk();
-}
+  @Override
+  public void probeDisk() {
+    host.probeDisk();
+  }
 }

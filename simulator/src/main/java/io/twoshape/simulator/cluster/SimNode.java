@@ -1,6 +1,5 @@
 package io.twoshape.simulator.cluster;
 
-import java.util.List;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.runtime.EventLoop;
@@ -17,6 +16,7 @@ import io.twoshape.store.ShardReplica;
 import io.twoshape.store.StoreNode;
 import io.twoshape.store.control.StoreShardDriver;
 import io.twoshape.store.shard.ShardContext;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -121,15 +121,15 @@ public final class SimNode {
   }
 
   /** Keeps all offloaded work of the current process from starting. */
-public void hangDisk() {
-List.of(EventLoop.Pool.values()).forEach(process.getLoop()::holdPool);
-}
+  public void hangDisk() {
+    List.of(EventLoop.Pool.values()).forEach(process.getLoop()::holdPool);
+  }
 
-public void resumeDisk() {
-List.of(EventLoop.Pool.values()).forEach(process.getLoop()::releasePool);
-}
+  public void resumeDisk() {
+    List.of(EventLoop.Pool.values()).forEach(process.getLoop()::releasePool);
+  }
 
-public boolean isFounder() {
+  public boolean isFounder() {
     return initialMap.version() > 0;
   }
 

@@ -14,28 +14,30 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
- * The only fault of a seed: the link between two nodes breaks, one way or both, or a node's disk hangs.
+ * The only fault of a seed: the link between two nodes breaks, one way or both, or a node's disk
+ * hangs.
  */
 public final class PermanentFault {
   private final SimCluster cluster;
   private final Coverage coverage;
   private final RandomGenerator random;
   private final boolean diskFault;
-private boolean injected;
+  private boolean injected;
 
   public PermanentFault(SimCluster cluster, Coverage coverage) {
     this.cluster = cluster;
     this.coverage = coverage;
     random = cluster.getWorld().getRandom().split();
-diskFault = random.nextBoolean();
-}
+    diskFault = random.nextBoolean();
+  }
 
-public boolean isDiskFault() {
-return diskFault;
-}
+  public boolean isDiskFault() {
+    return diskFault;
+  }
 
   /**
-   * Injects the fault just after a random epoch commits, and during the first cutover at the latest.
+   * Injects the fault just after a random epoch commits, and during the first cutover at the
+   * latest.
    */
   public void start(EpochInvariants epochs) {
     boolean awaitsSeal = random.nextBoolean();
@@ -53,13 +55,13 @@ return diskFault;
   }
 
   private void hangDisk() {
-SimNode node = drawNode(random.nextInt(cluster.getSettings().shardCount()));
-coverage.count("fault: one disk hung permanently");
-cluster.getWorld().trace(() -> "fault starts: hung disk at " + node);
-node.hangDisk();
-}
+    SimNode node = drawNode(random.nextInt(cluster.getSettings().shardCount()));
+    coverage.count("fault: one disk hung permanently");
+    cluster.getWorld().trace(() -> "fault starts: hung disk at " + node);
+    node.hangDisk();
+  }
 
-private void breakLink() {
+  private void breakLink() {
     int shard = random.nextInt(cluster.getSettings().shardCount());
     List<Integer> ends =
         Stream.generate(() -> drawNode(shard).getId()).distinct().limit(2).toList();

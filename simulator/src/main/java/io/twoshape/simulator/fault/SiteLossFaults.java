@@ -78,8 +78,8 @@ final class SiteLossFaults {
       if (isStandby(site)
           && cluster.getNodes(NodeInfo.Role.STORE, site).stream().allMatch(SimNode::isFounder)) {
         restoreHistories.run();
-// The group reuses terms, and no connection or relay outlives the stop of all its nodes.
-nodes.forEach(node -> cluster.getWorld().getNetwork().resetLocalConnections(node.getId()));
+        // The group reuses terms, and no connection or relay outlives the stop of all its nodes.
+        nodes.forEach(node -> cluster.getWorld().getNetwork().resetLocalConnections(node.getId()));
         cluster.restoreDisks(disks);
       }
     };

@@ -58,9 +58,9 @@ public final class ControlLink {
 
     TrafficTotals getTraffic();
 
-boolean isDiskHung();
+    boolean isDiskHung();
 
-void probeDisk();
+    void probeDisk();
 
     DiskStatus getDiskStatus();
 
@@ -142,7 +142,12 @@ void probeDisk();
       acceptDelta(sender.id(), delta);
     } else if (message instanceof ControlMessage.Prepare request) {
       node.probeDisk();
-planPreloader.onRequest(sender.id(), request);
+      if (node.getGroupStatuses().isEmpty()) {
+        // It has no log that would reveal a hung disk, and no shard that needs the plan.
+        network.send(
+            sender.id(), ControlMessage.PROTOCOL, new ControlMessage.Prepared(request.requestId()));
+      }
+      planPreloader.onRequest(sender.id(), request);
     }
   }
 
@@ -281,10 +286,10 @@ planPreloader.onRequest(sender.id(), request);
 
   private void sendReport() {
     reportQueued = false;
-if (node.isDiskHung() && node.getLeaderStatuses().isEmpty()) {
-// The orchestrator shows a silent node as down, and in time rebuilds its replicas elsewhere.
-return;
-}
+    if (node.isDiskHung() && node.getLeaderStatuses().isEmpty()) {
+      // The orchestrator shows a silent node as down, and in time rebuilds its replicas elsewhere.
+      return;
+    }
     List<GroupStatus> groups = node.getGroupStatuses();
     List<ShardReport> shards = reports.collectShardReports(groups, heartbeatDue);
     Heartbeat heartbeat = heartbeatDue ? reports.createHeartbeat(groups, map) : null;

@@ -229,9 +229,11 @@ public final class ReplicaWorker {
 
   private void sendProgress() {
     node.raft().probeDisk();
-// A replica without its group or its disk cannot finish, and any that answers is waited for.
+    // A replica without its group or its disk cannot finish, and any that answers is waited for.
     int leaderId = shard.group().getLeaderId();
-    if (leaderId == NodeInfo.NO_NODE || node.network().isUnreachable(leaderId) || node.raft().isDiskHung()) {
+    if (leaderId == NodeInfo.NO_NODE
+        || node.network().isUnreachable(leaderId)
+        || node.raft().isDiskHung()) {
       return;
     }
     boolean rewritten = shard.state().getStorage().isFullyRewritten();

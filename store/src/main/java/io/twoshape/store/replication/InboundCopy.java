@@ -27,7 +27,7 @@ final class InboundCopy {
   private final Map<Integer, FileTransfer.Handle> relaysByNodeId = new TreeMap<>();
   private final Set<Integer> stagedFollowerIds = new HashSet<>();
   private final Set<Integer> acceptingFollowerIds = new HashSet<>();
-private long proposedPosition;
+  private long proposedPosition;
 
   InboundCopy(ShardContext shard, LeaderLog log, ReceivedCopy received) {
     this.shard = shard;
@@ -119,7 +119,7 @@ private long proposedPosition;
         CopyHeader.CODEC.encode(new CopyHeader(shard.index(), image, image.position(), relay));
     FileTransfer transfers = shard.node().raft().getFileTransfer();
     acceptingFollowerIds.remove(nodeId);
-relaysByNodeId.put(
+    relaysByNodeId.put(
         nodeId,
         transfers.send(
             nodeId,
@@ -127,9 +127,9 @@ relaysByNodeId.put(
             header,
             source,
             reply -> {
-acceptingFollowerIds.add(nodeId);
-source.seek(CopyHeader.Reply.CODEC.decode(reply).cursor());
-},
+              acceptingFollowerIds.add(nodeId);
+              source.seek(CopyHeader.Reply.CODEC.decode(reply).cursor());
+            },
             staged -> onRelayDone(nodeId, staged, source.isForwarding())));
   }
 
@@ -154,7 +154,9 @@ source.seek(CopyHeader.Reply.CODEC.decode(reply).cursor());
   private void proposeIfStaged() {
     ShardImage image = received.findStagedImage();
     // Waiting for a silent follower's timeout could outlast the retained changes after every copy.
-if (image == null || isProposed() || relaysByNodeId.keySet().stream().anyMatch(this::isResponsive)) {
+    if (image == null
+        || isProposed()
+        || relaysByNodeId.keySet().stream().anyMatch(this::isResponsive)) {
       return;
     }
     // The voters may have changed during the relay.
@@ -165,16 +167,17 @@ if (image == null || isProposed() || relaysByNodeId.keySet().stream().anyMatch(t
             .count();
     if (2 * stagedCount > voterIds.size() && isNewer(image)) {
       cancelRelays();
-proposedPosition = image.position();
+      proposedPosition = image.position();
       log.propose(new Command.InstallCopy(image));
     }
   }
 
   private boolean isResponsive(int nodeId) {
-return acceptingFollowerIds.contains(nodeId) || shard.group().getStatus().healthyMembers().contains(nodeId);
-}
+    return acceptingFollowerIds.contains(nodeId)
+        || shard.group().getStatus().healthyMembers().contains(nodeId);
+  }
 
-private List<Integer> listFollowerIds() {
+  private List<Integer> listFollowerIds() {
     return listVoterIds().stream().filter(nodeId -> !isSelf(nodeId)).toList();
   }
 

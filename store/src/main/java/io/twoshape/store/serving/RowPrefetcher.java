@@ -35,7 +35,7 @@ public final class RowPrefetcher {
     int bytes = call.estimateHeapBytes();
     pendingKeyCount += keys.size();
     pendingBytes += bytes;
-shard.node().raft().probeDisk();
+    shard.node().raft().probeDisk();
     shard
         .state()
         .getStorage()

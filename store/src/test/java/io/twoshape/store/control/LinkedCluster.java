@@ -163,15 +163,15 @@ final class LinkedCluster {
     }
 
     @Override
-public boolean isDiskHung() {
-return false;
-}
+    public boolean isDiskHung() {
+      return false;
+    }
 
-@Override
-public void probeDisk() {}
+    @Override
+    public void probeDisk() {}
 
-@Override
-public TrafficTotals getTraffic() {
+    @Override
+    public TrafficTotals getTraffic() {
       return new TrafficTotals(
           List.of(new TrafficTotals.ShapeTraffic("orders", "v1", 2, 1, 0)),
           LatencyCounts.EMPTY,
