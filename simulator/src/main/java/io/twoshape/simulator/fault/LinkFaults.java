@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 
 /** Faults of the network. */
 final class LinkFaults {
-  private static final int PROTOCOL_ID_MAX = 10;
+  private static final int PROTOCOL_ID_MAX = 14;
 
   private final SimCluster cluster;
   private final SimNetwork network;
