@@ -79,7 +79,7 @@ switches. A store node sends 60,000 requests and a control node 100. After that,
 and about a dozen on a target node, against 250.
 
 A third of `dovetail-local` (three store nodes per site, 400 clients, 300,000 rows) at 40% of its load, on 11 pinned cores of a busy machine.
-One run each, in this order. Other work on the data path landed between the rows, except between the second and the third.
+One run each, in this order. The data path also changed between the rows, except between the second and the third.
 
 | Build | Expand active after | Slowest write from expand to read-flip | First pause | Eight later pauses |
 | --- | --- | --- | --- | --- |
@@ -139,7 +139,7 @@ for the nodes to prepare the plan: about 0.5 s for the YAML parser, 0.8 s for th
 
 Every node now loads these once it is ready. With the plan preloaded, that wait was 0.11 s and expand took 0.44 s. The Zstandard preload was not timed alone.
 
-102 processes, 1 million rows and 6,200 requests/s, one run per row. Other changes landed between the builds.
+102 processes, 1 million rows and 6,200 requests/s, one run per row. The builds also differ in other changes.
 
 | Cores | Build | Wait for the plan | Expand command | Write p99 in the next 5 s | Dual-shape, 5 s later |
 | --- | --- | --- | --- | --- | --- |

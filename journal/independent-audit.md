@@ -34,7 +34,7 @@ Expected values come from the audit's own address parser, not from the product's
 
 ## Results
 
-Local processes on six cores that other builds shared, with a 20 ms round trip between the sites.
+Local processes on six cores that other processes shared, with a 20 ms round trip between the sites.
 
 | Commit | Shards, clients | Requests | Faults | Switches (aborted) | Slowest write in a switch | Violations |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -128,14 +128,14 @@ collector unless G1 is named.
 
 **The first run's `long_pause`.** The write took eight attempts over three consecutive switches. It spent 1.03 s waiting for nodes, at most 0.71 s
 at a time, and 1.03 s in the audit's client, of which 0.25 s were its backoff. All 65 clients shared one Python interpreter lock, which the
-large rows now kept busy, and the auditor ran a second cluster on the same cores. The clients now run in three processes,
+large rows now kept busy, and a second cluster ran on the same cores. The clients now run in three processes,
 which nearly doubled the requests of a run. The limit and the check are unchanged.
 
 ### Findings
 
 **Snapshots kept unbounded memory.** A verification's snapshots keep each shard's memtable after its flush, and the budget did not count those.
 With 12 shards, `memory_mib=512`, a paused verification and 18 MB of writes to one key after another, two of three nodes ran out of direct
-memory and writes timed out. The engine's author had found it too. With 25e4019, the same steps apply every write.
+memory and writes timed out. The model that wrote the engine had found it too. With 25e4019, the same steps apply every write.
 
 **A replica that was still applying its log won an election.** A node answered `/readyz` 4 s after its restart, and 1.8 s later a leader was
 killed in a seal. The restarted node had the whole log and the first rank, so it won two shards, but served them only after 1.4 and 2.1 s.

@@ -16,7 +16,7 @@ The standby uses the primary's weights, so a cutover finds it balanced.
 
 ## Result
 
-The hottest loop was 70-76% busy in four runs. Mapped run files landed at the same time, and alone save 6% of a loop's time, so about 8 of the 14 points are the balancing's.
+The hottest loop was 70-76% busy in four runs. Mapped run files were added at the same time, and alone save 6% of a loop's time, so about 8 of the 14 points are the balancing's.
 It was not timed alone.
 
 **The first version oscillated.** It acted on one 3 s measurement. On a saturated machine, a node that had stalled served its backlog at a high rate, and looked hot. One shard moved four times

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Using 91fcf68 as an application team would showed five faults that no test drew:
+Ordinary application requests against 91fcf68 showed five faults that no test drew:
 
 - A client that omits nulls from its JSON saved an unchanged row, and the lossy `up` reverted `out_for_delivery` to `in_transit`.
 - Correcting one ZIP digit in the old shape nulled six fields that a client had written, because `up` declines `rear dock`.

@@ -82,8 +82,8 @@ lost a replica deletes its files a little later.
 The same wait did not know that a deleted store's largest file outlives it as a spare. In one seed a node was wiped *after* every
 replica had purged, rebuilt the old column from the Raft log, purged it again, and was checked before the next tick had deleted the spare.
 The wait now covers spares. So that this hides no early report, `purgeIsNotFinishedWhileASpareFileHoldsTheOldColumn` delays their
-deletion and checks the files at the moment the purge ends. Without the wait, 6 of 100,000 seeds failed this invariant at e9db2ed. A reviewer
-traced four: in each, a node had finished its purge, crashed, and was rebuilt just before the check. With it, all 100,000 pass at b2ef7bd.
+deletion and checks the files at the moment the purge ends. Without the wait, 6 of 100,000 seeds failed this invariant at e9db2ed. Four
+were traced: in each, a node had finished its purge, crashed, and was rebuilt just before the check. With it, all 100,000 pass at b2ef7bd.
 
 For a while the fault model hid bug 19, by counting a former member on an old disk as damaged until it had
 dropped its replica. It counts as repaired again as soon as its group has removed it.

@@ -22,7 +22,7 @@ These options were reasoned about, and only the last was built.
 | Raise the version of rows whose stored value changes | A value derived on read was served and never stored. Replicas backfill alone, so they would also disagree |
 | **Serve max(stored version, position of the epoch)** | Chosen. It costs one map lookup per request, and each outstanding compare-and-set fails once |
 
-My first design let a shard compare the attempts of two epochs. That is wrong for data of 0.1.0: a replica that replays an old second expand would raise the floor, and one whose checkpoint is
+The first design let a shard compare the attempts of two epochs. That is wrong for data of 0.1.0: a replica that replays an old second expand would raise the floor, and one whose checkpoint is
 later would not. So the control leader writes `floorEpoch` into the migration, and it reads as 0 in old epochs. The number also covers an epoch that a rollback superseded.
 
 The same reasoning fixes what an upgraded node computes. Its replicas are at different cursors, so a migration without recorded translator versions gets the oldest, and a discard that 0.1.0 began derives nothing.
@@ -33,7 +33,7 @@ The same reasoning fixes what an upgraded node computes. Its replicas are at dif
 - **A discard meets a failing `down`.** Stopping the purge would be a dead end, because nothing restarts one at baseline. The row keeps its last stored value, at a new version. The checker cannot know that value.
 - **The keyed retry** is sent with a column that no shape can have. The shard answers from its session table or logs a refusal. Forwarding the body untyped was simpler, but could have applied a body that fails without a key.
 - **A rolled-back backfill** kept its cursor and both generations for ever. Dropping the rewrite would leave replicas with different bytes, which another table's verification reports.
-  I first let every replica finish. But a node works through its shards in order, so that ran the whole backfill after its rollback. Now only a begun pass ends. The others stay pending, translate on read,
+  At first every replica finished. But a node works through its shards in order, so that ran the whole backfill after its rollback. Now only a begun pass ends. The others stay pending, translate on read,
   and join the next pass. By count, an amendment at 10% of a backfill then costs about one further pass instead of 1.9.
 
 ## The checker
