@@ -228,7 +228,7 @@ paths:
   /healthz:
     get: {operationId: getHealth, tags: [health], summary: The node answers, security: [], responses: *plainResponses}
   /readyz:
-    get: {operationId: getReadiness, tags: [health], summary: The node's replicas have recovered, security: [], responses: *plainResponses}
+    get: {operationId: getReadiness, tags: [health], summary: The node is ready to serve, security: [], responses: *plainResponses}
 components:
   securitySchemes:
     token: {type: http, scheme: bearer, description: app.token for rows; operator.token for everything.}
@@ -308,7 +308,7 @@ components:
         goal: {type: string, description: The command in progress.}
         next_step: {$ref: "#/components/schemas/Step"}
         blocker: {type: string}
-        work: {type: object, description: "The progress of copy, backfill, verification and purge."}
+        work: {type: object, description: "The progress of copy, backfill, verification and purge, with priority, failed_count and lossy_count."}
         lag_millis: {type: integer}
         covered_outage_seconds: {type: integer, description: "The further outage time that the log of every live node covers; -1 without writes."}
         shards: {type: array, items: {type: object}}
