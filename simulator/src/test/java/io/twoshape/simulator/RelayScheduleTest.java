@@ -108,7 +108,21 @@ class RelayScheduleTest extends ScriptedCluster {
   }
 
   @Test
-  void healthySwitchUsesNoRelay() {
+  void writeThatTheRelayedRouteLostIsRepeatedOnceTheDirectRouteReturns() {
+    cutClientLinks(List.of(waitForLeader(Site.A, 0)), LostMessages.BOTH);
+    timeWrite();
+    MessageFilter relayedWrites = holdRelayedWrites();
+    CompletableFuture<Result> result = startWrite(client, createPut(KEY, "status", "new"));
+    waitUntil(() -> relayedWrites.getMatchCount() == 3);
+
+    network.heal();
+    runMillis(700);
+
+    assertThat(result).isDone();
+    relayedWrites.remove();
+  }
+
+  @Test void healthySwitchUsesNoRelay() {
     startLoad();
     advanceTo(Phase.SITE_CUTOVER);
     runMillis(1000);

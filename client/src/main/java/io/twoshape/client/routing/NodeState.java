@@ -1,5 +1,6 @@
 package io.twoshape.client.routing;
 
+import java.util.List;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import org.jspecify.annotations.Nullable;
@@ -76,9 +77,13 @@ final class NodeState {
     return relay == null ? this : relay;
   }
 
-  /** Leaves the relay. The attempts in flight still get their replies through it. */
+  /** Leaves the relay, and repeats the attempts in flight: a node with a backlog drops relayed ones. */
   void onDirectProbeAnswered() {
-    relay = null;
+    if (relay != null) {
+      List<Attempt> relayed = attempts.copyElements();
+      replaceRelay(null);
+      relayed.forEach(attempt -> attempt.shard.dispatchCall(attempt.call));
+    }
   }
 
   void onPingTimeout() {
