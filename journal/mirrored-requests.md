@@ -52,6 +52,16 @@ What went wrong first:
 | First version, page cache dropped again 5 s before the command; until 0.5 s after the cutover | 14.0 s | 259 ms | 669 ms | 0 |
 | The same without the rehearsal | 16.0 s | 202 ms | 563 ms | 0 |
 | `cold-target`, until 60 s after; its control window had 145 ms | 4 s | 180 ms | 181 ms | 0 |
+| The same with the page cache dropped again; control window 80 ms | 5 s | 410 ms | 454 ms | 0 |
+| The same, and the gate waits for the cache; control window 102 ms | 10 s | 173 ms | 244 ms | 0 |
+
+Each row is one run, of a different build. In the fourth, the target answered in time at 25,000 disk reads a second, so the gate opened with no capacity to spare.
+It now also waits until under a tenth of the copies need the disk.
+
+One `dovetail` run, before that last change, had a first pause of 198 ms, a median of 188 and a worst of 737, against 143 and 208 in its control windows. No request failed, and it was ended at contract.
+Five pauses were over 400 ms, with ordinary timelines. Mirroring had overloaded generators: in the seconds before, their send delay was 100-200 ms, and a write took up to 1.07 s.
+Rollbacks took that for an overloaded source, and skipped the gate. Now that overload must last 2 s, and the gate opens 2 s late if any client was failing. The run was not repeated.
+Mirroring still delays an app server that has no CPU to spare.
 
 A restarted replica is verified again, which reads its rows back into the page cache. So `cold-target` itself has cold code and warm pages.
 

@@ -34,3 +34,15 @@ One run of each build. The two changes were not timed apart.
 
 The time lost after the link heals fell from 0.5-1.8 s to 0.2-0.9 s. A 4 s cut happened to end shortly before an attempt, so it gained least.
 The 3.1 s of the virtual machines did not appear here, and that run was not repeated. The namespaces had static neighbor entries and idle cores.
+
+## The rest, on separate machines
+
+With the primary at the remote site and 77,500 requests/s, five cuts of 4 s delayed writes by 6.7, 9.5, 8.9 and, for the worse of the last two, 9.2 s.
+
+**Wrong guesses:** TCP's fifth retransmission, and the handshake timeout. `ss` showed every connection established within 0.3 s of the heal, and none closed afterwards.
+
+A log of each slow call's attempts gave the cause. Connections between nodes returned before a client's own, so it adopted a relay and sent its whole backlog through it.
+The leader, which had a backlog too, dropped relayed requests. Each loss doubled the call's timeout, up to 3.2 s, and that wait went on after the direct route was back.
+
+A client now repeats its relayed attempts when a direct probe is answered. The worse of two cuts then took 6.7 s. The probe still takes about 1.5 s, probably because the relayed backlog
+delays the client's handshake. Waiting longer before adopting a relay was not tried.

@@ -122,7 +122,8 @@ class RelayScheduleTest extends ScriptedCluster {
     relayedWrites.remove();
   }
 
-  @Test void healthySwitchUsesNoRelay() {
+  @Test
+  void healthySwitchUsesNoRelay() {
     startLoad();
     advanceTo(Phase.SITE_CUTOVER);
     runMillis(1000);

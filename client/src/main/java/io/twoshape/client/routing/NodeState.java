@@ -1,8 +1,8 @@
 package io.twoshape.client.routing;
 
-import java.util.List;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the client has observed of one store node. */
@@ -77,7 +77,9 @@ final class NodeState {
     return relay == null ? this : relay;
   }
 
-  /** Leaves the relay, and repeats the attempts in flight: a node with a backlog drops relayed ones. */
+  /**
+   * Leaves the relay, and repeats the attempts in flight: a node with a backlog drops relayed ones.
+   */
   void onDirectProbeAnswered() {
     if (relay != null) {
       List<Attempt> relayed = attempts.copyElements();
