@@ -2,6 +2,7 @@ package io.twoshape.server.launcher;
 
 import com.github.luben.zstd.util.Native;
 import io.netty.channel.epoll.Epoll;
+import io.netty.handler.ssl.OpenSsl;
 import io.twoshape.server.ClusterException;
 import io.twoshape.server.disk.FileTrees;
 import java.io.IOException;
@@ -16,17 +17,17 @@ import java.util.List;
 final class NativeLibraries {
   private NativeLibraries() {}
 
-  static void loadLibraries(Path clusterDirectory) {
+  static void loadLibraries(Path clusterDirectory, boolean tls) {
     List<Path> candidates =
         List.of(Path.of(System.getProperty("java.io.tmpdir")), clusterDirectory);
-    if (candidates.stream().noneMatch(NativeLibraries::tryLoadFrom)) {
+    if (candidates.stream().noneMatch(parent -> tryLoadFrom(parent, tls))) {
       throw new ClusterException(
           "cannot load native libraries: each of %s is read-only or mounted noexec. Add -Djava.io.tmpdir=DIRECTORY to the setting jvm_options."
               .formatted(candidates));
     }
   }
 
-  private static boolean tryLoadFrom(Path parent) {
+  private static boolean tryLoadFrom(Path parent, boolean tls) {
     try {
       Path directory = Files.createTempDirectory(parent, "twoshape-native-");
       try {
@@ -38,6 +39,8 @@ final class NativeLibraries {
         System.setProperty("io.netty.native.workdir", directory.toString());
         Native.load();
         var _ = Epoll.isAvailable();
+        // Once the directory is deleted, Netty would fall back to the JDK's TLS provider.
+        var _ = tls && OpenSsl.isAvailable();
         return true;
       } finally {
         // A node never exits normally, so the libraries' own clean-up would not run.

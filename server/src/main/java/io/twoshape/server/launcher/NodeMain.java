@@ -28,8 +28,9 @@ public final class NodeMain {
     if (lifetime == Lifetime.DAEMON) {
       Posix.createSession();
     }
-    NativeLibraries.loadLibraries(Path.of(arguments[0]));
-    Node.start(ClusterDirectory.open(Path.of(arguments[0])), Integer.parseInt(arguments[1]));
+    ClusterDirectory directory = ClusterDirectory.open(Path.of(arguments[0]));
+    NativeLibraries.loadLibraries(directory.getPath(), directory.getConfig().tls());
+    Node.start(directory, Integer.parseInt(arguments[1]));
     OldGenerationCollector.startIfSerial();
     if (lifetime == Lifetime.CHILD) {
       // The parent holds the other end of this pipe and never writes to it.
