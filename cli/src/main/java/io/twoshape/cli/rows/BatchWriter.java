@@ -111,24 +111,28 @@ final class BatchWriter {
       if (request.mutations().size() == 1) {
         skipMutation(request.mutations().getFirst());
       } else {
-        resendMissingRows(request.mutations());
+        resendBatch(request.mutations());
       }
     }
   }
 
-  /** Sends a refused batch of inserts again, without the rows that exist. */
-  private void resendMissingRows(List<Mutation> inserts) {
+  /** Sends a refused batch again, without the inserts of rows that exist. */
+  private void resendBatch(List<Mutation> batch) {
+    List<Mutation> inserts = new ArrayList<>();
+    List<Mutation> remaining = new ArrayList<>();
+    for (Mutation mutation : batch) {
+      (mutation.expectedVersion() == Mutation.ABSENT ? inserts : remaining).add(mutation);
+    }
     var reads = inserts.stream().map(insert -> rows.get(insert.key())).toList();
-    List<Mutation> missing = new ArrayList<>();
     for (int i = 0; i < inserts.size(); i++) {
       if (awaitExistence(reads.get(i))) {
         skipMutation(inserts.get(i));
       } else {
-        missing.add(inserts.get(i));
+        remaining.add(inserts.get(i));
       }
     }
-    if (!missing.isEmpty()) {
-      sendBatch(missing);
+    if (!remaining.isEmpty()) {
+      sendBatch(remaining);
     }
   }
 

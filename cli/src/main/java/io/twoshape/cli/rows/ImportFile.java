@@ -5,7 +5,6 @@ import com.google.common.hash.Hashing;
 import io.twoshape.cli.rowfile.FileShape;
 import io.twoshape.cli.rowfile.RowReader;
 import io.twoshape.cli.rowfile.RowReader.Chunk;
-import io.twoshape.client.ReadResult;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.schema.Shape;
 import io.twoshape.core.schema.Table;
@@ -23,12 +22,9 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -47,7 +43,7 @@ record ImportFile(String name, Path path, ImportOptions options, Table table, Sh
    *
    * @param liveRows reads the row that a write would change
    */
-  long validateRows(Function<String, CompletableFuture<Optional<ReadResult>>> liveRows) {
+  long validateRows(ImportValidator.LiveRows liveRows) {
     ImportValidator validator = new ImportValidator(name, table, shape, liveRows);
     Queue<long[]> keyHashes = new ConcurrentLinkedQueue<>();
     processChunks(

@@ -1,10 +1,13 @@
 package io.twoshape.cli.rows;
 
 import io.twoshape.client.ReadResult;
+import io.twoshape.client.TwoshapeException;
+import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.schema.Column;
+import io.twoshape.core.schema.Migration;
 import io.twoshape.core.schema.RecordMapper;
 import io.twoshape.core.schema.Shape;
 import io.twoshape.core.schema.Table;
@@ -14,27 +17,37 @@ import io.twoshape.plan.input.InvalidInputException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /** Predicts whether the store would refuse an imported row. Thread-safe. */
 final class ImportValidator {
+  /** Reads the cluster's current rows. */
+  interface LiveRows {
+    CompletableFuture<Optional<ReadResult>> readRow(String shapeName, String key);
+  }
+
   private final String fileName;
   private final RecordMapper mapper;
   private final String shapeName;
-  private final Function<String, CompletableFuture<Optional<ReadResult>>> liveRows;
+  private final LiveRows liveRows;
+
+  private final String sourceShapeName;
+
+  /** Unlike {@link #mapper}, it accepts a source-shape row that the plan cannot translate. */
+  private final RecordMapper sourceMapper;
 
   /** The columns of each {@link UnparsedConstraint}. */
   private final List<List<String>> constrainedNames;
 
-  ImportValidator(
-      String fileName,
-      Table table,
-      Shape shape,
-      Function<String, CompletableFuture<Optional<ReadResult>>> liveRows) {
+  ImportValidator(String fileName, Table table, Shape shape, LiveRows liveRows) {
     this.fileName = fileName;
     this.liveRows = liveRows;
     mapper = RecordMappers.create(table);
     shapeName = shape.name();
+    sourceShapeName = table.shape().name();
+    sourceMapper =
+        table.getWritableShapes().size() > 1
+            ? RecordMappers.create(table.withStage(Migration.Stage.EXPANDED))
+            : mapper;
     constrainedNames =
         shape.constraints().stream().map(constraint -> listColumnNames(constraint, shape)).toList();
   }
@@ -48,7 +61,9 @@ final class ImportValidator {
     boolean keepsColumns = mutation.kind() == Mutation.Kind.UPSERT;
     boolean needsLiveRow =
         mutation.expectedVersion() > 0
-            || (keepsColumns && namesPartOfConstraint(mutation.columns()));
+            || (keepsColumns
+                && (namesPartOfConstraint(mutation.columns())
+                    || clearsConstraint(mutation.columns())));
     try {
       mapper.put(null, shapeName, mutation.columns(), 1);
     } catch (RefusalException e) {
@@ -61,9 +76,26 @@ final class ImportValidator {
     if (!needsLiveRow) {
       return Optional.empty();
     }
-    CompletableFuture<Optional<ReadResult>> read = liveRows.apply(mutation.key());
+    CompletableFuture<Optional<ReadResult>> read = readLiveRow(mutation.key());
     return Optional.of(
         () -> validateAgainstLiveRow(mutation, line, ClusterConnection.awaitResult(read)));
+  }
+
+  /** A row that the plan cannot translate is readable only in the source shape. */
+  private CompletableFuture<Optional<ReadResult>> readLiveRow(String key) {
+    return liveRows
+        .readRow(shapeName, key)
+        .exceptionallyCompose(
+            error ->
+                error instanceof TwoshapeException refusal
+                        && refusal.getCode() == ErrorCode.TRANSLATION_FAILED
+                    ? liveRows.readRow(sourceShapeName, key)
+                    : CompletableFuture.failedFuture(error));
+  }
+
+  private byte[] rebuildRecord(ReadResult row) {
+    return (row.shape().equals(sourceShapeName) ? sourceMapper : mapper)
+        .put(null, row.shape(), row.columns(), 1);
   }
 
   private void validateAgainstLiveRow(Mutation mutation, long line, Optional<ReadResult> live) {
@@ -73,9 +105,13 @@ final class ImportValidator {
       return;
     }
     try {
-      byte[] previous = live.map(row -> mapper.put(null, shapeName, row.columns(), 1)).orElse(null);
+      byte[] previous = live.map(this::rebuildRecord).orElse(null);
       if (previous != null && mutation.kind() == Mutation.Kind.UPSERT) {
-        mapper.patch(previous, shapeName, mutation.columns(), 2);
+        byte[] patched = mapper.patch(previous, shapeName, mutation.columns(), 2);
+        if (clearsConstraint(mutation.columns())) {
+          // Empty cells must not delete unparsed text, which a PATCH allows and a PUT refuses.
+          mapper.put(previous, shapeName, mapper.read(patched, shapeName), 2);
+        }
       } else {
         mapper.put(previous, shapeName, mutation.columns(), 2);
       }
@@ -92,6 +128,12 @@ final class ImportValidator {
       }
     }
     return false;
+  }
+
+  private boolean clearsConstraint(Row row) {
+    return constrainedNames.stream()
+        .anyMatch(
+            names -> names.stream().allMatch(name -> row.contains(name) && row.get(name) == null));
   }
 
   private static List<String> listColumnNames(UnparsedConstraint constraint, Shape shape) {

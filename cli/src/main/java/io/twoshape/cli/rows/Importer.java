@@ -15,10 +15,13 @@ import io.twoshape.plan.format.RowJson;
 import io.twoshape.plan.input.InvalidInputException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -91,12 +94,18 @@ final class Importer {
   /** Imports the file in the first of {@code shapes} in which all of it is valid. */
   void importFile(String name, Path path, ImportOptions options, List<Shape> shapes) {
     requireDistinguishable(shapes.getFirst(), shapes.getLast());
+    Map<String, AsyncTableClient> rowsByShape = new HashMap<>();
+    for (Shape shape : table.getReadableShapes()) {
+      rowsByShape.put(shape.name(), client.getBoundTable(table.name(), shape).async());
+    }
+    ImportValidator.LiveRows liveRows =
+        (shapeName, key) -> Objects.requireNonNull(rowsByShape.get(shapeName)).get(key);
     Set<String> defects = new LinkedHashSet<>();
     for (Shape shape : shapes) {
       ImportFile file = new ImportFile(name, path, options, table, shape);
       long rowCount;
       try {
-        rowCount = file.validateRows(client.getBoundTable(table.name(), shape).async()::get);
+        rowCount = file.validateRows(liveRows);
       } catch (InvalidInputException e) {
         defects.add(e.getMessage());
         continue;

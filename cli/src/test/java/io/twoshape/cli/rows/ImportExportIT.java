@@ -1,6 +1,7 @@
 package io.twoshape.cli.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twoshape.cli.Installation;
 import io.twoshape.cli.support.CommandRun;
@@ -54,6 +55,11 @@ class ImportExportIT {
     String corrected = exported.replace(",,,,,,side gate", "3 Oak St,,Salem,,,,");
     assertThat(importCsv(2, corrected.replace(",,,,,,rear dock", ",,Salem,,,,")).errors())
         .contains("at least street, city");
+    assertThat(importCsv(2, corrected.replace("rear dock", "")).errors())
+        .contains("at least street, city");
+    String emptyAddress =
+        "id,street,unit,city,region,postal_code,country,address_unparsed\na,,,,,,,\n";
+    assertThat(importCsv(2, emptyAddress).errors()).contains("at least street, city");
     assertThat(importCsv(0, corrected.replace(",,,,,,rear dock", "2 Oak St,,Salem,,,,")).output())
         .contains("Imported 1 row ", "Skipped 1 row ");
     assertThat(cluster.runCommand(0, "export --shape v1").output().lines())
@@ -84,6 +90,8 @@ class ImportExportIT {
         .hasSize(3001)
         .contains("1,Mary Lee,mal,example.com,02108,1999,true,standard");
 
+    assertAll(this::assertSkippedInsertSkipsNoOtherRow, this::assertImportRepairsFailedRows);
+
     cluster.runCommand(0, "cluster stop");
     assertThat(cluster.runCommand(1, "export --table customers").errors())
         .contains("is running. Run 'twoshape cluster start'");
@@ -111,6 +119,37 @@ class ImportExportIT {
     assertThat(Files.readAllLines(exported))
         .hasSize(501)
         .contains("1\t11\ta", "2\t20\tcorrected", "3\t33\t\\A", "4\t40\t\\A");
+  }
+
+  private void assertSkippedInsertSkipsNoOtherRow() throws IOException {
+    Path file =
+        Files.write(
+            directory.resolve("parcels.jsonl"),
+            IntStream.range(100, 200)
+                .mapToObj(
+                    id ->
+                        "{\"id\":%d,\"charge\":1%s}"
+                            .formatted(id, id % 2 == 0 ? ",\"_version\":0" : ""))
+                .toList());
+    assertThat(cluster.runCommand(0, "import --table parcels " + file).output())
+        .contains("Imported 50 rows", "Skipped 50 rows");
+  }
+
+  /** The files lack the required column charge, so validation reads the untranslatable rows. */
+  private void assertImportRepairsFailedRows() throws IOException {
+    Path plan =
+        Files.writeString(
+            directory.resolve("bays.yaml"),
+            "{name: bays, table: parcels, from: v1, to: v2, operations: [{transform:"
+                + " {columns: [note], into: [{name: bay, type: integer}],"
+                + " up: {bay: int(note)}, down: {note: string(bay)}}}]}");
+    cluster.runCommand(0, "migrate start " + plan);
+    cluster.runCommand(0, "migrate advance --to dual-shape");
+
+    importParcels(0, "", "id,note\n1,7\n");
+    importParcels(0, "", "id,bay\n2,8\n");
+    assertThat(cluster.runCommand(0, "export --table parcels --format csv").output().lines())
+        .contains("1,11,7", "2,20,8");
   }
 
   private CommandRun importParcels(int expectedExitStatus, String options, String text)
