@@ -24,6 +24,7 @@ Installing a snapshot still decodes every session on the loop.
 
 At the full load before a migration, the store allocated 1,190 to 1,320 MB/s, and the generator 570 to 650. The largest sources in a node were copies of finished buffers (19%), of decoded bytes (13%) and of memtable entries (7%).
 Reply batches are now reused, a memtable scan reads its slabs in place, and short strings, short lists and quorums of three need no temporary array. These were not timed one by one.
+The gain is small: at 2803bd4e the store allocated 1,080 and 1,120 MB/s, against 1,080 and 1,320 for 91fcf68, and the generator 510 and 520, against 560 and 640. More frequent Raft frames probably take back a part.
 
 Less allocation makes pauses rarer, not shorter. Of a young pause of 9 to 12 ms, copying takes 2.4 to 5, and the other logged phases about 3. The rest is probably waiting for threads on a busy machine.
 

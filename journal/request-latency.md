@@ -8,7 +8,7 @@ The floor is four loopback hops of about 70 µs for a read, and an fsync of 0.3 
 ## Method
 
 A temporary build read each interval from a file, and one run changed them every 2.4 s. So all variants share their processes, compiled code and host.
-The machine was an otherwise idle 32-core virtual machine, whose host took between 0 and 45% of the CPU time from run to run. Only runs in which it took about 5% or less are tabulated.
+The machine was an otherwise idle 32-core virtual machine, whose host took between 0 and 45% of the CPU time from run to run. The next two sections use runs in which it took about 5% or less, unless noted.
 
 ## Light load
 
@@ -57,6 +57,21 @@ Thread hand-offs were not the cause. In this scenario a node gets three processo
 The chosen line buys 1.1 ms for 0.7 cores. The next 0.5 ms would cost 1.1 cores, which a migration needs. The `mincore` call before each mapped read costs about 0.3 cores and 0.1 to 0.2 ms.
 
 No effect was visible from a receive buffer of at least 2 KiB, or from waking a paced I/O thread for replies. Both ran only on a busy host, where a small gain would not show.
+
+## Against 91fcf68
+
+Whole runs at 2803bd4e, in turn with 91fcf68. The host's share differed, so they are weaker evidence than the tables above.
+
+| Load | Build; host's share | Write p50 | Read p50 | Store cores |
+| --- | --- | --- | --- | --- |
+| Light, before the migration | 91fcf68; 1% | 2.33 ms | 1.54 ms | 1.5 |
+| | Now; 9% | 2.46 | 1.04 | 2.5 |
+| Light, after the cutovers, in the same runs | 91fcf68 | 2.83 | 1.98 | 1.9 |
+| | Now | 0.95 | 0.40 | 3.1 |
+| Full, before the migration | 91fcf68; 10%, 5% | 9.2, 7.4 | 5.7, 4.7 | 10.8, 10.6 |
+| | Now; 6%, 5% | 6.3, 7.4 | 4.0, 4.6 | 11.7, 11.8 |
+
+So the light load's targets are not met in the worst run. A busy host probably delays each wake-up, of which there are now more.
 
 ## CPU per request: not lowered
 
