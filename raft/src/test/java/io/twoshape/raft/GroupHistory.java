@@ -12,6 +12,9 @@ final class GroupHistory {
   /** The bulk data of every snapshot. */
   byte[] snapshotContent = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11};
 
+  int snapshotHeaderPaddingBytes;
+  long offeredHeaderBytes;
+
   private final Map<Long, Integer> leadersByTerm = new HashMap<>();
   private final List<Long> stateHashes = new ArrayList<>();
 

@@ -3,6 +3,7 @@ package io.twoshape.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
+import io.twoshape.core.codec.ByteReader;
 import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.core.codec.Codec;
 import io.twoshape.core.codec.Codecs;
@@ -139,8 +140,11 @@ final class HashStateMachine implements StateMachine {
   @Override
   public Snapshot createSnapshot() {
     assertThat(installing || awaitingSnapshot).isFalse();
+    byte[] encoded = STATE_CODEC.encode(state);
+    byte[] header = Arrays.copyOf(encoded, encoded.length + history.snapshotHeaderPaddingBytes);
+    history.offeredHeaderBytes += header.length;
     return new Snapshot(
-        STATE_CODEC.encode(state),
+        header,
         new MemoryChunks.Source(node.process.getLoop(), history.snapshotContent, 4));
   }
 
@@ -156,7 +160,8 @@ final class HashStateMachine implements StateMachine {
   @Override
   public ChunkSink installSnapshot(byte[] raftMetadata, byte[] header) {
     if (received == null || !Arrays.equals(received.raftMetadata, raftMetadata)) {
-      received = new ReceivedSnapshot(raftMetadata, STATE_CODEC.decode(header), new ByteWriter());
+      State offered = STATE_CODEC.read(new ByteReader(header));
+      received = new ReceivedSnapshot(raftMetadata, offered, new ByteWriter());
       begunSnapshotCount++;
     }
     State installed = received.state;

@@ -3,6 +3,8 @@ package io.twoshape.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Rebuilds node 3 under load. Each snapshot lasts far longer than the log's segments do. */
@@ -15,7 +17,8 @@ class SnapshotResumeTest {
 
   @Test
   void eachGroupNeedsOneSnapshotDespitePausesAndLeaderChanges() {
-    wipeNode(SETTINGS, 16);
+    startCluster(SETTINGS, 16);
+    wipeNode();
     runLoad(20);
     cluster.getNode(3).process.pause();
     runLoad(8);
@@ -37,7 +40,8 @@ class SnapshotResumeTest {
 
   @Test
   void snapshotThatOutlastsTheRetainedLogIsNotInstalled() {
-    wipeNode(SETTINGS.withLogSize(256, 2).withArchiveBytesMax(0), 1);
+    startCluster(SETTINGS.withLogSize(256, 2).withArchiveBytesMax(0), 1);
+    wipeNode();
     runLoad(3 * SNAPSHOT_BYTES / BYTES_PER_SECOND);
     assertThat(cluster.getReplica(3).begunSnapshotCount).isGreaterThan(1);
     assertThat(cluster.getReplica(3).installedSnapshotCount).isZero();
@@ -45,13 +49,37 @@ class SnapshotResumeTest {
     cluster.awaitConvergence();
   }
 
-  private void wipeNode(RaftSettings settings, int groupCount) {
+  @Test
+  void refusedOffersOfLargeHeadersUseLittleBandwidth() {
+    int groupCount = 6;
+    int seconds = 20;
+    startCluster(SETTINGS, groupCount);
+    // One leader never offers more snapshots than a follower accepts.
+    cluster.targets.replaceAll(
+        (groupId, target) -> new TestCluster.Target(target.membership(), 1 + groupId % 2));
+    wipeNode();
+    List<GroupHistory> histories =
+        IntStream.range(0, groupCount).mapToObj(cluster::getHistory).toList();
+    histories.forEach(history -> history.snapshotHeaderPaddingBytes = 2 << 20);
+    runLoad(seconds);
+
+    assertThat(cluster.getNode(3).replicas.values())
+        .as("a group whose offers were all refused")
+        .anyMatch(replica -> replica.begunSnapshotCount == 0);
+    assertThat(histories)
+        .allSatisfy(history -> assertThat(history.offeredHeaderBytes / seconds).isLessThan(3 << 19));
+  }
+
+  private void startCluster(RaftSettings settings, int groupCount) {
     cluster = new TestCluster(1, settings, 3, groupCount).bootstrap(3);
     for (int groupId = 0; groupId < groupCount; groupId++) {
       cluster.getHistory(groupId).snapshotContent = new byte[SNAPSHOT_BYTES];
       cluster.world.getRandom().nextBytes(cluster.getHistory(groupId).snapshotContent);
     }
     cluster.nodes.forEach(node -> node.host.getFileTransfer().limitRate(BYTES_PER_SECOND));
+  }
+
+  private void wipeNode() {
     runLoad(10);
     cluster.getNode(3).restartOn(cluster.world.createDisk());
   }

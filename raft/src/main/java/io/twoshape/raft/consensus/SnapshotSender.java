@@ -15,6 +15,12 @@ import org.slf4j.LoggerFactory;
 final class SnapshotSender {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotSender.class);
 
+  /**
+   * The header bytes per election timeout that refused offers may use. A follower at its limit of
+   * inbound snapshots refuses for as long as they run, and a header can have megabytes.
+   */
+  private static final int REFUSED_HEADER_BYTES_MAX = 256 << 10;
+
   private final Replica replica;
   private final RetainedLog retained;
   private final int followerId;
@@ -62,6 +68,7 @@ final class SnapshotSender {
             replica.log.getSummary(applier.getAppliedIndex()),
             baseRejected ? Long.MAX_VALUE : retained.getBaseIndex(),
             snapshot.header());
+    int headerBytes = snapshot.header().length;
     transfer =
         replica.node.fileTransfer.send(
             followerId,
@@ -69,7 +76,7 @@ final class SnapshotSender {
             SnapshotHeader.CODEC.encode(header),
             snapshot.chunks(),
             reply -> onAccepted(SnapshotReply.CODEC.decode(reply), snapshot.chunks()),
-            _ -> endTransfer());
+            _ -> onDone(headerBytes));
   }
 
   void cancel() {
@@ -98,6 +105,13 @@ final class SnapshotSender {
         replica.groupId,
         baseIndex,
         followerId);
+  }
+
+  private void onDone(int headerBytes) {
+    endTransfer();
+    if (snapshotIndex == 0) {
+      delayTicks *= 1 + headerBytes / REFUSED_HEADER_BYTES_MAX;
+    }
   }
 
   private void endTransfer() {
