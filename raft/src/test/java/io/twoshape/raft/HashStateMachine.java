@@ -144,8 +144,7 @@ final class HashStateMachine implements StateMachine {
     byte[] header = Arrays.copyOf(encoded, encoded.length + history.snapshotHeaderPaddingBytes);
     history.offeredHeaderBytes += header.length;
     return new Snapshot(
-        header,
-        new MemoryChunks.Source(node.process.getLoop(), history.snapshotContent, 4));
+        header, new MemoryChunks.Source(node.process.getLoop(), history.snapshotContent, 4));
   }
 
   @Override

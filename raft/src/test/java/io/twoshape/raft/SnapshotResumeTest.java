@@ -67,7 +67,8 @@ class SnapshotResumeTest {
         .as("a group whose offers were all refused")
         .anyMatch(replica -> replica.begunSnapshotCount == 0);
     assertThat(histories)
-        .allSatisfy(history -> assertThat(history.offeredHeaderBytes / seconds).isLessThan(3 << 19));
+        .allSatisfy(
+            history -> assertThat(history.offeredHeaderBytes / seconds).isLessThan(3 << 19));
   }
 
   private void startCluster(RaftSettings settings, int groupCount) {

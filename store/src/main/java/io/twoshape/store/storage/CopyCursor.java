@@ -13,6 +13,10 @@ public record CopyCursor(int tableId, byte[] lastKey) {
   public static final CopyCursor START = new CopyCursor(0, TableLayout.START);
   static final CopyCursor END = new CopyCursor(Integer.MAX_VALUE, TableLayout.START);
 
+  boolean isAtEnd() {
+    return !isBefore(END);
+  }
+
   public boolean isBefore(CopyCursor other) {
     return tableId != other.tableId
         ? tableId < other.tableId

@@ -78,7 +78,7 @@ public final class CopyImport {
 
   /** Returns whether all rows are durable. */
   public boolean isComplete() {
-    return !getCursor().isBefore(CopyCursor.END);
+    return getCursor().isAtEnd();
   }
 
   /** Returns the sink for a source that starts at or before the cursor. One is open at a time. */

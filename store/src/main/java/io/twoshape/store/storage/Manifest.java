@@ -75,7 +75,7 @@ record Manifest(
   }
 
   Manifest withImport(CopyProgress progress) {
-    boolean complete = !progress.cursor().isBefore(CopyCursor.END);
+    boolean complete = progress.cursor().isAtEnd();
     return new Manifest(
         tables,
         metadata,
