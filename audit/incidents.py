@@ -8,7 +8,7 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
 
@@ -249,10 +249,11 @@ class IncidentAudit(Audit):
         self.record_incident("paused_cutover", phase=self.get_phase())
         self.cluster.run_cli("migrate", "resume")
         self.record_cutover("resume", process)
-        for timeout_ms in (50, 150, 400, 900):  # These timeouts fall inside the cutover.
+        for timeout_ms in (50, 150, 400, 900):  # Without the mirror gate, these end mid-cutover.
             time.sleep(2.5)
             timeout = f"{round(timeout_ms * random.uniform(0.6, 1.4))}ms"
-            self.record_cutover(timeout, start_cli("migrate", "advance", "--timeout", timeout))
+            self.record_cutover(timeout, start_cli("migrate", "advance", "--timeout", timeout,
+                                                   "--allow-saturated"))
 
         node_id = random.choice(self.cluster.find_node_ids("store"))
         self.faults.kill_node(node_id, lambda: self.record_incident(
