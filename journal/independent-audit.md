@@ -333,3 +333,90 @@ The audit sends no batch, imports no file and uses one table. Those changes were
 | `ReadAheadReaderTest` was deleted with its class | As strict: `BlockReaderTest` covers text of several buffers and an invalid byte in a later block. |
 | `RowFormatTest`, `NodeLogTest`, `LauncherTest`, `BenchIT`, `NodeFailureIT`, `RelayScheduleTest`, `CompanionPurgeScheduleTest` | New cases, new names or a changed API; no assertion was removed. |
 | The checker's rules | Unchanged |
+
+## Fifth audit: damaged disks, application edits and operator errors
+
+After 91fcf68, nodes bound their files to each other and guarded bootstrap, and the translation rules, the version floor, commands and the Java client
+changed. So did the log, transfers, the run format, relays, mirroring and the site that decides a cutover. A model that wrote none of this extended the audit
+from the user documents.
+
+### What is promised, besides P1 to P7
+
+| Promise | Checked by |
+| --- | --- |
+| A mix of one node's backups, or a `tar` of a running node, loses nothing | Both scripts, on control nodes and on store nodes of both sites |
+| A failed fsync on every replica, a restart and a later power loss lose nothing | `incidents.py`, at each site |
+| A standby whose disks are all old, empty or reprovisioned resynchronizes; a reprovisioned primary serves no empty database | `incidents.py` |
+| A copy of a cluster never affects its original | `incidents.py` |
+| Translation rules 1 to 6; integers beyond 2^53; a keyed retry gets its first answer | The editors, in both scripts |
+| A new attempt keeps clients' changes and removed columns, derives the rest again, and raises every version; a discard keeps the last readable value | Versions in both scripts; changed values in `incidents.py` |
+| Rule 5 passes to later shapes | `incidents.py` |
+| A cursor keeps its shape; a scan returns every row although pages are bounded | `run.py` |
+| No step follows a reported failure; a killed contract does not commit; two rollbacks move one phase; `pause` holds a cutover; `verify` names what it skipped | `incidents.py` |
+| A write reported as cancelled never applies; an abandoned one overwrites no later write of its client; `resume` applies once | `incidents.py` |
+| A copy resumes; the purge reaches the retained log; `memory_mib` holds with the default retention | `run.py` |
+| The `lossless` gate, failing expressions, import dialects, the address grammar, `close()`, slow callbacks, a fast clock, a restart without a control quorum | One run of each fault's reproduction, not under other faults |
+| A lossy write that races with contract; CEL limits and time zones; definition ids; an import under concurrent writes; the upgrade from 0.1.0; `unknown outcome`; TLS bundles; hung disks; the space bound | **Not audited** |
+
+### Design
+
+Each editor is the only client of its rows. On the contended rows, a refusal such as rule 5's names no version, so the checker would have to search for the row that it met.
+With one client, the model predicts every status and value. The price is that these edits race only with faults and the migration.
+
+A real failed fsync needs root and a loop device. `fsync_fault.c` instead returns EIO and traces the log's writes. At the "reboot", the audit zeroes the
+bytes that the failed fsync covered, unless their page was written again. It zeroes nothing in today's build, so it was also run on 91fcf68: there it zeroed
+221 bytes per primary node, 62 rows were missing, and the standby never caught up. That history also has `wrong_edit`, `wrong_edit_status`, `wrong_version`,
+`changed_value` and `changed_answer`. The other parts were not run on a broken build. `plant.py` plants 30 violations in a history of `run.py`, and 17 in one of `incidents.py`; all are reported.
+
+### Runs
+
+Other work kept the 32 cores at a load average of 20 to 110.
+
+| Script | Commit | Requests | Faults | Switches (aborted) | Slowest write in a switch | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| `incidents.py` | 6ec22ca | 253,944 | 35, and 20 incidents | | | 35 `wrong_edit_status`, from the model's error below |
+| `run.py`, twice | 5dc6d26 | 529,191 in the first | 97 | 0 | | **No cutover started in 120 s.** The first history has no violation; the second was not checked. |
+| `run.py --allow-saturated` | 5dc6d26 | 869,174 | 154 | 36 (5) | 1.02 s | No violation |
+| `run.py` | 2698c90 | 1,135,871 | 199 | 37 (2) | 1.22 s | No violation |
+| `incidents.py` | 2698c90 | 216,565 | 32, and 19 incidents | | | No violation. A missing import stopped it before contract. |
+
+The reproductions of the release's faults gave right results on 6ec22ca, 5dc6d26 or 2698c90, with two adapted to reads that need `shape` and one to `resume`.
+The one for the connection count no longer runs, because it reads a private field that is gone.
+
+### Findings and wrong guesses
+
+| Finding | Result |
+| --- | --- |
+| Under continuous faults, the `mirror` gate and repeated verification kept every cutover from starting. | The gate counted the audit's stale-epoch requests as failures of the target (2698c90). A cutover then took 10 s and 65 s under these faults. |
+| A `v3` write of unparsed text sets the dropped `country` to null in `v2`. The model expected a refusal. | The product keeps rule 5, and the documents did not say how. The model now follows it. |
+| The simulator never stalled protocols 13 and 14 alone. | It now does. |
+| The test that a resumed copy refuses a gap was deleted with `CopySink`. | `ReceivedCopyTest` |
+| The audit's first killed contract proved nothing: retries of old `v1` writes kept `shape-quiet` closed for 89 s more. | The editors stop meanwhile, and the check fails if a gate is closed. |
+| After mirroring, every short `--timeout` expired before the cutover began. | Those commands pass `--allow-saturated`. |
+| The fsync reproduction reported 0 of 100 rows. | Its reads lacked `shape`. With it, 100 of 100. |
+
+### Review of changed tests
+
+| Change | Verdict |
+| --- | --- |
+| The audit's series of switches pass `--allow-saturated` | The auditor's own change. It keeps about as many switches as before (39), with the same faults and pause limit. **Only two cutovers of a run now pass the default gates.** |
+| The audit and the checker no longer exempt a discard | Stricter |
+| The checker ends a pause at the write's timeout if it was resolved later | As strict. Before, such a write also ended there. |
+| `CutoverTest` and `CutoverScheduleTest` run under both placements, and find the control leader after the seal | Stricter. The earlier lookup would have hit a learner. |
+| `immediateSwitchBackAbortsAcrossACutLink` | Unchanged for `source`. **Weaker for the default:** the site reopens only after the link heals, which is the documented window. |
+| `switchBackWaitsForTheVoters...` cuts the link at the seal | As strict for `source`. For the default it shows only the abort, since the scripted store gets epochs across the cut. |
+| `firstWriteAtTheTarget...` waits for the decision to reach the source | A precondition; the assertions are the same. |
+| Three contract tests hold messages from the commit, or poll once more | As strict. The shard still lacks contract. |
+| `LsmCorruptionTest` accepts a refusal at open | As strict: no flipped bit is served. |
+| `RaftInvariants` keeps a history per incarnation, and rewinds with a reverted standby | Needed for the new faults. Without them there is one history, as before. |
+| A reverted standby's delayed messages within its site are dropped | Sound. 16 seeds failed on an entry from before the revert, delivered after every store node of the site had restarted. No connection or relay outlives that. |
+| A tenth of the seeds have one permanent fault; a fifth of the rest have site losses instead of minority disk faults | More kinds of fault, and P5 is now checked. But only 72% of the seeds can draw the earlier mix. |
+| The final check waits for a pending rewrite, and searches the log for purged text | Stricter. A rewrite that never ends fails it. |
+| `BrokenLinkScheduleTest` waits for site B to form | As strict. A new cluster needs all its nodes once, as documented. |
+| `GuardRemovalTest` runs seeds in parallel batches | As strict. The last batch can pass the limit of 2,000 by less than a batch. |
+| `BoundedMemoryIT`, `ReplicationTest` and the control tests retain no extra log | Needed to force their snapshots and copies. `BoundedMemoryIT` no longer runs the default; the audit does, with a peak of 451 of 512 MiB. |
+| `ShardCopiesTest` replaces `CopySinkTest`; the 512 KiB chunk assertion is gone | As strict with `ReceivedCopyTest`, except for that size. |
+| `MirrorScheduleTest` allows an overloaded rollback 5 s, not 3 s | **Looser,** with the product: overload that only app servers see must now last 2 s. The test is new since 91fcf68. |
+| The fault scenarios' files | Unchanged |
+
+The checker's rewritten row model and the tests that inject no fault were not reviewed line by line.
