@@ -116,6 +116,10 @@ final class GoalRunner {
             false));
   }
 
+  boolean isAwaitingPreflight() {
+    return preflight == Preflight.REQUESTED;
+  }
+
   boolean isBlockedBy(ShardStatus status) {
     return nextStep != null && nextStep.to().sealed() && cutoverGates.isBlockedBy(status.shard());
   }

@@ -185,7 +185,7 @@ final class Orchestrator {
               goals::findChanges,
               () -> work.getLosslessGate().findChanges(goals::evaluateNextStep),
               this::planPlacement,
-              () -> isOpeningSite() ? List.of() : usage.findChanges())
+              this::planUsage)
           .map(Supplier::get)
           .filter(changes -> !changes.isEmpty())
           .findFirst()
@@ -220,6 +220,11 @@ final class Orchestrator {
     String action = placement.describeChange(topology.map());
     boolean repeated = context.state().getHistory().getLast().action().equals(action);
     return repeated ? List.of(topology) : List.of(topology, context.createAutomaticEvent(action));
+  }
+
+  /** Every entry restarts a preflight, which may take longer than the interval between these. */
+  private List<Change> planUsage() {
+    return (isOpeningSite() || goals.isAwaitingPreflight()) ? List.of() : usage.findChanges();
   }
 
   private void moveVotersOutsidePause() {

@@ -3,6 +3,7 @@ package io.twoshape.orchestrator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.Command;
@@ -38,6 +39,18 @@ class CommandOutcomeTest {
 
     assertDroppedWithoutStep(request);
     cluster.runCommand(CONTRACT);
+  }
+
+  @Test
+  void changingShapeUsageDoesNotRestartASlowPreflight() {
+    store.preparationDelay = Duration.ofMillis(700);
+    cluster.startCommand(ControlCluster.createPlan(1, Site.B));
+    for (int readCount = 1; readCount <= 50; readCount++) {
+      store.shapeUsage = List.of(new ShapeUsage("job", "shipments", "v1", 1000, readCount, 0, 0));
+      cluster.world.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(cluster.getEpoch().phase()).isEqualTo(Phase.EXPAND);
   }
 
   @Test

@@ -28,6 +28,7 @@ final class ScriptedDriver implements ShardDriver, NodeDriver {
   private final SimWorld world;
   private final SimProcess process;
   private long term;
+  private int lastPreparationId;
   private Consumer<ShardStatus> onStatus = _ -> {};
   private Runnable onRefreshed = () -> {};
 
@@ -98,11 +99,13 @@ final class ScriptedDriver implements ShardDriver, NodeDriver {
   @Override
   public void prepareTable(Table table, Runnable onPrepared) {
     long requestTerm = term;
+    int preparationId = ++lastPreparationId;
     process
         .getLoop()
-        .execute(
+        .schedule(
+            store.preparationDelay,
             () -> {
-              if (term == requestTerm) {
+              if (term == requestTerm && preparationId == lastPreparationId) {
                 onPrepared.run();
               }
             });

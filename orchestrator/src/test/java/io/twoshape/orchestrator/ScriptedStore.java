@@ -81,6 +81,7 @@ final class ScriptedStore {
   Set<Site> saturatedSites = Set.of(Site.values());
   Set<Integer> expiredCertificateNodeIds = Set.of();
   Duration quietTime = Duration.ofDays(1);
+  Duration preparationDelay = Duration.ZERO;
   List<String> translatorConflicts = List.of();
   List<ShapeUsage> shapeUsage = List.of();
 
