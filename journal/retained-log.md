@@ -47,9 +47,13 @@ No shard was copied again, and the standby caught up in 25 s. No request failed,
 - A standby that catches up is overloaded as a rule, and drops what is in flight. The sender repeated its whole window in every round trip: 15,004 changes in 3 s for a backlog of 400. Halving the window at each drop made that 3,020.
 - In a first run on real processes, lag grew for 45 s after the link had healed, while a rebuilt node was fetching. Such a node took its shards back before it had their changes. It now waits.
 - A new check for purged values in the simulator's log files found a fault of 0.1.0. A replica that skipped the purge by a snapshot, from a state without the column, never erased its log. Erasure now compares the count of purged columns.
+- 8 of 100,000 seeds kept purged values, all for one reason. An unreadable sector or a restored older file removed the erasure record from the log, while the checkpoints were already past the purge.
+  A node now repeats the erasure at its first epoch after every start, if any column was ever purged. A stored "erased" marker was rejected, since it can be newer than the log in the same way.
+- Found by reading: a relocation concurrent with an erasure request could copy purged values to an unexpired segment. The request now cancels it.
 
 ## Limits
 
+- After the first purge, each restart costs a checkpoint per shard and a paced overwrite of the log. If a reader lags then, status reports a waiting erasure even if no purged value is left.
 - Catch-up is not paced by foreground latency.
 - A membership change does not wait for a fetch, and a rebuilt leader fetches for the standby only. Either can cost a transfer.
 - Archiving expects the last 384 MiB of log in the page cache. Otherwise each group reads them from disk.

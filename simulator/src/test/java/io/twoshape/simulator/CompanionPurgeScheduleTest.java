@@ -8,6 +8,7 @@ import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.row.VersionedRow;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.rpc.message.Result;
+import io.twoshape.simruntime.SimDisk;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.invariant.StoredRowChecks;
 import io.twoshape.simulator.workload.Shipments;
@@ -128,6 +129,26 @@ class CompanionPurgeScheduleTest extends ScriptedCluster {
   }
 
   @Test
+  void nodeWhoseLogLostTheErasureRecordErasesItsLogAfterARestart() {
+    writeRow(createPut(findKey(0), "address", OLD_ADDRESS));
+    runMillis(1000);
+    SimNode node = getStoreNodes(Site.B).getLast();
+    SimDisk backup = node.getDisk().copy();
+    harness.finishMigrations(1);
+    runMillis(5000);
+    node.losePower();
+    SimDisk disk = node.getDisk();
+    listSegments(disk).forEach(disk::delete);
+    listSegments(backup).forEach(name -> disk.restoreFile(name, backup));
+    assertThat(disk.listFilesContaining(OLD_ADDRESS)).isNotEmpty();
+
+    cluster.restartNode(node);
+    runMillis(10_000);
+
+    assertThat(node.getDisk().listFilesContaining(OLD_ADDRESS)).isEmpty();
+  }
+
+  @Test
   void nodeThatWasDownFinishesThePurgeAlthoughItsRowsAlreadyMatch() {
     SimNode node = getStoreNodes(Site.A).getLast();
     node.losePower();
@@ -146,6 +167,10 @@ class CompanionPurgeScheduleTest extends ScriptedCluster {
 
     assertThat(divergence.orElseThrow()).contains("has not finished the rewrite");
     assertThat(node.getStores().listFiles()).noneMatch(name -> name.contains("companion"));
+  }
+
+  private static List<String> listSegments(SimDisk disk) {
+    return disk.listFiles().stream().filter(name -> name.startsWith("raft-log-")).toList();
   }
 
   private void finishPurge() {

@@ -119,8 +119,9 @@ public final class StoreNode implements ControlLink.Node, NodeContext.Control {
 
   @Override
   public void onEpoch(Epoch committed) {
-    // After a start, each replica finds out whether it has missed a purge.
-    if (committed.hasPurgedColumnSince(epoch) && (epoch.number() > 0 || getReplicas().isEmpty())) {
+    // This includes the first epoch after a start: a corrupt or restored log may have lost its
+    // erasure record, although every checkpoint is past the purge.
+    if (committed.hasPurgedColumnSince(epoch)) {
       // Earlier log entries hold the purged columns, even if their replicas have moved away.
       raft.eraseLogHistory();
     }

@@ -218,19 +218,25 @@ public final class GroupLog {
         : Segment.getSequence(entries.getLocation(index + 1));
   }
 
-  /** Copies the entries after the checkpoint to the end of the write-ahead log. */
+  /**
+   * Copies the entries after the checkpoint to the end of the write-ahead log. A concurrent erasure
+   * request cancels the copy, which could write purged columns to an unexpired segment.
+   */
   void relocateEntries() {
-    if (relocating) {
+    if (relocating || hasUnsyncedErasure()) {
       return;
     }
     relocating = true;
+    long expiryLocation = writeAheadLog.getExpiryLocation();
     long firstIndex = checkpointIndex + 1;
     readEntries(
         firstIndex,
         Long.MAX_VALUE,
         uncached -> {
           relocating = false;
-          if (firstIndex == checkpointIndex + 1 && isCached(firstIndex + uncached.size())) {
+          if (expiryLocation == writeAheadLog.getExpiryLocation()
+              && firstIndex == checkpointIndex + 1
+              && isCached(firstIndex + uncached.size())) {
             List<Entry> suffix = new ArrayList<>(uncached);
             while (firstIndex + suffix.size() <= getLastIndex()) {
               suffix.add(cache.getEntry(firstIndex + suffix.size()));

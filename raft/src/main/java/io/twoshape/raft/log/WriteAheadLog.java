@@ -141,6 +141,10 @@ final class WriteAheadLog {
     segmentStore.expireSegments();
   }
 
+  long getExpiryLocation() {
+    return expiryLocation;
+  }
+
   boolean hasUnsyncedExpiry() {
     return !isDurable(expiryLocation);
   }

@@ -226,6 +226,22 @@ class NodeLogTest {
     assertThat(log.getLastIndex()).isEqualTo(60);
   }
 
+  @Property
+  void relocationDoesNotCopyEntriesPastAConcurrentErasure(@ForAll boolean erasureFirst) {
+    world = new SimWorld(1);
+    disk = world.createDisk();
+    restart();
+    log.storeEntry(1, new Entry(1, "purged value".getBytes(UTF_8), null));
+    world.runFor(Duration.ofMillis(10));
+    restart();
+    List<Runnable> steps = List.of(nodeLog::eraseHistory, log::relocateEntries);
+
+    (erasureFirst ? steps : steps.reversed()).forEach(Runnable::run);
+    world.runFor(Duration.ofMillis(10));
+
+    assertThat(disk.listFilesContaining("purged value")).containsExactly(Segment.formatFileName(1));
+  }
+
   private void runTruncation(LogSummary checkpoint) {
     log.setCheckpoint(checkpoint);
     log.getRetained().setReleasedIndex(checkpoint.position().index());
