@@ -65,6 +65,11 @@ Bugs 12 to 15 came from the first run of 100,000 seeds, in which each failed one
 20,000 seeds before it had all passed. Bugs 16 and 19 came from later runs, and bugs 17 and 18 were
 the two failures among 100,054 seeds at bc0730c.
 
+Seeds 20870, 57255 and 97733 at 212eb240 never reached contract. A follower with a hung disk answered no poll, so
+verification skipped it, but it still applied the log and reported itself unverified every 0.5 s. Each report started
+another round, which closed the `verification` gate and removed the loss fence. Other hung-disk seeds can pass between two
+rounds. One predicate now suppresses both the answers and the reports, and the replica is verified when its fault ends.
+
 A scripted schedule found one more: a throttled backfill never ended when inserts ahead of its cursor
 were faster than the cap, because each counted as a row of work. Only older rows count now.
 

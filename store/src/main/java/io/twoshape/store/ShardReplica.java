@@ -194,7 +194,7 @@ public final class ShardReplica implements StateMachine {
 
   void tick() {
     retained.trimToLog();
-    worker.getCoverage().sendNoticeIfDue();
+    worker.requestVerificationIfDue();
     storage
         .getCopies()
         .deleteObsoleteImports(state.getPosition(), shard.node().control().getEpoch());

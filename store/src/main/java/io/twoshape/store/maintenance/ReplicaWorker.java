@@ -112,6 +112,17 @@ public final class ReplicaWorker {
     sendProgress();
   }
 
+  /**
+   * A replica that applies the log but answers no poll is skipped by every round, so its notices
+   * would repeat the verification indefinitely. It sends them once its fault ends. A replica
+   * without a leader applies no result, so its notices are stale after one round.
+   */
+  public void requestVerificationIfDue() {
+    if (!hasDiskOrLinkFault()) {
+      coverage.sendNoticeIfDue();
+    }
+  }
+
   public VerificationCoverage getCoverage() {
     return coverage;
   }
@@ -227,13 +238,16 @@ public final class ReplicaWorker {
     }
   }
 
+  private boolean hasDiskOrLinkFault() {
+    int leaderId = shard.group().getLeaderId();
+    return (leaderId != NodeInfo.NO_NODE && node.network().isUnreachable(leaderId))
+        || node.raft().isDiskHung();
+  }
+
   private void sendProgress() {
     node.raft().probeDisk();
     // A replica without its group or its disk cannot finish, and any that answers is waited for.
-    int leaderId = shard.group().getLeaderId();
-    if (leaderId == NodeInfo.NO_NODE
-        || node.network().isUnreachable(leaderId)
-        || node.raft().isDiskHung()) {
+    if (shard.group().getLeaderId() == NodeInfo.NO_NODE || hasDiskOrLinkFault()) {
       return;
     }
     boolean rewritten = shard.state().getStorage().isFullyRewritten();

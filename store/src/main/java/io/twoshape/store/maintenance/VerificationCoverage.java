@@ -35,7 +35,7 @@ public final class VerificationCoverage {
     noticeSentNanos = node.loop().nanoTime() - NOTICE_INTERVAL.toNanos();
   }
 
-  public void sendNoticeIfDue() {
+  void sendNoticeIfDue() {
     if (locallyVerified || !isResultInUse() || !node.hasElapsed(NOTICE_INTERVAL, noticeSentNanos)) {
       return;
     }
