@@ -60,8 +60,12 @@ It now also waits until under a tenth of the copies need the disk.
 
 One `dovetail` run, before that last change, had a first pause of 198 ms, a median of 188 and a worst of 737, against 143 and 208 in its control windows. No request failed, and it was ended at contract.
 Five pauses were over 400 ms, with ordinary timelines. Mirroring had overloaded generators: in the seconds before, their send delay was 100-200 ms, and a write took up to 1.07 s.
-Rollbacks took that for an overloaded source, and skipped the gate. Now that overload must last 2 s, and the gate opens 2 s late if any client was failing. The run was not repeated.
-Mirroring still delays an app server that has no CPU to spare.
+Rollbacks took that for an overloaded source, and skipped the gate. Now that overload must last 0.8 s, and the gate opens 2 s late if any client was failing. The run was not repeated.
+
+On one 32-core machine at the full load, write p50 was 37-122 ms while a cutover's command ran, and pauses toward the clients' site were 431-768 ms. So a client now halves its rate when its real requests
+slow down, and the gate accepts that partial rate. The gain is not isolated. With a floor of a quarter of the load, the `saturation` gate let no cutover start in two runs, one with 9% of the CPU time stolen.
+Without the floor, at 85% of the load, one run had pauses of 173 and 175 ms toward the clients' site and 82-357 ms away from it. That run failed: 159 writes timed out in the backlog of its cold start.
+`cold-target` was not run again, and a throttled client warms a target more slowly.
 
 A restarted replica is verified again, which reads its rows back into the page cache. So `cold-target` itself has cold code and warm pages.
 

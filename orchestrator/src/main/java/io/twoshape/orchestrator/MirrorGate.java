@@ -44,8 +44,8 @@ final class MirrorGate {
   /** For a minority of clients that the mirroring has overloaded. */
   private static final Duration OVERLOAD_COOL_DOWN = Duration.ofSeconds(2);
 
-  /** An overload that mirroring has caused ends sooner, because clients then halve its rate. */
-  private static final Duration OVERLOAD_PERIOD = Duration.ofSeconds(2);
+  /** An overload that mirroring has caused ends sooner, because clients then nearly stop it. */
+  private static final Duration OVERLOAD_PERIOD = Duration.ofMillis(800);
 
   private static final Duration OVERLOAD_GAP_MAX = Duration.ofMillis(700);
 

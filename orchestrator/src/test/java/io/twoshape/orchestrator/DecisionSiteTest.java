@@ -81,7 +81,7 @@ class DecisionSiteTest {
   void mirroringEndsBeforeTheMoveAndIsNotRepeatedAfterIt() {
     var latencies = new MirrorStatistics.Latencies(100, 0, 0, null, 0);
     store.mirrorReports =
-        List.of(new MirrorReport("app", new MirrorStatistics(1, latencies, latencies, 0)));
+        List.of(new MirrorReport("app", new MirrorStatistics(1, latencies, latencies, 0, false)));
     CommandRequest request = cluster.startCommand(CUTOVER);
     cluster.waitUntil(() -> store.mirroring);
     cluster.waitUntil(this::isMoveUnderway);

@@ -77,7 +77,8 @@ class MirrorVerdictTest {
                               client,
                               HEALTHY,
                               selectTarget.apply(client, nowMillis),
-                              nowMillis < cacheFillMillis ? 60 : 0)))
+                              nowMillis < cacheFillMillis ? 60 : 0,
+                              false)))
               .toList())) {
         return OptionalInt.of(millis);
       }

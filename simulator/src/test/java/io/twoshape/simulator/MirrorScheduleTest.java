@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.MirrorStatistics;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.orchestrator.api.Command;
@@ -19,6 +20,7 @@ import io.twoshape.simulator.workload.Submission;
 import io.twoshape.store.RelayMessage;
 import io.twoshape.store.mirror.MirrorMessage;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -144,6 +146,34 @@ class MirrorScheduleTest extends ScriptedCluster {
   }
 
   @Test
+  void clientThatMirroringDelaysLowersItsRateAndPassesTheGate() {
+    load.addClient(client, Duration.ofMillis(1));
+    List<MirrorStatistics> reports = new ArrayList<>();
+    MessageFilter observer =
+        network.observe(
+            message -> {
+              if (matchType(ClientMessage.MirrorFeedback.class).test(message)) {
+                reports.add(((ClientMessage.MirrorFeedback) message.decodeMessage()).statistics());
+              }
+            });
+    Submission cutover = submitAdvance(Phase.SITE_CUTOVER);
+    waitUntil(() -> !reports.isEmpty() && reports.getLast().target().requestCount() > 40);
+
+    MessageFilter backlog = network.hold(matchType(ClientMessage.Request.class));
+    client
+        .getProcess()
+        .getLoop()
+        .scheduleRepeating(Duration.ofMillis(60), () -> backlog.releaseMatching(_ -> true));
+    harness.awaitSuccess(cutover);
+
+    assertThat(reports.subList(reports.size() - 2, reports.size()))
+        .allMatch(report -> report.target().requestCount() < 20);
+    observer.remove();
+    backlog.release();
+    load.stop();
+  }
+
+  @Test
   void allowSaturatedPassesTheGate() {
     startLoad();
     network.drop(matchType(ClientMessage.MirroredRequest.class));
@@ -185,7 +215,7 @@ class MirrorScheduleTest extends ScriptedCluster {
     MessageFilter backlog = delayRequestsTo(Site.B);
 
     harness.submitCommand(new Command.Rollback(Phase.READ_FLIP, false));
-    runMillis(5000);
+    runMillis(3000);
 
     assertThat(getEpoch().primarySite()).isEqualTo(Site.A);
     backlog.release();
@@ -200,10 +230,11 @@ class MirrorScheduleTest extends ScriptedCluster {
     long epoch = getEpoch().number();
 
     Submission rollback = harness.submitCommand(new Command.Rollback(Phase.READ_FLIP, false));
-    runMillis(2000);
+    runMillis(1000);
+    backlog.release();
+    runMillis(1000);
 
     assertThat(getEpoch().number()).isEqualTo(epoch);
-    backlog.release();
     harness.awaitSuccess(rollback);
   }
 

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Before a cutover, sends copies of requests to the standby, and reports the latency at both sites.
- * The rate of copies doubles while both are within the limit, and halves otherwise. A reply to a
- * copy is only timed.
+ * The rate of copies rises while both are within the limit and the real requests are not delayed. A
+ * reply to a copy is only timed.
  */
 final class RequestMirror {
   private static final Duration INTERVAL = Duration.ofMillis(200);
@@ -25,6 +25,11 @@ final class RequestMirror {
 
   /** After this time without a request to mirror, the target may be cold. */
   private static final long IDLE_NANOS_MAX = 10_000_000_000L;
+
+  /** By this much, and a tenth, the real requests' mean latency may exceed its baseline. */
+  private static final long DELAY_TOLERANCE_NANOS = 4_000_000;
+
+  private static final long THROTTLE_NANOS = 2_000_000_000;
 
   private static final long UNANSWERED = -1;
 
@@ -74,8 +79,12 @@ final class RequestMirror {
       }
     }
 
+    long computeMeanNanos() {
+      return sumNanos / Math.max(1, servedCount);
+    }
+
     MirrorStatistics.Latencies summarizeLatencies() {
-      long meanDelayNanos = servedCount == 0 ? 0 : sumNanos / servedCount - minNanos;
+      long meanDelayNanos = servedCount == 0 ? 0 : computeMeanNanos() - minNanos;
       return new MirrorStatistics.Latencies(
           servedCount + failedCount,
           failedCount,
@@ -95,6 +104,13 @@ final class RequestMirror {
   private double tokenCount;
   private long refillNanos;
 
+  private long epoch;
+
+  /** The lowest mean latency of the real requests in an interval of {@link #epoch}. */
+  private long baselineNanos;
+
+  private long throttleEndNanos;
+
   RequestMirror(EventLoop loop, Network network) {
     this.loop = loop;
     this.network = network;
@@ -106,6 +122,12 @@ final class RequestMirror {
   Sample startSample(Attempt firstAttempt) {
     if (samplesByCallId.isEmpty()) {
       loop.schedule(INTERVAL, this::endInterval);
+    }
+    if (firstAttempt.epoch > epoch || firstAttempt.sentNanos - refillNanos >= IDLE_NANOS_MAX) {
+      epoch = Math.max(epoch, firstAttempt.epoch);
+      copiesPerInterval = COPY_COUNT_INITIAL;
+      baselineNanos = Long.MAX_VALUE;
+      throttleEndNanos = firstAttempt.sentNanos;
     }
     Sample sample = new Sample(firstAttempt);
     samplesByCallId.put(firstAttempt.callId(), sample);
@@ -142,9 +164,7 @@ final class RequestMirror {
   }
 
   private boolean tryAcquireToken(long nowNanos) {
-    if (nowNanos - refillNanos >= IDLE_NANOS_MAX) {
-      copiesPerInterval = COPY_COUNT_INITIAL;
-    }
+
     double intervalCount = (double) (nowNanos - refillNanos) / INTERVAL.toNanos();
     tokenCount = Math.min(copiesPerInterval, tokenCount + intervalCount * copiesPerInterval);
     refillNanos = nowNanos;
@@ -176,8 +196,12 @@ final class RequestMirror {
     if (recipient != null) {
       var statistics =
           new MirrorStatistics(
-              clientId, source.summarizeLatencies(), target.summarizeLatencies(), diskReadCount);
-      adjustRate(statistics);
+              clientId,
+              source.summarizeLatencies(),
+              target.summarizeLatencies(),
+              diskReadCount,
+              nowNanos - throttleEndNanos < 0);
+      adjustRate(statistics, source.computeMeanNanos());
       network.send(
           recipient.getNextHop().id,
           ClientMessage.PROTOCOL,
@@ -188,15 +212,27 @@ final class RequestMirror {
     }
   }
 
-  private void adjustRate(MirrorStatistics statistics) {
-    if (!statistics.source().isWithinLimit() || !statistics.target().isWithinLimit()) {
+  private void adjustRate(MirrorStatistics statistics, long meanNanos) {
+    long nowNanos = loop.nanoTime();
+    if (!statistics.source().isWithinLimit()) {
+      copiesPerInterval = COPY_COUNT_MIN;
+      throttleEndNanos = nowNanos;
+      return;
+    }
+    baselineNanos = Math.min(baselineNanos, meanNanos);
+    if (!statistics.target().isWithinLimit()) {
+      // A rate that the target has limited proves nothing.
+      throttleEndNanos = nowNanos;
       copiesPerInterval = Math.max(COPY_COUNT_MIN, copiesPerInterval / 2);
+    } else if (meanNanos > baselineNanos + baselineNanos / 10 + DELAY_TOLERANCE_NANOS) {
+      throttleEndNanos = nowNanos + THROTTLE_NANOS;
+      copiesPerInterval = Math.max(COPY_COUNT_INITIAL, copiesPerInterval / 2);
     } else if (!statistics.isFullyMirrored() && statistics.target().requestCount() > 0) {
-      // Twice the request rate leaves room for bursts.
-      copiesPerInterval =
-          Math.max(
+      // A step of a quarter of the load builds little backlog before it is measured.
+      copiesPerInterval +=
+          Math.min(
               copiesPerInterval,
-              2 * Math.min(copiesPerInterval, statistics.source().requestCount()));
+              Math.max(COPY_COUNT_INITIAL, statistics.source().requestCount() / 4));
     }
   }
 }

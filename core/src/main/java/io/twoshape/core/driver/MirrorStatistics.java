@@ -10,9 +10,11 @@ import org.jspecify.annotations.Nullable;
  * @param source its real requests
  * @param target the copies of them that it sent to the standby
  * @param diskReadCount the copies whose rows were not in memory
+ * @param throttled whether the client holds its rate down, because the copies delayed its real
+ *     requests
  */
 public record MirrorStatistics(
-    long clientId, Latencies source, Latencies target, int diskReadCount) {
+    long clientId, Latencies source, Latencies target, int diskReadCount, boolean throttled) {
   /**
    * The requests to one site.
    *
@@ -33,7 +35,8 @@ public record MirrorStatistics(
     }
   }
 
+  /** Returns whether the client mirrors all that it can without delaying its real requests. */
   public boolean isFullyMirrored() {
-    return target.requestCount >= source.requestCount;
+    return throttled || target.requestCount >= source.requestCount;
   }
 }

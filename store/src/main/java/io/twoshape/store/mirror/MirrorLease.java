@@ -45,7 +45,11 @@ public final class MirrorLease {
 
   public void addReport(MirrorReport report) {
     if (polled && reportsByClient.size() < REPORT_COUNT_MAX) {
-      reportsByClient.put(report.statistics().clientId(), report);
+      // A backlog delivers several reports at once, and the last must not hide it.
+      reportsByClient.merge(
+          report.statistics().clientId(),
+          report,
+          (earlier, later) -> earlier.statistics().source().isWithinLimit() ? later : earlier);
     }
   }
 
