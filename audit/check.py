@@ -72,7 +72,7 @@ class Checker:
         for attempts in self.attempts_by_write.values():
             answer = next((attempt for attempt in attempts if attempt["status"] in statuses), None)
             if answer:
-                yield {**answer, "start": attempts[0]["start"]}
+                yield {**answer, "start": attempts[0]["start"], "answer_start": answer["start"]}
 
     def find_observations(self):
         yield from self.find_answers((404, 412))
@@ -171,9 +171,10 @@ class Checker:
 
     def has_unwritable_attempt(self, refusal):
         """A refusal names the current epoch, but may repeat an earlier attempt's answer."""
+        start = refusal.get("answer_start", refusal["start"])
         return any(not self.is_writable(refusal["shape"], earlier["epoch"])
                    for earlier in self.attempts_by_write[refusal["write_id"]]
-                   if earlier["start"] < refusal["end"] and earlier["status"] != 409)
+                   if earlier["start"] <= start and earlier["status"] != 409)
 
     def is_status_allowed(self, attempt):
         status, shape, reply = attempt["status"], attempt["shape"], attempt["reply"]

@@ -321,8 +321,8 @@ def main():
     parts = [name.removeprefix("audit_") for name in vars(IncidentAudit) if name.startswith("audit_")]
     parser = create_parser(__doc__)
     parser.add_argument("--parts", nargs="+", choices=parts, default=parts, help="contract must be last")
-    parser.add_argument("--first-port", type=int, default=27300,
-                        help=f"{STAGING_PORT_OFFSET + 24} loopback ports from this one must be free")
+    parser.add_argument("--first-port", type=int, default=7600,
+                        help=f"{STAGING_PORT_OFFSET + 24} loopback ports from this one must be free, and not ephemeral")
     return run_audit(IncidentAudit, parser)
 
 

@@ -399,7 +399,7 @@ The one for the connection count no longer runs, because it reads a private fiel
 
 | Change | Verdict |
 | --- | --- |
-| The audit's series of switches pass `--allow-saturated` | Made by the model that wrote this audit. It keeps about as many switches as before (39), with the same faults and pause limit. **Only two cutovers of a run now pass the default gates.** |
+| The audit's series of switches pass `--allow-saturated` | Made by the model that wrote this audit. It keeps about as many switches as before (39), with the same faults and pause limit. **Only three switches of a run now pass the default gates.** A second reader checked it, and found that a refactoring had loosened the check of a 410; that is reverted. |
 | The audit and the checker no longer exempt a discard | Stricter |
 | The checker ends a pause at the write's timeout if it was resolved later | As strict. Before, such a write also ended there. |
 | `CutoverTest` and `CutoverScheduleTest` run under both placements, and find the control leader after the seal | Stricter. The earlier lookup would have hit a learner. |
