@@ -380,6 +380,21 @@ Other work kept the 32 cores at a load average of 20 to 110.
 | `run.py` | 2698c90 | 1,135,871 | 199 | 37 (2) | 1.22 s | No violation |
 | `incidents.py` | 2698c90 | 216,565 | 32, and 19 incidents | | | No violation. A missing import stopped it before contract. |
 
+The last runs used 8-core virtual machines. Another model started them, and this one read their output, not their histories. The four on 61901b49 follow the last change of the product.
+
+| Script | Commit | Requests | Faults | Switches (aborted) | Slowest write in a switch | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| `run.py` | 212eb240 | 702,695 | 144 | 32 (1) | 1.00 s | 0 |
+| `run.py` | 212eb240 | 771,429 | 174 | 33 (0) | 1.04 s | 0 |
+| `run.py` | 212eb240 | 880,921 | 194 | 37 (4) | 1.19 s | 0 |
+| `run.py --decide-at source` | 61901b49 | 712,919 | 171 | 40 (3) | 1.45 s | 0 |
+| `run.py` | 61901b49 | 712,705 | 184 | 35 (2) | 1.05 s | 0 |
+| `run.py` | 61901b49 | 766,734 | 182 | 32 (1) | 1.24 s | 0 |
+| `incidents.py` | 61901b49 | 341,365 | 38, and 20 incidents | | | 0 |
+
+On 212eb240, `incidents.py` first stopped because its ports were ephemeral on those machines, and was reported to pass on others.
+These runs precede 356f34db, which restores the stricter check of a 410. Two earlier histories pass that check too.
+
 The reproductions of the release's faults gave right results on 6ec22ca, 5dc6d26 or 2698c90, with two adapted to reads that need `shape` and one to `resume`.
 The one for the connection count no longer runs, because it reads a private field that is gone.
 
@@ -416,7 +431,10 @@ The one for the connection count no longer runs, because it reads a private fiel
 | `GuardRemovalTest` runs seeds in parallel batches | As strict. The last batch can pass the limit of 2,000 by less than a batch. |
 | `BoundedMemoryIT`, `ReplicationTest` and the control tests retain no extra log | Needed to force their snapshots and copies. `BoundedMemoryIT` no longer runs the default; the audit does, with a peak of 451 of 512 MiB. |
 | `ShardCopiesTest` replaces `CopySinkTest`; the 512 KiB chunk assertion is gone | As strict with `ReceivedCopyTest`, except for that size. |
-| `MirrorScheduleTest` allows an overloaded rollback 5 s, not 3 s | **Looser,** with the product: overload that only app servers see must now last 2 s. The test is new since 91fcf68. |
+| `MirrorScheduleTest` allowed an overloaded rollback 5 s, not 3 s | Looser, so 61901b49 restores 3 s. Its brief overload is therefore 1 s, not 2 s: a longer one now lets a rollback pass the `mirror` gate. |
+| `RaftInvariants` skips an obsolete replica | A narrow exemption, for a replica that awaits deletion. It trusts the product's own flag; the final comparison of rows does not. |
+| `LsmBoundsTest` writes until `isFull()`, not 5,000 more rows | The same limit, but the engine no longer enforces it on a caller that ignores `isFull()`. `BoundedMemoryIT` and the audit check whole nodes. |
+| The simulator's operator passes `allowSaturated` in two steps of three | As strict for safety, since more cutovers start under faults. Fewer steps test the gates. |
 | The fault scenarios' files | Unchanged |
 
 The checker's rewritten row model and the tests that inject no fault were not reviewed line by line.
