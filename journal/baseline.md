@@ -6,7 +6,7 @@ rewriting them through the log ([migration-layout.md](migration-layout.md)).
 
 ## Figures
 
-Three alternating runs of each version; [Performance](../docs/performance.md#one-machine) has the commands and all figures.
+Three alternating runs of each version; [Performance](performance-0.1.0.md#one-machine) has the commands and all figures.
 
 - `postgres-match`: the baseline migrated in 34-39 s, paused writes for 277-405 ms, and had a write p99 of 1.3-1.4 s during purge. defc080 took 16 s, paused for 15-20 ms,
   and its worst window had a write p99 of 20-23 ms.

@@ -1,0 +1,43 @@
+# Cutovers with mirroring and the decision at the target
+
+[Performance](../docs/performance.md) has the figures. This entry compares them with 0.1.0, and looks at the slow cutovers.
+
+## Against 0.1.0
+
+`postgres-match` alternated with 91fcf68 plus the new measurement, three runs each.
+
+| Figure | 0.1.0 | 2d2a4150 |
+| --- | --- | --- |
+| Worst write pause | 82, 21, 30 ms | 32, 17, 19 ms |
+| Median pause | 16, 13, 15 ms | 12, 10, 11 ms |
+| Write p50 before | 2.5, 2.6, 2.6 ms | 1.1, 0.9, 1.0 ms |
+| Read p50 before | 1.6, 1.7, 1.8 ms | 0.46, 0.38, 0.41 ms |
+| Write p99, worst window | 10, 12, 14 ms | 9, 11, 11 ms |
+| Store cores before | 1.9, 1.8, 1.8 | 3.0, 3.0, 3.0 |
+| Migration time | 32, 24, 33 s | 49, 45, 56 s |
+
+**The full load got worse on one machine.** These runs did not alternate, and 0.1.0's pause window was shorter. Its worst pauses were 144-199 ms, against 224-460 now, and its
+migration took 48-56 s, against 85-126. Its worst window had a write p99 of 102-158 ms, against 149-471. So the slower pacing has not bought a better worst window, although it did
+in a shortened scenario (57-66 against 315 ms). In two of three runs, that window now lies after the backfill.
+
+## The slow cutovers
+
+The first run of `dovetail-local`. Hops are in ms after the seal was proposed, as the control leader saw them. The last row is its best cutover.
+
+| Target | Pause | Decided at | All sealed | Decided | All open | Highest write p50 in the 2 s before the window |
+| --- | --- | --- | --- | --- | --- | --- |
+| A | 455 | target | 84 | 99 | 137 | 89 |
+| A | 247 | source | 28 | 70 | 142 | 17 |
+| A | 244 | target | 48 | 57 | 110 | 41 |
+| B | 219 | target | 45 | 53 | 88 | 54 |
+| A | 181 | target | 43 | 57 | 73 | 46 |
+| B | 66 | target | 42 | 49 | 62 | 30 |
+
+The protocol explains little of the slow ones. Four of five followed seconds in which the machine was saturated, with a write p50 of 41-89 ms against 5 before the migration.
+Mirroring runs in those seconds, and is the likely cause. No run without it has confirmed that. Lowering the mirrored rate when real requests slow down was tried, and is in these runs;
+before it, a shortened scenario paused 431-768 ms toward A. Not tried: mirroring less to a site that was the primary moments ago.
+
+## A transfer that was too slow
+
+The first attempt at the wiped node allowed each sender 450 KiB/s. We forgot the inserts, which add rows at nearly that rate, and the node was still receiving rows after 17 minutes.
+At 1,200 KiB/s it was ready after 580 s.
