@@ -90,7 +90,7 @@ class BatchScheduleTest extends ScriptedCluster {
     long version = awaitResult(result, Result.Written.class).version();
 
     RecordMapper mapper = RecordMappers.create(getEpoch().tables().getFirst());
-    assertThat(listBatches().getFirst().rows().getFirst().record())
+    assertThat(listBatches().getFirst().rows().getFirst().getRecordArray())
         .isEqualTo(mapper.put(null, "v1", Row.of("address", ADDRESS), version));
   }
 

@@ -2,6 +2,7 @@ package io.twoshape.store;
 
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.codec.Codec;
 import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.codec.Since;
@@ -271,24 +272,24 @@ public final class ShardReplica implements StateMachine {
               + command.firstPosition());
     }
     retained.trimThrough(command.trimThrough());
-    for (byte[] encoded : command.changes()) {
+    for (ByteSlice encoded : command.changes()) {
       if (leader == null) {
         applyChange(index, Change.CODEC.decode(encoded), encoded);
       } else {
         LeaderLog.Entry entry = leader.getLog().removeCommitted();
-        applyChange(index, entry.change(), encoded);
+        applyChange(index, entry.change(), entry.encoded());
         entry.onCommit().run();
       }
     }
   }
 
-  private void applyChange(long index, Change change, byte[] encoded) {
+  private void applyChange(long index, Change change, ByteSlice encoded) {
     state.applyChange(change);
     boolean primary = state.getEpoch().primarySite() == shard.node().getSite();
     if (primary && state.getEpoch().replicating()) {
       retained.addChange(index);
       if (leader != null) {
-        leader.onChangeCommitted(state.getPosition(), encoded);
+        leader.onChangeCommitted(state.getPosition(), encoded.toSharedArray());
       }
     } else {
       retained.reset(state.getPosition());

@@ -2,6 +2,7 @@ package io.twoshape.core.codec;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A reusable view of a range of a byte array. It lets a scan pass rows without copying them. */
 public final class ByteSlice {
@@ -18,6 +19,10 @@ public final class ByteSlice {
   /** Returns a view of all of {@code array}. */
   public static ByteSlice of(byte[] array) {
     return of(array, 0, array.length);
+  }
+
+  public static @Nullable ByteSlice ofNullable(byte @Nullable [] array) {
+    return array == null ? null : of(array);
   }
 
   public static ByteSlice of(byte[] array, int offset, int length) {
@@ -61,6 +66,11 @@ public final class ByteSlice {
 
   public String decodeUtf8() {
     return new String(array, offset, length, StandardCharsets.UTF_8);
+  }
+
+  /** As {@link #toByteArray}, but a view of a whole array returns that array. */
+  public byte[] toSharedArray() {
+    return length == array.length ? array : toByteArray();
   }
 
   public byte[] toByteArray() {

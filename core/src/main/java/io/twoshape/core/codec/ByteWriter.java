@@ -82,6 +82,13 @@ public final class ByteWriter {
     }
   }
 
+  /** Appends {@code length} unspecified bytes for the caller to fill, and returns their offset. */
+  public int extend(int length) {
+    reserve(length);
+    size += length;
+    return size - length;
+  }
+
   public int size() {
     return size;
   }

@@ -19,7 +19,11 @@ public interface Codec<T extends @Nullable Object> {
 
   /** Decodes one value that must fill {@code bytes} exactly. */
   default T decode(byte[] bytes) {
-    ByteReader input = new ByteReader(bytes);
+    return decode(ByteSlice.of(bytes));
+  }
+
+  default T decode(ByteSlice bytes) {
+    ByteReader input = bytes.createReader();
     T value = read(input);
     if (input.hasRemaining()) {
       throw new MalformedDataException("trailing bytes after offset " + input.getOffset());

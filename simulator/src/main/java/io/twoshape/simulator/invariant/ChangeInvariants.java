@@ -1,5 +1,6 @@
 package io.twoshape.simulator.invariant;
 
+import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Transitions;
 import io.twoshape.rpc.message.Result;
@@ -61,8 +62,8 @@ public final class ChangeInvariants implements ReplicaObserver {
     switch (Command.CODEC.decode(command)) {
       case Command.Changes changes -> {
         long position = changes.firstPosition();
-        for (byte[] encoded : changes.changes()) {
-          checkPosition(node, group, history, position++, encoded);
+        for (ByteSlice encoded : changes.changes()) {
+          checkPosition(node, group, history, position++, encoded.toByteArray());
         }
       }
       case Command.InstallCopy install

@@ -49,8 +49,8 @@ final class SimStore implements SortedStore {
   }
 
   @Override
-  public void write(byte[] key, byte @Nullable [] value) {
-    store.write(key, value);
+  public void writeSlice(byte[] key, @Nullable ByteSlice value) {
+    store.writeSlice(key, value);
     stores.scheduleRandomFlush(this, FLUSH_RATE_PER_WRITE);
   }
 

@@ -1,5 +1,6 @@
 package io.twoshape.store.lsm;
 
+import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.store.storage.SortedStore;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -45,7 +46,7 @@ final class CurrentVersion {
   }
 
   /** Returns the growth of the memtable in bytes. */
-  synchronized long putEntry(byte[] key, long hash, byte @Nullable [] value) {
+  synchronized long putEntry(byte[] key, long hash, @Nullable ByteSlice value) {
     return peekVersion().memtables.getFirst().putEntry(key, hash, value);
   }
 

@@ -34,9 +34,9 @@ final class EntryLog {
   }
 
   /** Returns the address of the new entry. */
-  int appendEntry(byte[] key, byte @Nullable [] value) {
+  int appendEntry(byte[] key, @Nullable ByteSlice value) {
     int address = endAddress;
-    int valueLength = value == null ? -1 : value.length;
+    int valueLength = value == null ? -1 : value.getLength();
     endAddress += computeEntryBytes(key.length, valueLength);
     while (getCapacityBytes() < endAddress) {
       if (slabCount == slabs.length) {
@@ -47,9 +47,10 @@ final class EntryLog {
     int offset = getChunkOffset(address);
     INT.set(getChunk(address), offset, key.length);
     INT.set(getChunk(address), offset + Integer.BYTES, valueLength);
-    writeBytes(address + HEADER_BYTES, key);
+    writeBytes(address + HEADER_BYTES, key, 0, key.length);
     if (value != null) {
-      writeBytes(address + HEADER_BYTES + key.length, value);
+      writeBytes(
+          address + HEADER_BYTES + key.length, value.getArray(), value.getOffset(), valueLength);
     }
     return address;
   }
@@ -66,8 +67,10 @@ final class EntryLog {
     return address + computeEntryBytes(readInt(address), readInt(address + Integer.BYTES));
   }
 
-  byte[] readKey(int address) {
-    return readBytes(address + HEADER_BYTES, readInt(address));
+  boolean hasKey(int address, byte[] key) {
+    ByteSlice storedKey = new ByteSlice();
+    wrapKey(address, storedKey);
+    return storedKey.compareUnsigned(key) == 0;
   }
 
   /** Returns the entry's value, or {@link StoreVersion#TOMBSTONE}. */
@@ -151,11 +154,15 @@ final class EntryLog {
     return target;
   }
 
-  private void writeBytes(int start, byte[] source) {
-    for (int address = start; address < start + source.length; address = computeSlabEnd(address)) {
-      int end = Math.min(start + source.length, computeSlabEnd(address));
+  private void writeBytes(int start, byte[] source, int offset, int length) {
+    for (int address = start; address < start + length; address = computeSlabEnd(address)) {
+      int end = Math.min(start + length, computeSlabEnd(address));
       System.arraycopy(
-          source, address - start, getChunk(address), getChunkOffset(address), end - address);
+          source,
+          offset + address - start,
+          getChunk(address),
+          getChunkOffset(address),
+          end - address);
     }
   }
 

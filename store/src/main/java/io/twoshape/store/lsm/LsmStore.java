@@ -48,7 +48,7 @@ final class LsmStore implements SortedStore {
   }
 
   @Override
-  public void write(byte[] key, byte @Nullable [] value) {
+  public void writeSlice(byte[] key, @Nullable ByteSlice value) {
     EntryFormat.requireKeyLength(key.length);
     reportGrowth(current.putEntry(key, files.computeHash(key), value));
   }

@@ -1,7 +1,7 @@
 package io.twoshape.store.lsm;
 
+import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.store.storage.SortedStore;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +48,7 @@ final class Memtable {
   }
 
   /** Returns the growth of {@link #getSizeBytes}, which is 0 for most writes. */
-  synchronized long putEntry(byte[] key, long hash, byte @Nullable [] value) {
+  synchronized long putEntry(byte[] key, long hash, @Nullable ByteSlice value) {
     int index = findSlotIndex(key, hash);
     keyCount += slots[index] == 0 ? 1 : 0;
     slots[index] = (hash >>> Integer.SIZE << Integer.SIZE) | (log.appendEntry(key, value) + 1);
@@ -94,7 +94,7 @@ final class Memtable {
   private int findSlotIndex(byte[] key, long hash) {
     int index = Keys.computeSlotIndex(hash, slots.length);
     for (long slot = slots[index]; slot != 0; slot = slots[index]) {
-      if ((slot ^ hash) >>> Integer.SIZE == 0 && Arrays.equals(key, log.readKey((int) slot - 1))) {
+      if ((slot ^ hash) >>> Integer.SIZE == 0 && log.hasKey((int) slot - 1, key)) {
         break;
       }
       index = (index + 1) & (slots.length - 1);

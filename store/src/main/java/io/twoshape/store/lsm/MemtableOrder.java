@@ -1,8 +1,6 @@
 package io.twoshape.store.lsm;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
+import io.twoshape.core.codec.ByteSlice;
 import java.util.function.IntPredicate;
 
 /**
@@ -10,15 +8,11 @@ import java.util.function.IntPredicate;
  * sorts only the entries that were added since the last.
  */
 final class MemtableOrder {
-  /** Bounds the temporary objects of a sort. */
-  private static final int BATCH_ENTRY_COUNT_MAX = 1 << 17;
-
   /** Marks an address whose successor in the order has the same key. Addresses are even. */
   static final int REPLACED_BIT = 1;
 
-  private record KeyedAddress(byte[] key, int address) {}
-
   private final EntryLog log;
+  private final ByteSlice storedKey = new ByteSlice();
 
   /** Replaced and never modified, because cursors share it. */
   private int[] sortedAddresses = new int[0];
@@ -31,45 +25,57 @@ final class MemtableOrder {
 
   synchronized Cursor openCursor(byte[] afterKey, int endAddress) {
     while (sortedEndAddress < endAddress) {
-      List<KeyedAddress> batch = new ArrayList<>();
-      while (sortedEndAddress < endAddress && batch.size() < BATCH_ENTRY_COUNT_MAX) {
-        if (batch.isEmpty()
-            || (batch.getLast().address ^ sortedEndAddress) >= SlabPool.SLAB_BYTES) {
-          log.prefetchSlab(sortedEndAddress);
-        }
-        batch.add(new KeyedAddress(log.readKey(sortedEndAddress), sortedEndAddress));
-        sortedEndAddress = log.getNextAddress(sortedEndAddress);
-      }
-      batch.sort((left, right) -> Arrays.compareUnsigned(left.key, right.key));
-      sortedAddresses = mergeBatch(batch);
+      sortedAddresses = mergeBatch(sortNextBatch(endAddress));
     }
     return new MemtableCursor(
-        log, sortedAddresses, sortedEndAddress, findIndexAfter(afterKey, 0), endAddress);
+        log,
+        sortedAddresses,
+        sortedEndAddress,
+        findIndexAfter(ByteSlice.of(afterKey), 0),
+        endAddress);
   }
 
-  private int[] mergeBatch(List<KeyedAddress> batch) {
-    int[] merged = new int[sortedAddresses.length + batch.size()];
-    int start = 0;
-    for (int index = 0; index < batch.size(); index++) {
-      byte[] key = batch.get(index).key;
-      int end = findIndexAfter(key, start);
-      System.arraycopy(sortedAddresses, start, merged, start + index, end - start);
-      if (end > start
-          ? Arrays.equals(key, readKey(end - 1))
-          : index > 0 && Arrays.equals(key, batch.get(index - 1).key)) {
-        merged[end + index - 1] |= REPLACED_BIT;
+  private KeyBatch sortNextBatch(int endAddress) {
+    KeyBatch batch = new KeyBatch();
+    int prefetchedSlab = -1;
+    while (sortedEndAddress < endAddress && batch.getKeyCount() < KeyBatch.KEY_COUNT_MAX) {
+      if (sortedEndAddress / SlabPool.SLAB_BYTES != prefetchedSlab) {
+        prefetchedSlab = sortedEndAddress / SlabPool.SLAB_BYTES;
+        log.prefetchSlab(sortedEndAddress);
       }
-      merged[end + index] = batch.get(index).address;
+      log.wrapKey(sortedEndAddress, storedKey);
+      batch.addKey(storedKey, sortedEndAddress);
+      sortedEndAddress = log.getNextAddress(sortedEndAddress);
+    }
+    batch.sortKeys();
+    return batch;
+  }
+
+  private int[] mergeBatch(KeyBatch batch) {
+    int keyCount = batch.getKeyCount();
+    int[] merged = new int[sortedAddresses.length + keyCount];
+    ByteSlice key = new ByteSlice();
+    ByteSlice previousKey = new ByteSlice();
+    int start = 0;
+    for (int rank = 0; rank < keyCount; rank++) {
+      batch.wrapKey(rank, key);
+      int end = findIndexAfter(key, start);
+      System.arraycopy(sortedAddresses, start, merged, start + rank, end - start);
+      if (key.contentEquals(end > start ? readKey(end - 1) : previousKey)) {
+        merged[end + rank - 1] |= REPLACED_BIT;
+      }
+      merged[end + rank] = batch.getAddress(rank);
+      batch.wrapKey(rank, previousKey);
       start = end;
     }
     System.arraycopy(
-        sortedAddresses, start, merged, start + batch.size(), sortedAddresses.length - start);
+        sortedAddresses, start, merged, start + keyCount, sortedAddresses.length - start);
     return merged;
   }
 
   /** An exponential search from {@code start}, which reads few keys if the result is near. */
-  private int findIndexAfter(byte[] key, int start) {
-    IntPredicate followsKey = index -> Arrays.compareUnsigned(readKey(index), key) > 0;
+  private int findIndexAfter(ByteSlice key, int start) {
+    IntPredicate followsKey = index -> Keys.compare(readKey(index), key) > 0;
     int low = start;
     int high = start;
     while (high < sortedAddresses.length && !followsKey.test(high)) {
@@ -79,7 +85,9 @@ final class MemtableOrder {
     return Keys.findFirstIndex(low, Math.min(high, sortedAddresses.length), followsKey);
   }
 
-  private byte[] readKey(int index) {
-    return log.readKey(sortedAddresses[index] & ~REPLACED_BIT);
+  /** Returns a slice that the next call reuses. */
+  private ByteSlice readKey(int index) {
+    log.wrapKey(sortedAddresses[index] & ~REPLACED_BIT, storedKey);
+    return storedKey;
   }
 }

@@ -1,5 +1,6 @@
 package io.twoshape.store.replication;
 
+import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.raft.CommittedLog;
 import io.twoshape.store.state.Command;
 import java.util.ArrayList;
@@ -159,9 +160,9 @@ public final class SendWindow {
           "log entry %d starts at position %d; expected at most %d"
               .formatted(readIndex, position, getEndPosition()));
     }
-    for (byte[] change : command.changes()) {
+    for (ByteSlice change : command.changes()) {
       if (position < retained.getEndPosition()) {
-        offerChange(position, change);
+        offerChange(position, change.toByteArray());
       }
       position++;
     }

@@ -1,6 +1,5 @@
 package io.twoshape.store.replication;
 
-import io.twoshape.core.codec.Codec;
 import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.core.runtime.Protocol;
@@ -10,9 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import net.jpountz.lz4.LZ4CompressorWithLength;
-import net.jpountz.lz4.LZ4DecompressorWithLength;
-import net.jpountz.lz4.LZ4Factory;
 
 /**
  * Carries the stream messages of all of a node's shards, as one compressed frame per peer and loop
@@ -22,19 +18,12 @@ public final class StreamChannel {
   /** The messages for one peer. */
   public record Frame(List<StreamMessage> messages) {}
 
-  private static final Codec<Frame> FRAME_CODEC = Codecs.derive(Frame.class);
-  private static final LZ4CompressorWithLength COMPRESSOR =
-      new LZ4CompressorWithLength(LZ4Factory.fastestInstance().fastCompressor());
-  private static final LZ4DecompressorWithLength DECOMPRESSOR =
-      new LZ4DecompressorWithLength(LZ4Factory.fastestInstance().safeDecompressor());
   private static final int FRAME_BYTES_MAX = 512 << 10;
 
   public static final Protocol<Frame> PROTOCOL =
       new Protocol<>(
           5,
-          Codec.of(
-              (output, frame) -> output.writeBytes(COMPRESSOR.compress(FRAME_CODEC.encode(frame))),
-              input -> FRAME_CODEC.decode(DECOMPRESSOR.decompress(input.readBytes()))),
+          new CompressingCodec<>(Codecs.derive(Frame.class)),
           Peer.Role.NODE,
           Protocol.TrafficClass.REPLICATION);
 

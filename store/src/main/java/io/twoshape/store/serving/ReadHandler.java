@@ -46,7 +46,7 @@ final class ReadHandler {
 
   private static Result readRow(Target target, TableStorage table, String key, boolean cachedOnly) {
     target.mapper().validateKey(key);
-    byte[] record = table.getForRead(key, target.mapper(), target.shape(), cachedOnly);
+    byte[] record = table.getReader().getForRead(key, target.mapper(), target.shape(), cachedOnly);
     return record == null
         ? NOT_FOUND
         : new Result.Found(

@@ -83,7 +83,7 @@ final class WriteEvaluator {
     Change.RowChange earlier = rows.get(key);
     byte[] previous =
         earlier != null
-            ? earlier.record()
+            ? earlier.getRecordArray()
             : log.getRecord(target.tableId(), key, !call.prefetched());
     long previousVersion = previous == null ? Mutation.ABSENT : target.readVisibleVersion(previous);
     if (mutation.expectedVersion() != Mutation.ANY_VERSION
@@ -112,7 +112,7 @@ final class WriteEvaluator {
     if (log.getCatalog().countsLossyRows(target.tableId())) {
       lossyCountDelta += countLossy(target, record) - countLossy(target, previous);
     }
-    rows.put(key, new Change.RowChange(key, record));
+    rows.put(key, new Change.RowChange(key, ByteSlice.ofNullable(record)));
     return null;
   }
 

@@ -1,5 +1,6 @@
 package io.twoshape.store.shard;
 
+import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.core.codec.Codec;
 import io.twoshape.core.epoch.Epoch;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LeaderLog {
   /** An uncommitted change. */
-  public record Entry(long position, Change change, byte[] encoded, Runnable onCommit) {}
+  public record Entry(long position, Change change, ByteSlice encoded, Runnable onCommit) {}
 
   /** A new buffer would be copied at each doubling. */
   private static final ThreadLocal<ByteWriter> OUTPUT = ThreadLocal.withInitial(ByteWriter::new);
@@ -31,7 +32,7 @@ public final class LeaderLog {
   private final ShardState state;
   private final Deque<Entry> pendingEntries = new ArrayDeque<>();
   private final PendingRows pendingRows = new PendingRows();
-  private final List<byte[]> unproposed = new ArrayList<>();
+  private final List<ByteSlice> unproposed = new ArrayList<>();
   private Catalog pendingCatalog;
   private VersionFloors pendingFloors;
   private long pendingBytes;
@@ -95,7 +96,7 @@ public final class LeaderLog {
   public byte @Nullable [] getRecord(int tableId, String key, boolean cachedOnly) {
     Change.RowChange pending = pendingRows.findRow(tableId, key);
     return pending != null
-        ? pending.record()
+        ? pending.getRecordArray()
         : state.getStorage().getTable(tableId).get(key, cachedOnly);
   }
 
@@ -105,12 +106,16 @@ public final class LeaderLog {
 
   /** Appends a change. {@code onCommit} never runs if leadership is lost first. */
   public void append(Change change, Runnable onCommit) {
-    addEntry(new Entry(getPosition() + 1, change, encodeValue(Change.CODEC, change), onCommit));
+    addEntry(
+        new Entry(
+            getPosition() + 1, change, ByteSlice.of(encodeValue(Change.CODEC, change)), onCommit));
   }
 
   /** Appends a change from the replication stream. */
   public void appendEncoded(byte[] encoded, Runnable onCommit) {
-    addEntry(new Entry(getPosition() + 1, Change.CODEC.decode(encoded), encoded, onCommit));
+    addEntry(
+        new Entry(
+            getPosition() + 1, Change.CODEC.decode(encoded), ByteSlice.of(encoded), onCommit));
   }
 
   /**
@@ -141,7 +146,7 @@ public final class LeaderLog {
   /** Removes and returns the oldest entry, which has just committed. */
   public Entry removeCommitted() {
     Entry entry = pendingEntries.removeFirst();
-    pendingBytes -= entry.encoded.length;
+    pendingBytes -= entry.encoded.getLength();
     if (entry.change instanceof Change.Write write) {
       pendingRows.removeOldestWrite(write);
     }
@@ -170,7 +175,7 @@ public final class LeaderLog {
 
   private void addEntry(Entry entry) {
     pendingEntries.add(entry);
-    pendingBytes += entry.encoded.length;
+    pendingBytes += entry.encoded.getLength();
     if (entry.change instanceof Change.Write write) {
       pendingRows.addWrite(write);
     } else if (entry.change instanceof Change.SetLossFence) {
@@ -182,7 +187,7 @@ public final class LeaderLog {
       shard.node().loop().execute(this::proposeChanges);
     }
     unproposed.add(entry.encoded);
-    unproposedBytes += entry.encoded.length;
+    unproposedBytes += entry.encoded.getLength();
     if (unproposedBytes >= shard.node().settings().commandBytesMax()) {
       proposeChanges();
     }

@@ -1,5 +1,6 @@
 package io.twoshape.store.state;
 
+import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.codec.Codec;
 import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.codec.Since;
@@ -16,8 +17,12 @@ public sealed interface Change {
   Codec<Change> CODEC =
       Codec.addEscapedVersion(Codecs.derive(Change.class), ShardImage.FORMAT_VERSION);
 
-  /** A row's new record, or null if the row is deleted. */
-  record RowChange(String key, byte @Nullable [] record) {}
+  /** A row's new record, or null if the row is deleted. Decoding does not copy it. */
+  record RowChange(String key, @Nullable ByteSlice record) {
+    public byte @Nullable [] getRecordArray() {
+      return record == null ? null : record.toSharedArray();
+    }
+  }
 
   /**
    * The answer to one client write, kept for its retries.

@@ -1,5 +1,6 @@
 package io.twoshape.store.state;
 
+import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.codec.Codec;
 import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.codec.Tag;
@@ -19,7 +20,8 @@ public sealed interface Command {
    * @param trimThrough the position up to which the replication stream no longer needs changes
    */
   @Tag(1)
-  record Changes(long firstPosition, long trimThrough, List<byte[]> changes) implements Command {}
+  record Changes(long firstPosition, long trimThrough, List<ByteSlice> changes)
+      implements Command {}
 
   /** Follows a seal, once the control log has decided that the primary moves. */
   @Tag(2)

@@ -18,8 +18,10 @@ final class Session {
   private long lastUse;
   private long estimatedBytes = SessionTable.ENTRY_BYTES;
 
-  /** Null if there is no inline answer. */
-  private @Nullable Site inlineSite;
+  private boolean hasInlineAnswer;
+
+  /** Storing a reference would make the collector scan this session's card after every write. */
+  private boolean inlineAtSiteA;
 
   private long inlineSequence;
   private long inlineFingerprint;
@@ -53,8 +55,8 @@ final class Session {
   }
 
   @Nullable Answer findAnswer(long sequence) {
-    if (inlineSite != null && sequence == inlineSequence) {
-      return createInlineAnswer(inlineSite);
+    if (hasInlineAnswer && sequence == inlineSequence) {
+      return createInlineAnswer();
     }
     return otherAnswers == null ? null : otherAnswers.get(sequence);
   }
@@ -62,8 +64,8 @@ final class Session {
   SessionImage createImage(SessionId id) {
     NavigableMap<Long, Answer> answers =
         otherAnswers == null ? new TreeMap<>() : new TreeMap<>(otherAnswers);
-    if (inlineSite != null) {
-      answers.put(inlineSequence, createInlineAnswer(inlineSite));
+    if (hasInlineAnswer) {
+      answers.put(inlineSequence, createInlineAnswer());
     }
     return new SessionImage(id, completedBelow, answers);
   }
@@ -71,9 +73,9 @@ final class Session {
   /** Drops the answers below {@code sequence}, which the client has received. */
   void completeBelow(long sequence) {
     completedBelow = Math.max(completedBelow, sequence);
-    if (inlineSite != null && inlineSequence < completedBelow) {
+    if (hasInlineAnswer && inlineSequence < completedBelow) {
       estimatedBytes -= SessionTable.ENTRY_BYTES;
-      inlineSite = null;
+      hasInlineAnswer = false;
     }
     while (otherAnswers != null && otherAnswers.firstKey() < completedBelow) {
       estimatedBytes -= otherAnswers.pollFirstEntry().getValue().estimateBytes();
@@ -87,8 +89,9 @@ final class Session {
       return;
     }
     estimatedBytes += answer.estimateBytes();
-    if (inlineSite == null && answer.result() instanceof Result.Written written) {
-      inlineSite = written.site();
+    if (!hasInlineAnswer && answer.result() instanceof Result.Written written) {
+      hasInlineAnswer = true;
+      inlineAtSiteA = written.site() == Site.A;
       inlineSequence = sequence;
       inlineFingerprint = answer.fingerprint();
       inlineVersion = written.version();
@@ -99,7 +102,8 @@ final class Session {
     }
   }
 
-  private Answer createInlineAnswer(Site site) {
+  private Answer createInlineAnswer() {
+    Site site = inlineAtSiteA ? Site.A : Site.B;
     return new Answer(inlineFingerprint, new Result.Written(inlineVersion, inlineEpoch, site));
   }
 }

@@ -149,7 +149,7 @@ public final class ShardState {
     sessions.addReceipt(write.receipt());
     List<Change.RowChange> rows = write.rows();
     if (rows.size() == 1) {
-      storage.getTable(write.tableId()).write(rows.getFirst().key(), rows.getFirst().record());
+      storage.getTable(write.tableId()).writeSlice(rows.getFirst().key(), rows.getFirst().record());
     } else if (rows.size() > 1) {
       storage
           .getTable(write.tableId())

@@ -74,15 +74,20 @@ public interface SortedStore extends AutoCloseable {
    */
   byte @Nullable [] getCached(byte[] key, boolean mainPartOnly);
 
-  /** Stores {@code value}, or deletes the entry if it is null. The store may retain both arrays. */
-  void write(byte[] key, byte @Nullable [] value);
+  /** Stores a copy of {@code value}, or deletes the entry if it is null. */
+  void writeSlice(byte[] key, @Nullable ByteSlice value);
 
-  /** The arguments of one {@link #write}. */
-  record Write(byte[] key, byte @Nullable [] value) {}
+  /** As {@link #writeSlice}. */
+  default void write(byte[] key, byte @Nullable [] value) {
+    writeSlice(key, ByteSlice.ofNullable(value));
+  }
+
+  /** The arguments of one {@link #writeSlice}. */
+  record Write(byte[] key, @Nullable ByteSlice value) {}
 
   /** As {@link #write} for each of {@code writes}, in order. */
   default void writeAll(List<Write> writes) {
-    writes.forEach(next -> write(next.key, next.value));
+    writes.forEach(next -> writeSlice(next.key, next.value));
   }
 
   /** Deletes every entry after {@code afterKey}. */

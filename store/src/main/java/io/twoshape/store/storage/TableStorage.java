@@ -1,12 +1,10 @@
 package io.twoshape.store.storage;
 
+import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.runtime.EventLoop;
-import io.twoshape.core.schema.RecordMapper;
 import io.twoshape.core.schema.Table;
-import io.twoshape.plan.record.RecordSplitter;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -27,6 +25,7 @@ public final class TableStorage {
 
   private TableLayout layout;
   private List<RecordRewriter> rewriters;
+  private TableReader reader;
   private @Nullable RewriteStep runningStep;
 
   private boolean closed;
@@ -38,6 +37,7 @@ public final class TableStorage {
 
     this.rewriters = layout.rewrites().stream().map(RecordRewriter::compile).toList();
     registry.retain(layout.listGenerations());
+    reader = new TableReader(layout, rewriters, registry);
   }
 
   /** Reads a row, and waits for the disk if necessary. */
@@ -47,44 +47,44 @@ public final class TableStorage {
 
   /** With {@code cachedOnly}, throws {@link NotCachedException} instead of waiting for the disk. */
   public byte @Nullable [] get(String key, boolean cachedOnly) {
-    return findRecord(key, 0, true, cachedOnly);
+    return reader.findRecord(key, 0, true, cachedOnly);
   }
 
-  /**
-   * As {@link #get}, but may leave out cells and rewrites that {@code mapper} does not need to read
-   * {@code shape}.
-   */
-  public byte @Nullable [] getForRead(
-      String key, RecordMapper mapper, String shape, boolean cachedOnly) {
-    boolean rewriting =
-        rewriters.size() != 1 || !mapper.ignoresRewriteBy(rewriters.getFirst().mapper());
-    return findRecord(key, mapper.getTargetAttempt(shape), rewriting, cachedOnly);
+  /** Returns a reader for the current task of the event loop. */
+  public TableReader getReader() {
+    return reader;
+  }
+
+  /** Keeps the result of {@link #getReader} usable, until the returned task runs on the loop. */
+  public Runnable retainReader() {
+    List<String> generations = layout.listGenerations();
+    registry.retain(generations);
+    return () -> registry.release(generations);
   }
 
   /** Reads the rows on another thread, so that {@link #get} finds them in memory. */
   public void prefetchRows(List<String> keys, Runnable onLoaded) {
-    List<String> generations = layout.listGenerations();
-    registry.retain(generations);
-    List<Runnable> reads = new ArrayList<>();
-    for (String key : keys) {
-      byte[] keyBytes = key.getBytes(StandardCharsets.UTF_8);
-      SortedStore store = getStore(isMoved(keyBytes));
-      reads.add(() -> store.get(keyBytes));
-    }
+    TableReader retained = reader;
+    Runnable release = retainReader();
     loop.offload(
         EventLoop.Pool.PREFETCH,
         () -> {
-          reads.forEach(Runnable::run);
-          return generations;
+          keys.forEach(key -> retained.findRecord(key, 0, false, false));
+          return keys;
         },
-        retained -> {
-          registry.release(retained);
+        _ -> {
+          release.run();
           onLoaded.run();
         });
   }
 
   /** Stores {@code record}, or deletes the row if it is null. */
   public void write(String key, byte @Nullable [] record) {
+    writeSlice(key, ByteSlice.ofNullable(record));
+  }
+
+  /** As {@link #write}. */
+  public void writeSlice(String key, @Nullable ByteSlice record) {
     writeRecord(key.getBytes(StandardCharsets.UTF_8), record);
   }
 
@@ -97,18 +97,16 @@ public final class TableStorage {
     }
   }
 
-  private void writeRecord(byte[] keyBytes, byte @Nullable [] record) {
-    boolean moved = isMoved(keyBytes);
-    getStore(moved).write(keyBytes, record);
+  private void writeRecord(byte[] keyBytes, @Nullable ByteSlice record) {
+    boolean moved = reader.isMoved(keyBytes);
+    getStore(moved).writeSlice(keyBytes, record);
     if (!moved && runningStep != null) {
-      runningStep.recordWrite(keyBytes, record);
+      runningStep.recordWrite(keyBytes, record == null ? null : record.toSharedArray());
     }
   }
 
   /** Returns a view of exactly the writes so far. */
   public TableView openView() {
-    List<String> generations = layout.listGenerations();
-    registry.retain(generations);
     List<TableView.Range> ranges = new ArrayList<>();
     if (layout.nextGeneration() != null) {
       ranges.add(
@@ -116,11 +114,11 @@ public final class TableStorage {
               getStore(true).openSnapshot(),
               TableLayout.START,
               layout.cursor(),
-              getRemainingRewriters(true)));
+              reader.getRemainingRewriters(true)));
     }
     ranges.add(
         new TableView.Range(getStore(false).openSnapshot(), layout.cursor(), null, rewriters));
-    return new TableView(ranges, () -> registry.release(generations));
+    return new TableView(ranges, retainReader());
   }
 
   /** Starts rewriting, for the stage of {@code table}, every record older than {@code position}. */
@@ -129,6 +127,7 @@ public final class TableStorage {
     layout = layout.addRewrite(rewrite);
     rewriters =
         Stream.concat(rewriters.stream(), Stream.of(RecordRewriter.compile(rewrite))).toList();
+    reader = new TableReader(layout, rewriters, registry);
   }
 
   public boolean hasPendingRewrite() {
@@ -211,6 +210,7 @@ public final class TableStorage {
       layout = previous.moveCursor(target, step.getCursor(), step.getRewriteCount(), counts);
     }
     registry.retain(layout.listGenerations());
+    reader = new TableReader(layout, rewriters, registry);
     registry.release(previous.listGenerations());
     return counts;
   }
@@ -218,6 +218,7 @@ public final class TableStorage {
   private void finishRewrite(String target, int rewriteCount, RewriteCounts counts) {
     layout = layout.finishRewrite(target, rewriteCount, counts);
     rewriters = rewriters.subList(rewriteCount, rewriters.size());
+    reader = new TableReader(layout, rewriters, registry);
   }
 
   public long estimateRowCount() {
@@ -237,42 +238,13 @@ public final class TableStorage {
     registry.release(layout.listGenerations());
   }
 
-  /** Unless it is 0, {@code targetAttempt} says that only that attempt's target shape is needed. */
-  private byte @Nullable [] findRecord(
-      String key, long targetAttempt, boolean rewriting, boolean cachedOnly) {
-    byte[] keyBytes = key.getBytes(StandardCharsets.UTF_8);
-    boolean moved = isMoved(keyBytes);
-    SortedStore store = getStore(moved);
-    RecordSplitter splitter = targetAttempt == 0 ? null : store.getSplitter();
-    boolean mainPartOnly = splitter != null && splitter.attempt() == targetAttempt;
-    byte[] record;
-    if (cachedOnly) {
-      record = store.getCached(keyBytes, mainPartOnly);
-    } else {
-      record = mainPartOnly ? store.getMainPart(keyBytes) : store.get(keyBytes);
-    }
-    return record == null || !rewriting || rewriters.isEmpty()
-        ? record
-        : RecordRewriter.applyAll(getRemainingRewriters(moved), record);
-  }
-
   // The source generation keeps a copy of each moved row until the rewrite ends.
   private long estimate(ToLongFunction<SortedStore> property) {
     SortedStore store = registry.get(layout.generation()).findStore();
     return store == null ? 0 : property.applyAsLong(store);
   }
 
-  private boolean isMoved(byte[] key) {
-    return layout.nextGeneration() != null && Arrays.compareUnsigned(key, layout.cursor()) <= 0;
-  }
-
   private SortedStore getStore(boolean moved) {
-    return registry
-        .get(moved ? Objects.requireNonNull(layout.nextGeneration()) : layout.generation())
-        .getStore();
-  }
-
-  private List<RecordRewriter> getRemainingRewriters(boolean moved) {
-    return moved ? rewriters.subList(layout.countRewritesInPass(), rewriters.size()) : rewriters;
+    return reader.getStore(moved);
   }
 }

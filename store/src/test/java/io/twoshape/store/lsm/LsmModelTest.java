@@ -8,6 +8,7 @@ import static io.twoshape.store.lsm.Entries.scanEntries;
 import static io.twoshape.store.lsm.Entries.writeValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.runtime.VersionedFile;
 import io.twoshape.simruntime.InjectedDiskException;
 import io.twoshape.store.storage.SortedStore;
@@ -180,7 +181,7 @@ final class LsmModelTest {
 
     private void writeEntry() {
       SortedStore.Write write = drawWrite();
-      store.write(write.key(), write.value());
+      store.writeSlice(write.key(), write.value());
     }
 
     /** Also applies the write to the model. */
@@ -189,7 +190,8 @@ final class LsmModelTest {
       String value = random.nextInt(4) == 0 ? null : drawValue();
       expected.compute(key, (_, _) -> value);
       recordState();
-      return new SortedStore.Write(encodeText(key), value == null ? null : encodeText(value));
+      return new SortedStore.Write(
+          encodeText(key), value == null ? null : ByteSlice.of(encodeText(value)));
     }
 
     private void flushStore() {

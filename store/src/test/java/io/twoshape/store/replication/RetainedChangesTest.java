@@ -2,6 +2,7 @@ package io.twoshape.store.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.raft.CommittedLog;
 import io.twoshape.store.state.Command;
 import java.nio.ByteBuffer;
@@ -99,9 +100,9 @@ final class RetainedChangesTest {
     for (int step = 0; step < 500 || confirmedPosition + 1 < retained.getEndPosition(); step++) {
       assertThat(step).as("steps until the standby has caught up").isLessThan(20_000);
       if (step < 500 && random.nextInt(step % 200 < 100 ? 1 : 20) == 0) {
-        for (byte[] change : uncommitted.changes()) {
+        for (ByteSlice change : uncommitted.changes()) {
           retained.addChange(log.commands.size() - 1L);
-          window.offerChange(retained.getEndPosition() - 1, change);
+          window.offerChange(retained.getEndPosition() - 1, change.toByteArray());
         }
         log.commands.add(new byte[0]);
         uncommitted = appendCommand(random.nextInt(1, 10));
@@ -137,6 +138,7 @@ final class RetainedChangesTest {
             0,
             LongStream.range(position, position + changeCount)
                 .mapToObj(RetainedChangesTest::encodeChange)
+                .map(ByteSlice::of)
                 .toList());
     log.commands.add(Command.CODEC.encode(command));
     return command;

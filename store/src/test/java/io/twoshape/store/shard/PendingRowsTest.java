@@ -3,6 +3,7 @@ package io.twoshape.store.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.rpc.message.Result;
 import io.twoshape.rpc.message.SessionId;
 import io.twoshape.store.state.Change;
@@ -52,7 +53,7 @@ class PendingRowsTest {
         TABLE_ID,
         KEYS.stream()
             .filter(_ -> random.nextInt(3) == 0)
-            .map(key -> new Change.RowChange(key, random.nextBoolean() ? null : new byte[0]))
+            .map(key -> new Change.RowChange(key, random.nextBoolean() ? null : new ByteSlice()))
             .toList(),
         0,
         0);

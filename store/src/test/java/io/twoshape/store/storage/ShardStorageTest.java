@@ -191,12 +191,15 @@ final class ShardStorageTest {
     Table secondAttempt = attachSecondAttempt();
     byte[] whole = getTable().get("a");
 
-    assertThat(getTable().getForRead("b", RecordMappers.create(DUAL), "v2", false))
+    assertThat(getTable().getReader().getForRead("b", RecordMappers.create(DUAL), "v2", false))
         .asString(StandardCharsets.ISO_8859_1)
         .doesNotContain(OLD_VALUE);
-    assertThat(getTable().getForRead("a", RecordMappers.create(DUAL), "v1", false))
+    assertThat(getTable().getReader().getForRead("a", RecordMappers.create(DUAL), "v1", false))
         .isEqualTo(whole);
-    assertThat(getTable().getForRead("a", RecordMappers.create(secondAttempt), "v2", false))
+    assertThat(
+            getTable()
+                .getReader()
+                .getForRead("a", RecordMappers.create(secondAttempt), "v2", false))
         .isEqualTo(whole);
   }
 
@@ -207,10 +210,10 @@ final class ShardStorageTest {
     getTable().beginRewrite(++position, DUAL);
     Table secondAttempt = attachSecondAttempt();
 
-    assertThat(getTable().getForRead("a", RecordMappers.create(DUAL), "v1", false))
+    assertThat(getTable().getReader().getForRead("a", RecordMappers.create(DUAL), "v1", false))
         .isEqualTo(stored);
     for (Table table : List.of(secondAttempt, DUAL.withStage(Migration.Stage.DISCARDED))) {
-      assertThat(getTable().getForRead("a", RecordMappers.create(table), "v1", false))
+      assertThat(getTable().getReader().getForRead("a", RecordMappers.create(table), "v1", false))
           .isEqualTo(getTable().get("a"))
           .isNotEqualTo(stored);
     }
