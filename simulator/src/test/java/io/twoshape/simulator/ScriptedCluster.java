@@ -89,7 +89,7 @@ abstract class ScriptedCluster {
         Duration.ofMillis(30),
         Duration.ofMillis(2),
         RaftSettings.DEFAULTS.withLogSize(16 << 10, 4).withArchiveBytesMax(1 << 20),
-        new StoreSettings(1 << 20, 8 << 10, 256 << 10, 1, 2, 1),
+        new StoreSettings(1 << 20, 8 << 10, 256 << 10, 32, 1, 2, 1),
         ControlSettings.DEFAULTS);
   }
 

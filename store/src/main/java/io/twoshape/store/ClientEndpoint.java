@@ -1,5 +1,6 @@
 package io.twoshape.store;
 
+import io.twoshape.store.serving.WriteScheduler;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.driver.MirrorReport;
@@ -35,6 +36,7 @@ final class ClientEndpoint {
   private final LocalReplicas replicas;
   private final TrafficMeter traffic;
   private final MirrorLease mirrorLease;
+  private final WriteScheduler writes;
   private final BatchPreparer preparer = new BatchPreparer();
 
   private final RowPrefetcher prefetcher = new RowPrefetcher();
@@ -72,6 +74,7 @@ final class ClientEndpoint {
     this.node = node;
     this.replicas = replicas;
     this.traffic = traffic;
+    writes = new WriteScheduler(node.loop(), node.settings().shardRowsPerMilli(), this::prepareWrite);
     mirrorLease = new MirrorLease(node.loop(), node.network());
   }
 
@@ -132,6 +135,10 @@ final class ClientEndpoint {
     }
   }
 
+  long getWriteBacklogNanos() {
+    return writes.getBacklogNanos();
+  }
+
   private boolean isStoreNode(int nodeId) {
     return node.control().getClusterMap().nodes().stream()
         .anyMatch(target -> target.id() == nodeId && target.role() == NodeInfo.Role.STORE);
@@ -161,6 +168,15 @@ final class ClientEndpoint {
 
   private void receiveCall(Call call) {
     mirrorLease.recordRequest(call.arrivalNanos());
+    if (!(call.request().operation() instanceof Operation.Write write)
+        || findLedShard(call) == null) {
+      routeCall(call);
+    } else if (!writes.trySchedule(call, write.mutations().size())) {
+      call.replyRetry(ErrorCode.OVERLOADED, node.self().id());
+    }
+  }
+
+  private void prepareWrite(Call call) {
     ShardContext shard = findLedShard(call);
     if (shard == null || !preparer.tryPrepare(shard, call, router)) {
       routeCall(call);

@@ -58,6 +58,7 @@ public final class StoreNode implements ControlLink.Node, NodeContext.Control {
   private final LocalReplicas replicas;
   private final TrafficMeter traffic;
   private final MedianClock clock;
+  private final ClientEndpoint clients;
 
   private Epoch epoch = Epoch.INITIAL;
   private WorkOrder workOrder = WorkOrder.NONE;
@@ -98,7 +99,7 @@ public final class StoreNode implements ControlLink.Node, NodeContext.Control {
             traffic::takeLatencySample,
             () -> getReplicas().stream().map(ShardReplica::getWorker))
         .scheduleTick();
-    ClientEndpoint clients = new ClientEndpoint(node, replicas, traffic);
+    clients = new ClientEndpoint(node, replicas, traffic);
     network.register(ClientMessage.PROTOCOL, clients::onMessage);
     network.register(RelayMessage.PROTOCOL, clients::onRelayMessage);
     network.register(MirrorMessage.PROTOCOL, clients::onMirrorMessage);
@@ -195,6 +196,11 @@ public final class StoreNode implements ControlLink.Node, NodeContext.Control {
   @Override
   public void probeDisk() {
     raft.probeDisk();
+  }
+
+  @Override
+  public long getWriteBacklogNanos() {
+    return clients.getWriteBacklogNanos();
   }
 
   @Override

@@ -26,6 +26,8 @@ public interface EventLoop {
     STORAGE,
     /** Work that a request waits for: point reads from disk, and encoding a large write. */
     PREFETCH,
+    /** The gets of hot shards. */
+    READ,
     /** Memtable flushes, compactions and file deletions. */
     COMPACTION,
     /** Reading, compressing and storing a shard's copy for the other site. */

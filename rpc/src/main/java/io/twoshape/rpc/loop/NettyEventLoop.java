@@ -85,6 +85,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     pools.put(Pool.STORAGE, createPool(name + "-storage", Math.max(4, threadCount)));
     pools.put(Pool.PREFETCH, createPool(name + "-prefetch", PREFETCH_THREAD_COUNT));
 
+    pools.put(Pool.READ, createPool(name + "-read", Math.max(1, threadCount / 2)));
     pools.put(Pool.COMPACTION, createPool(name + "-compaction", COMPACTION_THREAD_COUNT));
     pools.put(Pool.SITE_COPY, createPool(name + "-copy", threadCount));
     pools.put(Pool.BACKGROUND, createPool(name + "-background", threadCount));

@@ -42,8 +42,10 @@ public final class Node {
 
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
+  private static final int IO_THREAD_COUNT_MIN = 2;
+
   /** More would outrun the protocol loop. */
-  private static final int IO_THREAD_COUNT = 2;
+  private static final int IO_THREAD_COUNT_MAX = 4;
 
   private final NodeRuntime runtime;
   private final NodeService service;
@@ -150,9 +152,9 @@ public final class Node {
 
   /** Sockets cost more CPU than the protocol, so a node with cores to spare gives them threads. */
   private static List<NettyEventLoop> createIoLoops(NodeEntry self, NettyEventLoop loop) {
-    return self.role() == NodeInfo.Role.STORE
-            && Runtime.getRuntime().availableProcessors() >= 2 * IO_THREAD_COUNT
-        ? createLoops("io", IO_THREAD_COUNT)
+    int processorCount = Runtime.getRuntime().availableProcessors();
+    return self.role() == NodeInfo.Role.STORE && processorCount >= 2 * IO_THREAD_COUNT_MIN
+        ? createLoops("io", Math.clamp(processorCount / 3, IO_THREAD_COUNT_MIN, IO_THREAD_COUNT_MAX))
         : List.of(loop);
   }
 

@@ -28,8 +28,9 @@ public record ClusterSettings(
    */
   public static ClusterSettings draw(RandomGenerator random) {
     int replicationFactor = Draws.pickOne(random, List.of(3, 3, 3, 5));
+    int shardCount = random.nextInt(1, 5);
     return new ClusterSettings(
-        random.nextInt(1, 5),
+        shardCount,
         replicationFactor,
         replicationFactor + random.nextInt(2),
         Draws.pickOne(random, List.of(3, replicationFactor)),
@@ -43,6 +44,8 @@ public record ClusterSettings(
             Draws.pickOne(random, List.of(8 << 10, 32 << 10, 1 << 20)),
             Draws.pickOne(random, List.of(400, 1500, 1 << 20)),
             Draws.pickOne(random, List.of(1, 300, 256 << 10)),
+            // The load is light, so only a rate of 0 makes a shard hot.
+            shardCount % 2 == 0 ? 0 : StoreSettings.DEFAULTS.shardRowsPerMilli(),
             Draws.pickOne(random, List.of(1, 3, 1000)),
             random.nextInt(1, 3),
             0.5),

@@ -58,6 +58,9 @@ public final class ControlLink {
 
     TrafficTotals getTraffic();
 
+    /** Returns for how long some shard has had queued writes; 0 if none has any now. */
+    long getWriteBacklogNanos();
+
     boolean isDiskHung();
 
     void probeDisk();

@@ -103,6 +103,6 @@ final class ReportBuilder {
         usageSampler.sampleUsage(node.getShapeUsage(), siteNodeCount),
         traffic,
         delayMeter.sampleDelayMillis(
-            loop.nanoTime(), network.getClientBacklogNanos(), traffic.writeLatency()));
+            loop.nanoTime(), Math.max(network.getClientBacklogNanos(), node.getWriteBacklogNanos()), traffic.writeLatency()));
   }
 }

@@ -26,10 +26,8 @@ public final class BatchPreparer {
         || pendingCallCount == PENDING_CALL_COUNT_MAX) {
       return false;
     }
-    Target target;
-    try {
-      target = Target.resolve(call, shard.state().getCatalog(), shard.state().getVersionFloors());
-    } catch (RefusalException _) {
+    Target target = Target.tryResolve(call, shard.state());
+    if (target == null) {
       return false;
     }
     pendingCallCount++;

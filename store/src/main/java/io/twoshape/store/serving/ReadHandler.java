@@ -1,5 +1,7 @@
 package io.twoshape.store.serving;
 
+import io.twoshape.store.storage.TableReader;
+import org.jspecify.annotations.Nullable;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.runtime.EventLoop;
@@ -33,27 +35,41 @@ final class ReadHandler {
           Target.resolve(call, shard.state().getCatalog(), shard.state().getVersionFloors());
       TableStorage table = shard.state().getStorage().getTable(target.tableId());
       switch (call.request().operation()) {
-        case Operation.Get get -> call.reply(readRow(target, table, get.key(), !call.prefetched()));
+        case Operation.Get get -> finishGet(call, readRow(call, target, table.getReader(), get.key()));
         case Operation.Scan scan -> startScan(call, table, new PageScan(target, scan));
         case Operation.Write _ -> throw new IllegalArgumentException("call is a write");
       }
     } catch (RefusalException refusal) {
       call.reply(Target.toResult(refusal));
-    } catch (NotCachedException _) {
-      call.restartAfterPrefetch();
     }
   }
 
-  private static Result readRow(Target target, TableStorage table, String key, boolean cachedOnly) {
-    target.mapper().validateKey(key);
-    byte[] record = table.getReader().getForRead(key, target.mapper(), target.shape(), cachedOnly);
-    return record == null
-        ? NOT_FOUND
-        : new Result.Found(
-            target.readVisibleVersion(record),
-            target.shape(),
-            target.shapeDefinitionId(),
-            target.mapper().read(record, target.shape()));
+  /** Answers a get on any thread, or returns null if its row is not in memory. */
+  static @Nullable Result readRow(Call call, Target target, TableReader table, String key) {
+    try {
+      target.mapper().validateKey(key);
+      byte[] record = table.getForRead(key, target.mapper(), target.shape(), !call.prefetched());
+      return record == null
+          ? NOT_FOUND
+          : new Result.Found(
+              target.readVisibleVersion(record),
+              target.shape(),
+              target.shapeDefinitionId(),
+              target.mapper().read(record, target.shape()));
+    } catch (RefusalException refusal) {
+      return Target.toResult(refusal);
+    } catch (NotCachedException _) {
+      return null;
+    }
+  }
+
+  /** Acts on a result of {@link #readRow}. */
+  static void finishGet(Call call, @Nullable Result result) {
+    if (result == null) {
+      call.restartAfterPrefetch();
+    } else {
+      call.reply(result);
+    }
   }
 
   private void startScan(Call call, TableStorage table, PageScan scan) {

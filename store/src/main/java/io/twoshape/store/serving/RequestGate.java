@@ -29,6 +29,7 @@ public final class RequestGate {
   private final LeaderLog log;
   private final WriteHandler writes;
   private final ReadHandler reads;
+  private final ParallelReads parallelReads;
   private final HeldRequests nodeRequests;
   private final Deque<HeldRequests.Entry> heldWrites = new ArrayDeque<>();
   private final Deque<HeldRequests.Entry> heldReads = new ArrayDeque<>();
@@ -41,6 +42,7 @@ public final class RequestGate {
     this.nodeRequests = nodeRequests;
     this.writes = new WriteHandler(shard, log, this::releaseHeld);
     this.reads = new ReadHandler(shard);
+    this.parallelReads = new ParallelReads(shard, log, call -> finishRead(call, log.isOpen()));
   }
 
   public void handle(Call call) {
@@ -121,6 +123,11 @@ public final class RequestGate {
     if (!admit(call, log.getEpoch().sealed() ? log.getEpoch() : shard.state().getEpoch())) {
       return;
     }
+    if (call.prefetched()) {
+      // A round confirmed it before its row was found missing, and the state has only advanced.
+      finishRead(call, true);
+      return;
+    }
     if (unconfirmedReadCount >= UNCONFIRMED_READ_COUNT_MAX) {
       refuseAttempt(call, ErrorCode.OVERLOADED);
       return;
@@ -138,7 +145,7 @@ public final class RequestGate {
   private void finishRead(Call call, boolean confirmed) {
     if (!confirmed) {
       redirectCall(call);
-    } else if (admit(call, shard.state().getEpoch())) {
+    } else if (admit(call, shard.state().getEpoch()) && !parallelReads.tryOffload(call)) {
       reads.execute(call);
     }
   }

@@ -1,5 +1,7 @@
 package io.twoshape.store.serving;
 
+import io.twoshape.store.state.ShardState;
+import org.jspecify.annotations.Nullable;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.schema.Migration;
@@ -63,6 +65,15 @@ record Target(
     throw new RefusalException(
         ErrorCode.BAD_REQUEST,
         "table '%s' has no shape '%s'; use %s".formatted(table.name(), shape, alternatives));
+  }
+
+  /** As {@link #resolve} at the committed epoch, but returns null instead of a refusal. */
+  static @Nullable Target tryResolve(Call call, ShardState state) {
+    try {
+      return resolve(call, state.getCatalog(), state.getVersionFloors());
+    } catch (RefusalException _) {
+      return null;
+    }
   }
 
   /** Returns the version of {@code record} that clients see, and that compare-and-set expects. */

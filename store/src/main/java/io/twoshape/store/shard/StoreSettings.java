@@ -6,6 +6,8 @@ package io.twoshape.store.shard;
  * @param sendWindowBytesMax memory for the changes that all shards have in flight to the standby
  * @param sessionBytesMax the size of one shard's deduplication table
  * @param commandBytesMax the size at which a log entry or a replication batch takes no more changes
+ * @param shardRowsPerMilli the rate above which a shard's gets move to other threads, and its
+ *     writes yield to other shards
  * @param rewriteRowCountMax the rows in one backfill or purge step
  * @param backgroundTaskCount the rewrite and verification steps that run at once
  * @param speedThreadShare the threads' worth of those steps that runs if speed has priority
@@ -14,6 +16,7 @@ public record StoreSettings(
     long sendWindowBytesMax,
     int sessionBytesMax,
     int commandBytesMax,
+    int shardRowsPerMilli,
     int rewriteRowCountMax,
     int backgroundTaskCount,
     double speedThreadShare) {
@@ -23,6 +26,6 @@ public record StoreSettings(
   public static StoreSettings forHardware(long heapBytes, int processorCount, double ownCoreCount) {
     int taskCount = Math.clamp(processorCount - 1, 1, 3);
     double speedShare = Math.clamp(ownCoreCount / 2, 0.5, taskCount);
-    return new StoreSettings(heapBytes / 4, 4 << 20, 256 << 10, 25_000, taskCount, speedShare);
+    return new StoreSettings(heapBytes / 4, 4 << 20, 256 << 10, 32, 25_000, taskCount, speedShare);
   }
 }

@@ -171,6 +171,11 @@ final class LinkedCluster {
     public void probeDisk() {}
 
     @Override
+    public long getWriteBacklogNanos() {
+      return 0;
+    }
+
+    @Override
     public TrafficTotals getTraffic() {
       return new TrafficTotals(
           List.of(new TrafficTotals.ShapeTraffic("orders", "v1", 2, 1, 0)),

@@ -1,5 +1,7 @@
 package io.twoshape.store.serving;
 
+import static io.twoshape.store.serving.TestCalls.createWrite;
+import static io.twoshape.store.serving.TestCalls.createCall;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
@@ -52,7 +54,7 @@ class HeldRequestsTest {
     for (int index = 0; index < arrivalMillis.length; index++) {
       int releaseIndex = index;
       requests.releaseCall(
-          requests.tryReserve(createCall(write, arrivalMillis[index], ageMillis[index])),
+          requests.tryReserve(createCall(0, write, arrivalMillis[index], ageMillis[index])),
           _ -> resumedIndexes.add(releaseIndex));
     }
     assertThat(requests.isResumingWrites()).isTrue();
@@ -76,31 +78,4 @@ class HeldRequestsTest {
     assertThat(requests.tryReserve(call)).isNotNull();
   }
 
-  private static Call createWrite(int valueBytes) {
-    Mutation put =
-        new Mutation(
-            Mutation.Kind.PUT,
-            "key",
-            Row.of("notes", "x".repeat(valueBytes)),
-            Mutation.ANY_VERSION);
-    return createCall(new Operation.Write(new SessionId(1, 1), 1, 0, List.of(put)));
-  }
-
-  private static Call createCall(Operation operation) {
-    return createCall(operation, 0, 0);
-  }
-
-  private static Call createCall(Operation operation, long arrivalMillis, int ageMillis) {
-    return new Call(
-        new Peer(-1, Peer.Role.APP, "app"),
-        new ClientMessage.Request(1, 0, 1, "orders", "v1", 0, operation, null, ageMillis),
-        Duration.ofMillis(arrivalMillis).toNanos(),
-        new Call.Origin() {
-          @Override
-          public void sendReply(Call call, Result result) {}
-
-          @Override
-          public void restartAfterPrefetch(Call call) {}
-        });
-  }
 }

@@ -1,0 +1,29 @@
+package io.twoshape.store.serving;
+
+/** A token bucket for the rows that one shard may read or write on the event loop without delay. */
+final class LoopBudget {
+  /** Covers the backlog of a collection or a cutover. */
+  static final int BURST_MILLIS = 16;
+
+  private final int rowsPerMilli;
+  private double balance;
+  private long refillNanos;
+
+  LoopBudget(int rowsPerMilli, long nowNanos) {
+    this.rowsPerMilli = rowsPerMilli;
+    balance = BURST_MILLIS * (double) rowsPerMilli;
+    refillNanos = nowNanos;
+  }
+
+  /** Charges {@code rowCount} rows, even beyond the balance, unless less than one is left. */
+  boolean tryCharge(int rowCount, long nowNanos) {
+    double refill = (nowNanos - refillNanos) * 1e-6 * rowsPerMilli;
+    balance = Math.min(BURST_MILLIS * (double) rowsPerMilli, balance + refill);
+    refillNanos = nowNanos;
+    if (balance < 1) {
+      return false;
+    }
+    balance -= rowCount;
+    return true;
+  }
+}

@@ -1,0 +1,91 @@
+package io.twoshape.store.serving;
+
+import java.util.function.Consumer;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.HashMap;
+import java.util.Map;
+import java.time.Duration;
+import io.twoshape.core.runtime.EventLoop;
+/**
+ * Queues the writes of a hot shard, and runs a few in each iteration of the event loop. Its backlog
+ * thus waits here, and not in sockets ahead of other shards' requests (journal/hot-shards.md). To
+ * the protocol, this is only a delay of the request.
+ */
+public final class WriteScheduler {
+  private record Entry(Call call, int rowCount, int bytes) {}
+
+  /** About half a millisecond of work. */
+  static final int ITERATION_ROW_COUNT = 64;
+
+  /** Further writes of the shard are refused, and their clients back off. */
+  static final int SHARD_CALL_COUNT_MAX = 4096;
+
+  /** Beyond this, writes run at once, which slows the reading of further requests. */
+  static final long QUEUED_BYTES_MAX = 16 << 20;
+
+  private final EventLoop loop;
+  private final int shardRowsPerMilli;
+  private final Consumer<Call> handler;
+  private final Map<Integer, ShardQueue> queuesByShard = new HashMap<>();
+  private long queuedBytes;
+
+  private final class ShardQueue {
+    final LoopBudget budget = new LoopBudget(shardRowsPerMilli, loop.nanoTime());
+    final Queue<Entry> entries = new ArrayDeque<>();
+    long backlogStartNanos;
+  }
+
+  public WriteScheduler(EventLoop loop, int shardRowsPerMilli, Consumer<Call> handler) {
+    this.loop = loop;
+    this.shardRowsPerMilli = shardRowsPerMilli;
+    this.handler = handler;
+  }
+
+  /** Passes {@code call} to the handler now or later, or returns false if its queue is full. */
+  public boolean trySchedule(Call call, int rowCount) {
+    ShardQueue queue = queuesByShard.computeIfAbsent(call.request().shard(), _ -> new ShardQueue());
+    if (queue.entries.size() == SHARD_CALL_COUNT_MAX) {
+      return false;
+    }
+    if (queuedBytes >= QUEUED_BYTES_MAX
+        || (queue.entries.isEmpty() && queue.budget.tryCharge(rowCount, call.arrivalNanos()))) {
+      handler.accept(call);
+      return true;
+    }
+    if (queue.entries.isEmpty()) {
+      queue.backlogStartNanos = call.arrivalNanos();
+      scheduleWrites(queue);
+    }
+    Entry entry = new Entry(call, rowCount, call.estimateHeapBytes());
+    queue.entries.add(entry);
+    queuedBytes += entry.bytes;
+    return true;
+  }
+
+  /** Returns the longest time since a shard's queue was last empty. */
+  public long getBacklogNanos() {
+    return queuesByShard.values().stream()
+        .filter(queue -> !queue.entries.isEmpty())
+        .mapToLong(queue -> loop.nanoTime() - queue.backlogStartNanos)
+        .max()
+        .orElse(0);
+  }
+
+  private void scheduleWrites(ShardQueue queue) {
+    // Unlike a queued task, a timer runs after the sockets have been polled again.
+    loop.schedule(Duration.ZERO, () -> runWrites(queue));
+  }
+
+  private void runWrites(ShardQueue queue) {
+    for (int rowCount = 0; rowCount < ITERATION_ROW_COUNT && !queue.entries.isEmpty(); ) {
+      Entry entry = queue.entries.remove();
+      queuedBytes -= entry.bytes;
+      rowCount += entry.rowCount;
+      handler.accept(entry.call);
+    }
+    if (!queue.entries.isEmpty()) {
+      scheduleWrites(queue);
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package io.twoshape.store.serving;
+
+import java.util.List;
+import java.util.ArrayList;
+import java.time.Duration;
+import io.twoshape.simruntime.SimWorld;
+import io.twoshape.rpc.message.SessionId;
+import io.twoshape.rpc.message.Result;
+import io.twoshape.rpc.message.Operation;
+import io.twoshape.rpc.message.ClientMessage;
+import io.twoshape.core.runtime.Peer;
+import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.core.row.Row;
+import io.twoshape.core.row.Mutation;
+import io.twoshape.core.cluster.Site;
+/** Creates calls whose replies are discarded. */
+final class TestCalls {
+ private TestCalls() {}
+
+  static Call createWrite(int valueBytes) {
+ return createWrite(0, valueBytes);
+}
+
+ static Call createWrite(int shard, int valueBytes) {
+    Mutation put =
+        new Mutation(
+            Mutation.Kind.PUT,
+            "key",
+            Row.of("notes", "x".repeat(valueBytes)),
+            Mutation.ANY_VERSION);
+    return createCall(shard, new Operation.Write(new SessionId(1, 1), 1, 0, List.of(put)), 0, 0);
+  }
+
+  static Call createCall(Operation operation) {
+    return createCall(0, operation, 0, 0);
+  }
+
+  static Call createCall(int shard, Operation operation, long arrivalMillis, int ageMillis) {
+    return new Call(
+        new Peer(-1, Peer.Role.APP, "app"),
+        new ClientMessage.Request(1, shard, 1, "orders", "v1", 0, operation, null, ageMillis),
+        Duration.ofMillis(arrivalMillis).toNanos(),
+        new Call.Origin() {
+          @Override
+          public void sendReply(Call call, Result result) {}
+
+          @Override
+          public void restartAfterPrefetch(Call call) {}
+        });
+  }
+}

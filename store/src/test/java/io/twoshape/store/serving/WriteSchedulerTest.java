@@ -1,0 +1,65 @@
+package io.twoshape.store.serving;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.time.Duration;
+import io.twoshape.simruntime.SimProcess;
+import io.twoshape.simruntime.SimWorld;
+import io.twoshape.core.cluster.Site;
+import static io.twoshape.store.serving.TestCalls.createWrite;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+class WriteSchedulerTest {
+  private static final int BURST_COUNT = LoopBudget.BURST_MILLIS;
+
+  private final SimWorld world = new SimWorld(1);
+  private final List<Integer> handledShards = new ArrayList<>();
+  private final SimProcess process = world.startNode(1, Site.A);
+  private final WriteScheduler scheduler =
+      new WriteScheduler(process.getLoop(), 1, call -> handledShards.add(call.request().shard()));
+
+  @Test
+  void neighbourOvertakesTheBacklogOfAHotShard() {
+    scheduleWrites(0, 1000);
+    scheduleWrites(1, BURST_COUNT + 1);
+    assertThat(handledShards).hasSize(2 * BURST_COUNT);
+
+    world.runFor(Duration.ofMillis(1));
+
+    assertThat(handledShards).hasSize(1000 + BURST_COUNT + 1);
+    assertThat(handledShards.lastIndexOf(1))
+        .isEqualTo(2 * BURST_COUNT + WriteScheduler.ITERATION_ROW_COUNT);
+  }
+
+  @Test
+  void fullQueueRefusesOnlyItsShardAndCountsAsABacklog() {
+    process.pause();
+    scheduleWrites(0, BURST_COUNT + WriteScheduler.SHARD_CALL_COUNT_MAX);
+    assertThat(scheduler.trySchedule(createWrite(0, 10), 1)).isFalse();
+    scheduleWrites(1, 100);
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(scheduler.getBacklogNanos()).isEqualTo(world.nanoTime());
+
+    process.resume();
+    world.runFor(Duration.ofMillis(1));
+
+    assertThat(scheduler.getBacklogNanos()).isZero();
+    scheduleWrites(0, 1);
+  }
+
+  @Test
+  void writesRunAtOnceWhileTheQueuesExceedTheirMemory() {
+    scheduleWrites(0, BURST_COUNT);
+    scheduler.trySchedule(createWrite(0, (int) WriteScheduler.QUEUED_BYTES_MAX), 1);
+
+    scheduleWrites(0, 5);
+
+    assertThat(handledShards).hasSize(BURST_COUNT + 5);
+  }
+
+  private void scheduleWrites(int shard, int count) {
+    for (int index = 0; index < count; index++) {
+      assertThat(scheduler.trySchedule(createWrite(shard, 10), 1)).isTrue();
+    }
+  }
+}
