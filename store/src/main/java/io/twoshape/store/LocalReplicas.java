@@ -1,5 +1,6 @@
 package io.twoshape.store;
 
+import java.util.SortedMap;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.raft.FileTransfer;
 import io.twoshape.raft.Membership;
@@ -39,7 +40,11 @@ final class LocalReplicas {
   private final ReplicationServices replication;
   private final LostGroupReporter lostGroups;
   private final HeldRequests heldRequests;
-  private final Map<Integer, ShardReplica> replicas = new TreeMap<>();
+  private final SortedMap<Integer, ShardReplica> replicas = new TreeMap<>();
+
+  /** The same replicas, since each request looks one up several times. */
+  private @Nullable ShardReplica[] replicasByShard = new ShardReplica[0];
+
   private final Set<Integer> shardsBeingDestroyed = new HashSet<>();
 
   LocalReplicas(NodeContext node, Disk disk) {
@@ -57,7 +62,7 @@ final class LocalReplicas {
   }
 
   @Nullable ShardReplica find(int shard) {
-    return replicas.get(shard);
+    return shard >= 0 && shard < replicasByShard.length ? replicasByShard[shard] : null;
   }
 
   @Nullable ShardLeader findLeader(int shard) {
@@ -146,6 +151,7 @@ final class LocalReplicas {
   }
 
   private void destroyShard(int shard, Consumer<Runnable> destroy) {
+    indexReplicas();
     shardsBeingDestroyed.add(shard);
     destroy.accept(
         () -> {
@@ -157,6 +163,12 @@ final class LocalReplicas {
   private void open(int shard, boolean bootstrap) {
     Membership founders = bootstrap ? new Membership(getPlacement(shard), List.of()) : null;
     replicas.put(shard, new ShardReplica(shard, node, disk, replication, heldRequests, founders));
+    indexReplicas();
+  }
+
+  private void indexReplicas() {
+    replicasByShard = new ShardReplica[replicas.isEmpty() ? 0 : replicas.lastKey() + 1];
+    replicas.forEach((shard, replica) -> replicasByShard[shard] = replica);
   }
 
   private List<Integer> getPlacement(int shard) {

@@ -117,6 +117,12 @@ public final class ByteReader {
     return new String(buffer, skip(length), length, StandardCharsets.UTF_8);
   }
 
+  /** As {@link #readString}, for text that has few distinct values. */
+  public String readName() {
+    int start = skip(readVarInt());
+    return NameCache.decodeName(buffer, start, offset);
+  }
+
   /** Advances by {@code length} bytes and returns the offset of the first. */
   public int skip(int length) {
     requireRemaining(length);

@@ -77,16 +77,18 @@ public interface Codec<T extends @Nullable Object> {
   }
 
   static <T> Codec<T> of(BiConsumer<ByteWriter, T> writer, Function<ByteReader, T> reader) {
-    return new Codec<>() {
+    // The JIT treats a record's fields as constants, and so inlines both functions.
+    record FunctionCodec<V>(BiConsumer<ByteWriter, V> writer, Function<ByteReader, V> reader) implements Codec<V> {
       @Override
-      public void write(ByteWriter output, T value) {
+      public void write(ByteWriter output, V value) {
         writer.accept(output, value);
       }
 
       @Override
-      public T read(ByteReader input) {
+      public V read(ByteReader input) {
         return reader.apply(input);
       }
-    };
+    }
+    return new FunctionCodec<>(writer, reader);
   }
 }

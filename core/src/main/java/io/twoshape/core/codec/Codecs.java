@@ -27,6 +27,8 @@ public final class Codecs {
       Codec.of(ByteWriter::writeVarLong, ByteReader::readVarLong);
   private static final Codec<Double> DOUBLE =
       Codec.of(ByteWriter::writeDouble, ByteReader::readDouble);
+  private static final Codec<Object> NAME =
+      Codec.of((output, name) -> output.writeString((String) name), ByteReader::readName);
   private static final Map<Class<?>, Codec<?>> SCALARS =
       Map.of(
           boolean.class,
@@ -81,8 +83,13 @@ public final class Codecs {
     return (Codec<T>) CODECS_BY_CLASS.get(type);
   }
 
+  /** Returns the codec of a component of {@code record}. Generated codecs call it. */
+  public static Codec<?> deriveComponent(Class<?> record, int componentIndex) {
+    return deriveComponent(record.getRecordComponents()[componentIndex]);
+  }
+
   static Codec<?> deriveComponent(RecordComponent component) {
-    Codec<Object> codec = deriveGeneric(component.getGenericType());
+    Codec<Object> codec = component.isAnnotationPresent(Interned.class) ? NAME : deriveGeneric(component.getGenericType());
     return component.getAnnotatedType().isAnnotationPresent(Nullable.class)
         ? new NullableCodec(codec)
         : codec;

@@ -1,5 +1,9 @@
 package io.twoshape.core.codec;
 
+import static org.objectweb.asm.Opcodes.PUTSTATIC;
+import static org.objectweb.asm.Opcodes.GETSTATIC;
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import java.util.Arrays;
 import static org.objectweb.asm.Opcodes.AALOAD;
 import static org.objectweb.asm.Opcodes.ACC_FINAL;
 import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
@@ -64,9 +68,6 @@ final class RecordCodecGenerator {
   private final String className;
   private final ClassWriter classWriter = new ClassWriter(ClassWriter.COMPUTE_FRAMES);
 
-  /** Each becomes a field of the generated class, named as its component. */
-  private final Map<String, Codec<?>> componentCodecs = new LinkedHashMap<>();
-
   RecordCodecGenerator(Class<?> type) {
     if (Modifier.isPrivate(type.getModifiers())) {
       throw new IllegalArgumentException("record " + type.getName() + " must not be private");
@@ -75,42 +76,52 @@ final class RecordCodecGenerator {
     components = type.getRecordComponents();
     recordName = Type.getInternalName(type);
     className = recordName + "$$Codec" + CLASS_COUNT.incrementAndGet();
-    for (RecordComponent component : components) {
-      if (!PRIMITIVES.containsKey(component.getType())) {
-        componentCodecs.put(component.getName(), Codecs.deriveComponent(component));
-      }
-    }
+    // In the generated initializer, an unsupported type would be a linkage error.
+    Arrays.stream(components).forEach(Codecs::deriveComponent);
   }
 
   Codec<?> generateCodec() {
     classWriter.visit(V17, ACC_PUBLIC | ACC_FINAL, className, null, OBJECT, new String[] {CODEC});
     emitConstructor();
+    emitInitializer();
     emitWrite();
     emitRead();
     try {
       Class<?> codecClass =
           MethodHandles.privateLookupIn(type, MethodHandles.lookup())
               .defineClass(classWriter.toByteArray());
-      return (Codec<?>)
-          codecClass.getConstructors()[0].newInstance(
-              (Object) componentCodecs.values().toArray(new Codec<?>[0]));
+      return (Codec<?>) codecClass.getConstructor().newInstance();
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException("cannot access record " + type.getName(), e);
     }
   }
 
   private void emitConstructor() {
-    MethodVisitor code = beginMethod("<init>", describeMethod(void.class, Codec[].class));
+    MethodVisitor code = beginMethod("<init>", describeMethod(void.class));
     code.visitVarInsn(ALOAD, 0);
     code.visitMethodInsn(INVOKESPECIAL, OBJECT, "<init>", describeMethod(void.class), false);
-    int index = 0;
-    for (String name : componentCodecs.keySet()) {
-      classWriter.visitField(ACC_PRIVATE | ACC_FINAL, name, CODEC_DESCRIPTOR, null, null);
-      code.visitVarInsn(ALOAD, 0);
-      code.visitVarInsn(ALOAD, 1);
-      code.visitLdcInsn(index++);
-      code.visitInsn(AALOAD);
-      code.visitFieldInsn(PUTFIELD, className, name, CODEC_DESCRIPTOR);
+    endMethod(code, RETURN);
+  }
+
+  /** Stores the components' codecs in constants, through which the JIT makes no virtual call. */
+  private void emitInitializer() {
+    MethodVisitor code =
+        classWriter.visitMethod(ACC_STATIC, "<clinit>", describeMethod(void.class), null, null);
+    code.visitCode();
+    for (int index = 0; index < components.length; index++) {
+      if (!PRIMITIVES.containsKey(components[index].getType())) {
+        String name = components[index].getName();
+        classWriter.visitField(ACC_PRIVATE | ACC_STATIC | ACC_FINAL, name, CODEC_DESCRIPTOR, null, null);
+        code.visitLdcInsn(Type.getType(type));
+        code.visitLdcInsn(index);
+        code.visitMethodInsn(
+            INVOKESTATIC,
+            Type.getInternalName(Codecs.class),
+            "deriveComponent",
+            describeMethod(Codec.class, Class.class, int.class),
+            false);
+        code.visitFieldInsn(PUTSTATIC, className, name, CODEC_DESCRIPTOR);
+      }
     }
     endMethod(code, RETURN);
   }
@@ -195,8 +206,7 @@ final class RecordCodecGenerator {
   }
 
   private void emitCodecLoad(MethodVisitor code, RecordComponent component) {
-    code.visitVarInsn(ALOAD, 0);
-    code.visitFieldInsn(GETFIELD, className, component.getName(), CODEC_DESCRIPTOR);
+    code.visitFieldInsn(GETSTATIC, className, component.getName(), CODEC_DESCRIPTOR);
   }
 
   private MethodVisitor beginMethod(String name, String descriptor) {

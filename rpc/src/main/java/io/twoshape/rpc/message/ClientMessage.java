@@ -1,5 +1,6 @@
 package io.twoshape.rpc.message;
 
+import io.twoshape.core.codec.Interned;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.codec.Tag;
@@ -30,8 +31,8 @@ public sealed interface ClientMessage {
       long callId,
       int shard,
       long epoch,
-      String table,
-      @Nullable String shape,
+      @Interned String table,
+      @Interned @Nullable String shape,
       long shapeDefinitionId,
       Operation operation,
       @Nullable String callerName,

@@ -77,7 +77,11 @@ final class ClientWorker implements Connection.Listener {
   public void onFrame(Remote remote, Frame frame) {
     Runnable delivery = owner.protocols.decodeDelivery(remote.peer(), frame);
     int payloadBytes = frame.length();
-    group.link.deliverInbound(remote, () -> addDelivery(delivery, payloadBytes));
+    if (group.link.isInboundImmediate(remote)) {
+      addDelivery(delivery, payloadBytes);
+    } else {
+      group.link.delayInbound(remote, () -> addDelivery(delivery, payloadBytes));
+    }
   }
 
   @Override

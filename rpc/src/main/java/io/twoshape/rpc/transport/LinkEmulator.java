@@ -84,14 +84,14 @@ final class LinkEmulator {
     }
   }
 
-  /** Runs {@code delivery} now, later or never. */
-  void deliverInbound(Remote remote, Runnable delivery) {
-    if (containsRemote(blockedSourceIds, remote)) {
-      return;
-    }
-    if (remote.isNode() || !isAcrossLink(remote)) {
-      delivery.run();
-    } else if (linkDelay.size() < DELAYED_MESSAGE_COUNT_MAX) {
+  /** Returns whether input from {@code remote} is neither delayed nor dropped. */
+  boolean isInboundImmediate(Remote remote) {
+    return !containsRemote(blockedSourceIds, remote) && (remote.isNode() || !isAcrossLink(remote));
+  }
+
+  /** Runs {@code delivery} later or never. */
+  void delayInbound(Remote remote, Runnable delivery) {
+    if (!containsRemote(blockedSourceIds, remote) && linkDelay.size() < DELAYED_MESSAGE_COUNT_MAX) {
       linkDelay.add(delivery);
     }
   }

@@ -330,7 +330,10 @@ public final class NettyNetwork implements Network, AutoCloseable {
     @Override
     public void onFrame(Remote remote, Frame frame) {
       Runnable delivery = protocols.decodeDelivery(remote.peer(), frame);
-      group.link.deliverInbound(remote, () -> loop.runTask(delivery));
+      // Between nodes the sender adds the delay, so other input is cut off.
+      if (group.link.isInboundImmediate(remote)) {
+        loop.runTask(delivery);
+      }
     }
 
     @Override
