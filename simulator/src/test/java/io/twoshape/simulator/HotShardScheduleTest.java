@@ -1,19 +1,21 @@
 package io.twoshape.simulator;
 
-import java.util.stream.IntStream;
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
-import java.util.List;
-import io.twoshape.simruntime.MessageFilter;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.row.ErrorCode;
+import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.rpc.message.ClientMessage;
 import io.twoshape.rpc.message.Result;
-import io.twoshape.core.runtime.EventLoop;
-import io.twoshape.core.row.ErrorCode;
-import io.twoshape.core.epoch.Phase;
-import io.twoshape.core.cluster.Site;
+import io.twoshape.simruntime.MessageFilter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** Shard 0 receives more requests at once than the event loop handles without delay. */
 class HotShardScheduleTest extends ScriptedCluster {
   private static final int REQUEST_COUNT = 900;

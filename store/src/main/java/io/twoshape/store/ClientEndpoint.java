@@ -1,6 +1,5 @@
 package io.twoshape.store;
 
-import io.twoshape.store.serving.WriteScheduler;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.driver.MirrorReport;
@@ -18,6 +17,7 @@ import io.twoshape.store.serving.BatchPreparer;
 import io.twoshape.store.serving.Call;
 import io.twoshape.store.serving.RowPrefetcher;
 import io.twoshape.store.serving.TrafficMeter;
+import io.twoshape.store.serving.WriteScheduler;
 import io.twoshape.store.shard.NodeContext;
 import io.twoshape.store.shard.ShardContext;
 import java.util.function.BiConsumer;
@@ -74,7 +74,8 @@ final class ClientEndpoint {
     this.node = node;
     this.replicas = replicas;
     this.traffic = traffic;
-    writes = new WriteScheduler(node.loop(), node.settings().shardRowsPerMilli(), this::prepareWrite);
+    writes =
+        new WriteScheduler(node.loop(), node.settings().shardRowsPerMilli(), this::prepareWrite);
     mirrorLease = new MirrorLease(node.loop(), node.network());
   }
 

@@ -1,6 +1,5 @@
 package io.twoshape.store;
 
-import java.util.SortedMap;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.raft.FileTransfer;
 import io.twoshape.raft.Membership;
@@ -17,8 +16,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -78,7 +78,8 @@ public interface Codec<T extends @Nullable Object> {
 
   static <T> Codec<T> of(BiConsumer<ByteWriter, T> writer, Function<ByteReader, T> reader) {
     // The JIT treats a record's fields as constants, and so inlines both functions.
-    record FunctionCodec<V>(BiConsumer<ByteWriter, V> writer, Function<ByteReader, V> reader) implements Codec<V> {
+    record FunctionCodec<V>(BiConsumer<ByteWriter, V> writer, Function<ByteReader, V> reader)
+        implements Codec<V> {
       @Override
       public void write(ByteWriter output, V value) {
         writer.accept(output, value);

@@ -89,7 +89,10 @@ public final class Codecs {
   }
 
   static Codec<?> deriveComponent(RecordComponent component) {
-    Codec<Object> codec = component.isAnnotationPresent(Interned.class) ? NAME : deriveGeneric(component.getGenericType());
+    Codec<Object> codec =
+        component.isAnnotationPresent(Interned.class)
+            ? NAME
+            : deriveGeneric(component.getGenericType());
     return component.getAnnotatedType().isAnnotationPresent(Nullable.class)
         ? new NullableCodec(codec)
         : codec;

@@ -3,6 +3,7 @@ package io.twoshape.core.codec;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+
 /** Decodes the few names that messages repeat, usually to a String whose hash code is known. */
 final class NameCache {
   private record Entry(byte[] bytes, String name) {}

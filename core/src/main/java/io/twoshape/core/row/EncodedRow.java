@@ -3,9 +3,6 @@ package io.twoshape.core.row;
 import io.twoshape.core.codec.ByteReader;
 import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.core.codec.MalformedDataException;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The wire form of a {@link Row}.
@@ -41,5 +38,4 @@ record EncodedRow(int columnCount, byte[] content) {
     }
     return builder;
   }
-
 }

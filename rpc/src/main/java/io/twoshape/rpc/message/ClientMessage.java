@@ -1,8 +1,8 @@
 package io.twoshape.rpc.message;
 
-import io.twoshape.core.codec.Interned;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.codec.Codecs;
+import io.twoshape.core.codec.Interned;
 import io.twoshape.core.codec.Tag;
 import io.twoshape.core.driver.MirrorStatistics;
 import io.twoshape.core.epoch.Epoch;

@@ -1,7 +1,7 @@
 package io.twoshape.rpc.message;
 
-import io.twoshape.core.codec.Interned;
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.codec.Interned;
 import io.twoshape.core.codec.Tag;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Row;
@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Result {
   /** A row. A missing row is {@link Refused} with NOT_FOUND. */
   @Tag(1)
-  record Found(long version, @Interned String shape, long shapeDefinitionId, Row columns) implements Result {}
+  record Found(long version, @Interned String shape, long shapeDefinitionId, Row columns)
+      implements Result {}
 
   /** One page of a scan, perhaps empty. {@code resumeAfterKey} is null at the end of the shard. */
   @Tag(2)

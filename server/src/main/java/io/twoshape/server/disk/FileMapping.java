@@ -13,23 +13,27 @@ final class FileMapping implements Disk.Mapping {
   private static final Cleaner CLEANER = Cleaner.create();
 
   private final MemorySegment segment;
+  private final ResidentPages residentPages;
   private final Cleaner.Cleanable unmapping;
 
   @SuppressWarnings("MustBeClosedChecker") // The cleanable closes the arena.
   FileMapping(FileChannel channel, long length) {
     Arena arena = Arena.ofShared();
     segment = UncheckedIo.call(() -> channel.map(FileChannel.MapMode.READ_ONLY, 0, length, arena));
+    residentPages = new ResidentPages(PageReclaimMonitor.SYSTEM, length);
     unmapping = CLEANER.register(this, arena::close);
   }
 
   @Override
   public void read(long position, byte[] target) {
+    residentPages.addRange(position, target.length);
     MemorySegment.copy(segment, ValueLayout.JAVA_BYTE, position, target, 0, target.length);
   }
 
   @Override
   public boolean isLoaded(long position, int length) {
-    return segment.asSlice(position, length).isLoaded();
+    return residentPages.containsRange(position, length)
+        || segment.asSlice(position, length).isLoaded();
   }
 
   @Override

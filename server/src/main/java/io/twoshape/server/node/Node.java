@@ -154,7 +154,8 @@ public final class Node {
   private static List<NettyEventLoop> createIoLoops(NodeEntry self, NettyEventLoop loop) {
     int processorCount = Runtime.getRuntime().availableProcessors();
     return self.role() == NodeInfo.Role.STORE && processorCount >= 2 * IO_THREAD_COUNT_MIN
-        ? createLoops("io", Math.clamp(processorCount / 3, IO_THREAD_COUNT_MIN, IO_THREAD_COUNT_MAX))
+        ? createLoops(
+            "io", Math.clamp(processorCount / 3, IO_THREAD_COUNT_MIN, IO_THREAD_COUNT_MAX))
         : List.of(loop);
   }
 

@@ -103,6 +103,8 @@ final class ReportBuilder {
         usageSampler.sampleUsage(node.getShapeUsage(), siteNodeCount),
         traffic,
         delayMeter.sampleDelayMillis(
-            loop.nanoTime(), Math.max(network.getClientBacklogNanos(), node.getWriteBacklogNanos()), traffic.writeLatency()));
+            loop.nanoTime(),
+            Math.max(network.getClientBacklogNanos(), node.getWriteBacklogNanos()),
+            traffic.writeLatency()));
   }
 }

@@ -1,6 +1,5 @@
 package io.twoshape.store.serving;
 
-import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.rpc.message.Operation;
 import io.twoshape.store.shard.ShardContext;

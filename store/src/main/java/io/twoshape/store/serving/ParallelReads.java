@@ -1,19 +1,20 @@
 package io.twoshape.store.serving;
 
-import java.util.function.Consumer;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.List;
-import io.twoshape.store.storage.TableStorage;
-import io.twoshape.store.storage.TableReader;
-import io.twoshape.store.shard.ShardContext;
-import io.twoshape.store.shard.LeaderLog;
-import io.twoshape.rpc.message.Result;
-import io.twoshape.rpc.message.Operation;
-import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.row.Limits;
+import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.rpc.message.Operation;
+import io.twoshape.rpc.message.Result;
+import io.twoshape.store.shard.LeaderLog;
+import io.twoshape.store.shard.ShardContext;
+import io.twoshape.store.storage.TableReader;
+import io.twoshape.store.storage.TableStorage;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Looks up and translates a hot shard's confirmed gets on other threads, so that they delay no
  * other shard (journal/hot-shards.md).

@@ -1,7 +1,5 @@
 package io.twoshape.store.serving;
 
-import io.twoshape.store.storage.TableReader;
-import org.jspecify.annotations.Nullable;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.runtime.EventLoop;
@@ -9,8 +7,10 @@ import io.twoshape.rpc.message.Operation;
 import io.twoshape.rpc.message.Result;
 import io.twoshape.store.shard.ShardContext;
 import io.twoshape.store.storage.NotCachedException;
+import io.twoshape.store.storage.TableReader;
 import io.twoshape.store.storage.TableStorage;
 import io.twoshape.store.storage.TableView;
+import org.jspecify.annotations.Nullable;
 
 /** Answers reads whose ReadIndex round and epoch have been confirmed. */
 final class ReadHandler {
@@ -35,7 +35,8 @@ final class ReadHandler {
           Target.resolve(call, shard.state().getCatalog(), shard.state().getVersionFloors());
       TableStorage table = shard.state().getStorage().getTable(target.tableId());
       switch (call.request().operation()) {
-        case Operation.Get get -> finishGet(call, readRow(call, target, table.getReader(), get.key()));
+        case Operation.Get get ->
+            finishGet(call, readRow(call, target, table.getReader(), get.key()));
         case Operation.Scan scan -> startScan(call, table, new PageScan(target, scan));
         case Operation.Write _ -> throw new IllegalArgumentException("call is a write");
       }

@@ -1,7 +1,5 @@
 package io.twoshape.store.serving;
 
-import io.twoshape.store.state.ShardState;
-import org.jspecify.annotations.Nullable;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.schema.Migration;
@@ -12,9 +10,11 @@ import io.twoshape.core.schema.Table;
 import io.twoshape.rpc.message.ClientMessage;
 import io.twoshape.rpc.message.Result;
 import io.twoshape.store.state.Catalog;
+import io.twoshape.store.state.ShardState;
 import io.twoshape.store.state.VersionFloors;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The table and shape that a request names, resolved at one epoch. */
 record Target(

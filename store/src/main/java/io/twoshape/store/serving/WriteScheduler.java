@@ -1,12 +1,13 @@
 package io.twoshape.store.serving;
 
-import java.util.function.Consumer;
+import io.twoshape.core.runtime.EventLoop;
+import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.HashMap;
 import java.util.Map;
-import java.time.Duration;
-import io.twoshape.core.runtime.EventLoop;
+import java.util.Queue;
+import java.util.function.Consumer;
+
 /**
  * Queues the writes of a hot shard, and runs a few in each iteration of the event loop. Its backlog
  * thus waits here, and not in sockets ahead of other shards' requests (journal/hot-shards.md). To

@@ -1,18 +1,12 @@
 package io.twoshape.store.serving;
 
-import static io.twoshape.store.serving.TestCalls.createWrite;
 import static io.twoshape.store.serving.TestCalls.createCall;
+import static io.twoshape.store.serving.TestCalls.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
-import io.twoshape.core.row.Mutation;
-import io.twoshape.core.row.Row;
 import io.twoshape.core.runtime.EventLoop;
-import io.twoshape.core.runtime.Peer;
-import io.twoshape.rpc.message.ClientMessage;
 import io.twoshape.rpc.message.Operation;
-import io.twoshape.rpc.message.Result;
-import io.twoshape.rpc.message.SessionId;
 import io.twoshape.simruntime.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -77,5 +71,4 @@ class HeldRequestsTest {
 
     assertThat(requests.tryReserve(call)).isNotNull();
   }
-
 }

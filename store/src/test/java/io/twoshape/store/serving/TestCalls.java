@@ -1,27 +1,24 @@
 package io.twoshape.store.serving;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.time.Duration;
-import io.twoshape.simruntime.SimWorld;
-import io.twoshape.rpc.message.SessionId;
-import io.twoshape.rpc.message.Result;
-import io.twoshape.rpc.message.Operation;
-import io.twoshape.rpc.message.ClientMessage;
-import io.twoshape.core.runtime.Peer;
-import io.twoshape.core.runtime.EventLoop;
-import io.twoshape.core.row.Row;
 import io.twoshape.core.row.Mutation;
-import io.twoshape.core.cluster.Site;
+import io.twoshape.core.row.Row;
+import io.twoshape.core.runtime.Peer;
+import io.twoshape.rpc.message.ClientMessage;
+import io.twoshape.rpc.message.Operation;
+import io.twoshape.rpc.message.Result;
+import io.twoshape.rpc.message.SessionId;
+import java.time.Duration;
+import java.util.List;
+
 /** Creates calls whose replies are discarded. */
 final class TestCalls {
- private TestCalls() {}
+  private TestCalls() {}
 
   static Call createWrite(int valueBytes) {
- return createWrite(0, valueBytes);
-}
+    return createWrite(0, valueBytes);
+  }
 
- static Call createWrite(int shard, int valueBytes) {
+  static Call createWrite(int shard, int valueBytes) {
     Mutation put =
         new Mutation(
             Mutation.Kind.PUT,

@@ -1,14 +1,16 @@
 package io.twoshape.store.serving;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.time.Duration;
+import static io.twoshape.store.serving.TestCalls.createWrite;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.cluster.Site;
 import io.twoshape.simruntime.SimProcess;
 import io.twoshape.simruntime.SimWorld;
-import io.twoshape.core.cluster.Site;
-import static io.twoshape.store.serving.TestCalls.createWrite;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class WriteSchedulerTest {
   private static final int BURST_COUNT = LoopBudget.BURST_MILLIS;
 
