@@ -1,5 +1,8 @@
 package io.twoshape.simulator;
 
+import java.util.ArrayList;
+import io.twoshape.simruntime.Envelope;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
@@ -122,6 +125,28 @@ class RelayScheduleTest extends ScriptedCluster {
     relayedWrites.remove();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backlogOfAPartitionIsRelayedOnlyIfTheDirectRouteStaysBroken(boolean directRouteReturns) {
+    SimNode leader = waitForLeader(Site.A, 0);
+    network.isolate(client.getProcess().getId());
+    CompletableFuture<Result> result = startWrite(client, createPut(KEY, "status", "new"));
+    runMillis(3000);
+
+    List<Envelope> messages = new ArrayList<>();
+    MessageFilter observer = network.observe(messages::add);
+    network.heal();
+    cutClientLinks(List.of(leader), LostMessages.BOTH);
+    runMillis(700);
+    if (directRouteReturns) {
+      network.heal();
+    }
+
+    awaitResult(result, Result.Written.class);
+    observer.remove();
+    assertThat(messages).filteredOn(RelayScheduleTest::isRelayedWrite).hasSize(directRouteReturns ? 0 : 1);
+  }
+
   @Test
   void healthySwitchUsesNoRelay() {
     startLoad();
@@ -209,10 +234,12 @@ class RelayScheduleTest extends ScriptedCluster {
   }
 
   private MessageFilter holdRelayedWrites() {
-    return network.hold(
-        message ->
-            message.decodeMessage() instanceof ClientMessage.Relay relay
-                && relay.request().operation() instanceof Operation.Write);
+    return network.hold(RelayScheduleTest::isRelayedWrite);
+  }
+
+  private static boolean isRelayedWrite(Envelope message) {
+    return message.decodeMessage() instanceof ClientMessage.Relay relay
+        && relay.request().operation() instanceof Operation.Write;
   }
 
   private Set<Integer> collectRelayIds(Runnable action) {

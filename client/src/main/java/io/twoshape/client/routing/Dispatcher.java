@@ -105,8 +105,16 @@ final class Dispatcher {
       request.onReply(reply);
     }
     if (recovered) {
-      forEachActiveShard(shard -> shard.onNodeRecovered(Objects.requireNonNull(node)));
+      dispatchBacklog(Objects.requireNonNull(node));
     }
+  }
+
+  /** A node serves a connection in order, so the oldest calls of all its shards go first. */
+  private void dispatchBacklog(NodeState recovered) {
+    List<Call> backlog = new ArrayList<>();
+    forEachActiveShard(shard -> backlog.addAll(shard.takeStalledCalls(recovered)));
+    backlog.sort(Call.DEADLINE_ORDER);
+    backlog.forEach(this::dispatchCall);
   }
 
   /** Records that {@code node} has replied, and returns whether that ends its suspicion. */

@@ -33,6 +33,9 @@ final class LeaderLocator {
   /** Several round trips between the sites. */
   private static final long SITE_SILENCE_NANOS = 150_000_000;
 
+  /** A search of this length means that the transport has closed the silent connections. */
+  private static final long PARTITION_NANOS = 2_000_000_000;
+
   private static final int OUTSTANDING_PROBE_COUNT_MAX = 32;
 
   private final ClusterView cluster;
@@ -119,6 +122,9 @@ final class LeaderLocator {
             PROBE_INTERVAL_NANOS_MAX,
             Math.max(PROBE_INTERVAL_NANOS_MIN, elapsedNanos / PROBE_INTERVAL_DIVISOR));
     nextProbeNanos = nowNanos + intervalNanos;
+    if (leader != null && elapsedNanos >= PARTITION_NANOS) {
+      leader.postponeRelay(nowNanos);
+    }
     // A silent leader may only be overloaded, and probes would keep it so.
     if (leader != null && leader.directProbes.tryAcquire(nowNanos, PROBE_INTERVAL_NANOS_MAX)) {
       sendProbe(leader, leader, call, nowNanos);

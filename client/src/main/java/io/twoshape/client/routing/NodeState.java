@@ -17,6 +17,9 @@ final class NodeState {
   /** A node that resumes answers on both routes at once, and the direct one must win. */
   private static final long RELAY_DELAY_NANOS = 20_000_000;
 
+  /** After a partition, connections return in any order, and all within about this time. */
+  private static final long RECONNECT_NANOS = 1_000_000_000;
+
   final int id;
   final Site site;
 
@@ -49,6 +52,7 @@ final class NodeState {
 
   private boolean hasRelayedReply;
   private long firstRelayedReplyNanos;
+  private long reconnectDeadlineNanos;
   private boolean suspected;
   private boolean failureConfirmed;
   private long newestAnsweredSentNanos;
@@ -57,6 +61,7 @@ final class NodeState {
     id = node.id();
     site = node.site();
     newestAnsweredSentNanos = nowNanos;
+    reconnectDeadlineNanos = nowNanos;
     directProbes = new ProbeLimiter(nowNanos);
     followerRelayProbes = new ProbeLimiter(nowNanos);
     otherSiteRelayProbes = new ProbeLimiter(nowNanos);
@@ -115,12 +120,22 @@ final class NodeState {
     }
   }
 
+  /**
+   * While no route works, reserves time for the direct one to reconnect. A backlog sent through a
+   * relay would mostly be dropped (journal/partition-recovery.md).
+   */
+  void postponeRelay(long nowNanos) {
+    if (!hasRelayedReply) {
+      reconnectDeadlineNanos = nowNanos + RECONNECT_NANOS;
+    }
+  }
+
   /** Adopts {@code candidate}, which has relayed a reply, if no direct reply has come in time. */
   void offerRelay(NodeState candidate, long nowNanos) {
     if (!hasRelayedReply) {
       hasRelayedReply = true;
       firstRelayedReplyNanos = nowNanos;
-    } else if (nowNanos - firstRelayedReplyNanos >= RELAY_DELAY_NANOS) {
+    } else if (nowNanos - firstRelayedReplyNanos >= RELAY_DELAY_NANOS && nowNanos - reconnectDeadlineNanos >= 0) {
       replaceRelay(candidate);
     }
   }

@@ -1,5 +1,6 @@
 package io.twoshape.client.routing;
 
+import java.util.List;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.row.ErrorCode;
@@ -74,10 +75,13 @@ final class ShardRouter {
     calls.forEach(this::dispatchCall);
   }
 
-  void onNodeRecovered(NodeState node) {
-    if (stalledEpoch != NOT_STALLED && view.getLocator(node.site).isLeader(node)) {
-      dispatchCalls();
+  /** Returns the calls that have waited for {@code node}. The caller must dispatch them. */
+  List<Call> takeStalledCalls(NodeState node) {
+    if (stalledEpoch == NOT_STALLED || !view.getLocator(node.site).isLeader(node)) {
+      return List.of();
     }
+    stalledEpoch = NOT_STALLED;
+    return calls.copyElements();
   }
 
   void resetDeadlines(long deadlineNanos) {

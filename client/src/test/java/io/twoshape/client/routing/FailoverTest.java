@@ -1,5 +1,8 @@
 package io.twoshape.client.routing;
 
+import io.twoshape.core.row.Row;
+import io.twoshape.core.row.Mutation;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.ClusterMap;
@@ -60,6 +63,26 @@ class FailoverTest extends RouterFixture {
     nodes.get(1).resume();
     runForMillis(10);
     assertThat(outcomes).extracting(Outcome::attemptCount).containsExactly(1, 1);
+  }
+
+  @Test
+  void sendsTheBacklogOfAllShardsOldestFirst() {
+    map = new ClusterMap(2, NODES, Collections.nCopies(4, List.of(1, 2, 3)), Collections.nCopies(4, List.of(4, 5, 6)));
+    fetchDescription();
+    nodes.get(1).pause();
+    List<String> keys = IntStream.range(0, 40).mapToObj(index -> "key" + index).toList();
+    for (String key : keys) {
+      Mutation delete = new Mutation(Mutation.Kind.DELETE, key, Row.EMPTY, Mutation.ANY_VERSION);
+      router.write("orders", "v1", List.of(delete), CallOptions.DEFAULT, outcomes::add);
+      runForMillis(25);
+    }
+
+    nodes.get(1).resume();
+    runForMillis(10);
+
+    assertThat(getWriteDeliveries())
+        .extracting(delivery -> delivery.getWrite().mutations().get(0).key())
+        .isEqualTo(keys);
   }
 
   @Test

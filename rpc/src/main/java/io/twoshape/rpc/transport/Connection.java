@@ -30,6 +30,13 @@ final class Connection extends ByteToMessageDecoder {
   static final int HANDSHAKE_FRAME_BYTES_MAX = 1024;
   private static final int HANDSHAKE_TICK_COUNT_MAX = 20;
   private static final int DEFERRED_BYTES_MAX = 32 << 10;
+
+  /**
+   * Bounds a connection's turn while others wait. With whole socket buffers, a round over the
+   * clients outlasts their ping timeout (journal/partition-recovery.md).
+   */
+  private static final int TURN_FRAME_COUNT = 32;
+
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
   /** Receives a connection's events. */
@@ -206,8 +213,12 @@ final class Connection extends ByteToMessageDecoder {
     }
     if (!inputSuspended && group.listener.acceptsInput()) {
       handleFrames(input);
-      return;
+    } else {
+      deferInput(input);
     }
+  }
+
+  private void deferInput(ByteBuf input) {
     if (input.readableBytes() > DEFERRED_BYTES_MAX) {
       channel.config().setAutoRead(false);
     }
@@ -230,14 +241,20 @@ final class Connection extends ByteToMessageDecoder {
 
   void resumeInput() {
     inputSuspended = false;
-    channel.config().setAutoRead(true);
     handleFrames(internalBuffer());
+    if (!inputSuspended || internalBuffer().readableBytes() <= DEFERRED_BYTES_MAX) {
+      channel.config().setAutoRead(true);
+    }
   }
 
   private void handleFrames(ByteBuf input) {
     try {
-      while (!closed && input.isReadable()) {
+      for (int frameCount = 0; !closed && input.isReadable(); frameCount++) {
         if (inputSuspended) {
+          return;
+        }
+        if (frameCount >= TURN_FRAME_COUNT && !group.listener.acceptsInput()) {
+          deferInput(input);
           return;
         }
         Frame frame = FrameCodec.getForThread().readFrame(input, payloadBytesMax);

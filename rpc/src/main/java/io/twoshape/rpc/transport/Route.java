@@ -25,6 +25,7 @@ final class Route {
   private @Nullable Connection connection;
   private boolean connecting;
   private long attemptNumber;
+  private long attemptStartNanos;
   private long backoffMillis;
 
   /**
@@ -35,6 +36,7 @@ final class Route {
     this.loop = loop;
     this.connector = connector;
     this.onDisconnected = onDisconnected;
+    attemptStartNanos = loop.nanoTime();
   }
 
   void send(Frame frame) {
@@ -55,10 +57,13 @@ final class Route {
     }
     connecting = true;
     long attempt = ++attemptNumber;
+    // An attempt that timed out has outlasted the backoff, and a gap would prolong a partition.
+    Duration delay = Duration.ofMillis(backoffMillis).minusNanos(loop.nanoTime() - attemptStartNanos);
     loop.schedule(
-        Duration.ofMillis(backoffMillis),
+        delay.isNegative() ? Duration.ZERO : delay,
         () -> {
           if (isCurrentAttempt(attempt)) {
+            attemptStartNanos = loop.nanoTime();
             connector.accept(() -> onAttemptEnded(attempt));
           }
         });

@@ -1,5 +1,8 @@
 package io.twoshape.rpc.transport;
 
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.NodeInfo;
@@ -93,6 +96,36 @@ class NettyNetworkTest extends NetworkFixture {
     }
     peer.send(address, BULK, "last");
     assertThat(server.takeMessage().text().length()).isEqualTo("last".length());
+  }
+
+  @Test
+  void backloggedClientsTakeShortTurns() throws Exception {
+    int messageCount = 3000;
+    NodeInfo address = allocateNode(1, Site.A);
+    Endpoint node = startNode(address, CREDENTIALS);
+    List<Endpoint> clients = List.of(startClient("app-token", null), startClient("app-token", null));
+    for (Endpoint client : clients) {
+      client.send(address, APP, "connect");
+      node.takeMessage();
+    }
+    CompletableFuture<Void> flushed = new CompletableFuture<>();
+
+    ioLoop.execute(
+        () -> {
+          for (int index = 0; index < messageCount; index++) {
+            clients.forEach(client -> client.send(1, APP, "x"));
+          }
+          loop.execute(() -> loop.schedule(Duration.ofMillis(50), () -> flushed.complete(null)));
+          flushed.join();
+        });
+
+    List<Integer> senderIds = new ArrayList<>();
+    while (senderIds.size() < 2 * messageCount) {
+      senderIds.add(node.takeMessage().sender().id());
+    }
+    assertThat(IntStream.range(1, senderIds.size()).filter(index -> !senderIds.get(index).equals(senderIds.get(index - 1))).count())
+        .as("turn count")
+        .isGreaterThan(50);
   }
 
   @Test
