@@ -1,5 +1,7 @@
 package io.twoshape.simulator;
 
+import io.twoshape.orchestrator.api.DecisionSite;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
@@ -76,8 +78,9 @@ class BrokenLinkScheduleTest extends ScriptedCluster {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 200, 400})
-  void sourceLeaderThatHearsNoControlNodeReopensAfterAnAbort(int cutDelayMillis) {
+  @CsvSource({"0,", "200,", "400,", "0,SOURCE", "200,SOURCE", "400,SOURCE"})
+  void sourceLeaderThatHearsNoControlNodeReopensAfterAnAbort(int cutDelayMillis, DecisionSite site) {
+    decideAt = site;
     advanceTo(Phase.READ_FLIP);
     startLoad();
     submitAdvance(Phase.SITE_CUTOVER);

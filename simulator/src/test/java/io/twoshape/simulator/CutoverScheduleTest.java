@@ -230,11 +230,45 @@ class CutoverScheduleTest extends ScriptedCluster {
       assertThat(getEpoch().summarize())
           .isEqualTo(new EpochSummary(sealNumber + 3, Phase.SITE_CUTOVER, Site.B, false));
       assertThat(getShardEpoch(Site.B, 0).sealed()).isTrue();
+      assertThat(getShardEpoch(Site.A, 0).primarySite()).isEqualTo(Site.B);
       network.setSiteLinkCut(false);
       runMillis(300);
     }
     assertThat(getShardEpoch(Site.B, 0).summarize())
         .isEqualTo(new EpochSummary(sealNumber + 3, Phase.SITE_CUTOVER, Site.B, false));
+  }
+
+  /**
+   * Cuts the link on each side of the window that has no writable site, and never heals it. Only
+   * the moments of the cuts depend on the decision site.
+   */
+  @ParameterizedTest
+  @EnumSource
+  void immediateSwitchBackLeavesOneSiteWritableAcrossACutLink(Site expectedSite) {
+    advanceTo(Phase.SITE_CUTOVER);
+    AppClient writer = harness.startClient(expectedSite);
+    awaitResult(startWrite(writer, createPut(KEY, "status", "before")), Result.Written.class);
+    harness.submitCommand(new Command.Rollback(Phase.READ_FLIP, true).withDecisionSite(decideAt));
+    waitUntil(() -> getEpoch().sealed());
+    if (decideAt == DecisionSite.SOURCE) {
+      waitUntil(() -> hasAllShardsAt(Site.A, sealNumber + (expectedSite == Site.A ? 3 : 2)));
+    } else if (expectedSite == Site.A) {
+      waitUntil(() -> hasAllShardsAt(Site.A, sealNumber + 2));
+    }
+
+    network.setSiteLinkCut(true);
+    List<CompletableFuture<Result>> writes =
+        Stream.of(0, 1)
+            .map(shard -> startWrite(writer, createPut(findKey(shard), "status", "after")))
+            .toList();
+    runMillis(1000);
+
+    assertThat(getEpoch().number()).isEqualTo(sealNumber + 3);
+    assertThat(getEpoch().primarySite()).isEqualTo(expectedSite);
+    assertThat(writes)
+        .allMatch(CompletableFuture::isDone)
+        .extracting(write -> ((Result.Written) write.join()).site())
+        .containsOnly(expectedSite);
   }
 
   private Submission runCutoverTo(Step step) {
@@ -265,6 +299,10 @@ class CutoverScheduleTest extends ScriptedCluster {
         .as("aborted")
         .isEqualTo(aborting);
     return cutover;
+  }
+
+  private boolean hasAllShardsAt(Site site, long epochNumber) {
+    return Stream.of(0, 1).allMatch(shard -> getShardEpoch(site, shard).number() == epochNumber);
   }
 
   private boolean hasShardAt(Site site, long epochNumber) {

@@ -1,5 +1,7 @@
 package io.twoshape.simulator;
 
+import io.twoshape.orchestrator.api.DecisionSite;
+import org.junit.jupiter.params.provider.NullSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.NodeInfo;
@@ -119,8 +121,11 @@ class ReplicationScheduleTest extends ScriptedCluster {
     earlierTerm.release();
   }
 
-  @Test
-  void cutLinkRaisesTheLagStopsBackfillAndPreventsTheSeal() {
+  @ParameterizedTest
+  @NullSource
+  @EnumSource(names = "SOURCE")
+  void cutLinkRaisesTheLagStopsBackfillAndPreventsTheSeal(DecisionSite site) {
+    decideAt = site;
     advanceTo(Phase.DUAL_SHAPE);
     runMillis(5000);
     assertThat(getStatus().lagMillis()).as("the lag of idle shards").isZero();
