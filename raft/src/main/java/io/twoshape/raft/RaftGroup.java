@@ -7,6 +7,12 @@ public interface RaftGroup {
   /** Returns the leader's node id, or 0 if it is unknown. */
   int getLeaderId();
 
+  /**
+   * Returns whether a new leader is expected within moments. {@link StateMachine#onLeaderHeard} or
+   * {@link StateMachine#onLeadershipGained} then follows, unless the election fails.
+   */
+  boolean isElecting();
+
   long getTerm();
 
   /**

@@ -42,6 +42,9 @@ public interface StateMachine {
    */
   void onLeadershipLost();
 
+  /** Another replica's message as leader has ended {@link RaftGroup#isElecting}. */
+  default void onLeaderHeard() {}
+
   /**
    * Makes the current state durable with {@code raftMetadata}, so the log can be truncated. One
    * checkpoint or snapshot finish runs at a time.

@@ -194,7 +194,9 @@ final class ClientEndpoint {
     ShardLeader leader = replica == null ? null : replica.getLeader();
     String callerName = call.request().callerName();
     if (leader == null) {
-      redirectCall(call, replica);
+      if (replica == null || !replica.getElectionHold().tryHoldCall(call, router)) {
+        redirectCall(call, replica);
+      }
     } else if (callerName != null && !ClientNames.isValid(callerName)) {
       call.reply(
           new Result.Refused(ErrorCode.BAD_REQUEST, "callerName is not a valid client name", 0));

@@ -1,5 +1,6 @@
 package io.twoshape.store;
 
+import io.twoshape.store.serving.ElectionHold;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.codec.ByteSlice;
@@ -52,6 +53,7 @@ public final class ShardReplica implements StateMachine {
   private final ShardContext shard;
   private final ReplicationServices replication;
   private final HeldRequests heldRequests;
+  private final ElectionHold electionHold;
   private final RetainedChanges retained;
   private final ReplicaWorker worker;
   private final MirrorHandler mirrorHandler;
@@ -81,6 +83,7 @@ public final class ShardReplica implements StateMachine {
         checkpoint == null ? RetainedChanges.Image.EMPTY : checkpoint.retained,
         state.getPosition());
     this.receivedCopy = new ReceivedCopy(shard);
+    this.electionHold = new ElectionHold(shard, heldRequests);
     this.worker = new ReplicaWorker(shard);
     this.mirrorHandler = new MirrorHandler(shard);
   }
@@ -126,6 +129,12 @@ public final class ShardReplica implements StateMachine {
   public void onLeadershipGained(long term) {
     leader = new ShardLeader(shard, retained, replication, receivedCopy, worker, heldRequests);
     leader.onEpochCommitted();
+    electionHold.releaseCalls();
+  }
+
+  @Override
+  public void onLeaderHeard() {
+    electionHold.releaseCalls();
   }
 
   @Override
@@ -194,6 +203,7 @@ public final class ShardReplica implements StateMachine {
   }
 
   void tick() {
+    electionHold.releaseExpiredCalls();
     retained.trimToLog();
     worker.requestVerificationIfDue();
     storage
@@ -235,6 +245,10 @@ public final class ShardReplica implements StateMachine {
     return leader;
   }
 
+  ElectionHold getElectionHold() {
+    return electionHold;
+  }
+
   MirrorHandler getMirrorHandler() {
     return mirrorHandler;
   }
@@ -255,6 +269,7 @@ public final class ShardReplica implements StateMachine {
   /** Stops the replica and deletes its log and rows. */
   void destroy(Runnable onDestroyed) {
     onLeadershipLost();
+    electionHold.releaseCalls();
     worker.dropDigest();
     retained.reset(0);
     eraseLogIfPurged(state.getEpoch(), shard.node().control().getEpoch());

@@ -129,7 +129,8 @@ final class LeaderLocator {
     if (leader != null && leader.directProbes.tryAcquire(nowNanos, PROBE_INTERVAL_NANOS_MAX)) {
       sendProbe(leader, leader, call, nowNanos);
     }
-    if (leader == null || leader.tryAcquireSuccessorProbe(nowNanos, intervalNanos)) {
+    // A replica answers the first probe when its election ends, so no shard waits for another's.
+    if (leader == null || leader.tryAcquireSuccessorProbe(nowNanos, intervalNanos) || elapsedNanos == 0) {
       probeNextReplica(call, nowNanos);
     }
     if (elapsedNanos >= REFRESH_AFTER_NANOS) {

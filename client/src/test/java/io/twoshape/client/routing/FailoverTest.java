@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 
 class FailoverTest extends RouterFixture {
   private static final Result WRITTEN = new Result.Written(1, 5, Site.A);
+  private static final List<String> KEYS = IntStream.range(0, 40).mapToObj(index -> "key" + index).toList();
 
   @Test
   void followsAndRemembersALeaderHint() {
@@ -66,14 +67,20 @@ class FailoverTest extends RouterFixture {
   }
 
   @Test
+  void probesForEveryShardAsSoonAsItsLeaderIsSuspected() {
+    freezeLeaderOfFourShards();
+    KEYS.forEach(this::submitDelete);
+
+    runForMillis(230);
+
+    assertThat(deliveries).extracting(delivery -> delivery.request().shard()).containsExactlyInAnyOrder(0, 1, 2, 3);
+  }
+
+  @Test
   void sendsTheBacklogOfAllShardsOldestFirst() {
-    map = new ClusterMap(2, NODES, Collections.nCopies(4, List.of(1, 2, 3)), Collections.nCopies(4, List.of(4, 5, 6)));
-    fetchDescription();
-    nodes.get(1).pause();
-    List<String> keys = IntStream.range(0, 40).mapToObj(index -> "key" + index).toList();
-    for (String key : keys) {
-      Mutation delete = new Mutation(Mutation.Kind.DELETE, key, Row.EMPTY, Mutation.ANY_VERSION);
-      router.write("orders", "v1", List.of(delete), CallOptions.DEFAULT, outcomes::add);
+    freezeLeaderOfFourShards();
+    for (String key : KEYS) {
+      submitDelete(key);
       runForMillis(25);
     }
 
@@ -82,7 +89,18 @@ class FailoverTest extends RouterFixture {
 
     assertThat(getWriteDeliveries())
         .extracting(delivery -> delivery.getWrite().mutations().get(0).key())
-        .isEqualTo(keys);
+        .isEqualTo(KEYS);
+  }
+
+  private void freezeLeaderOfFourShards() {
+    map = new ClusterMap(2, NODES, Collections.nCopies(4, List.of(1, 2, 3)), Collections.nCopies(4, List.of(4, 5, 6)));
+    fetchDescription();
+    nodes.get(1).pause();
+  }
+
+  private void submitDelete(String key) {
+      Mutation delete = new Mutation(Mutation.Kind.DELETE, key, Row.EMPTY, Mutation.ANY_VERSION);
+      router.write("orders", "v1", List.of(delete), CallOptions.DEFAULT, outcomes::add);
   }
 
   @Test

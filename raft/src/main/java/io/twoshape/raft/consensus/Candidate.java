@@ -72,6 +72,10 @@ final class Candidate implements Role {
         || replica.elections.outranksSelf(candidateId);
   }
 
+  boolean isPreVote() {
+    return request.preVote();
+  }
+
   void onVoteGranted(int voterId, long ballotId) {
     if (ballotId != request.ballotId() || !replica.hasRole(this)) {
       return;

@@ -15,6 +15,9 @@ final class Elections {
   private final GroupLog log;
   private int termsWithoutLeader;
 
+  /** Counts from another leader's last message, through all roles and terms. */
+  private long leaderSilentTicks = Integer.MAX_VALUE;
+
   Elections(Replica replica, NodeContext node, GroupLog log) {
     this.replica = replica;
     this.node = node;
@@ -25,8 +28,27 @@ final class Elections {
     termsWithoutLeader++;
   }
 
-  void onLeaderKnown() {
+  void onTick() {
+    leaderSilentTicks++;
+  }
+
+  void onElected() {
     termsWithoutLeader = 0;
+    leaderSilentTicks = Integer.MAX_VALUE;
+  }
+
+  void onLeaderHeard(int leaderId) {
+    termsWithoutLeader = 0;
+    leaderSilentTicks = -node.stalls.getGraceTicks(leaderId);
+  }
+
+  /**
+   * Returns whether the leader's timeout is about to end or has just ended. A longer silence
+   * suggests that this replica is the one that is cut off.
+   */
+  boolean isLeaderExpiring() {
+    return leaderSilentTicks >= node.timing.getLeaderLivenessTicks()
+        && leaderSilentTicks < node.timing.getFollowerLivenessTicks();
   }
 
   /** Grows while elections fail, so that one can complete on slow disks or overloaded machines. */

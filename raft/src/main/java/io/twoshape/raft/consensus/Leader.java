@@ -119,6 +119,10 @@ final class Leader implements Role {
     completeReads();
   }
 
+  boolean isAnnounced() {
+    return announced;
+  }
+
   List<Integer> listHealthyMembers() {
     return Stream.concat(Stream.of(node.nodeId), followers.keySet().stream())
         .filter(this::isHealthy)

@@ -43,8 +43,12 @@ final class MessageDispatcher {
     Role role = replica.getRole();
     switch (message) {
       case Append append when role instanceof Follower follower -> {
-        replica.elections.onLeaderKnown();
+        boolean wasElecting = replica.isElecting();
+        replica.elections.onLeaderHeard(senderId);
         follower.onAppend(senderId, append);
+        if (wasElecting) {
+          replica.stateMachine.onLeaderHeard();
+        }
       }
       case Append _ ->
           throw new IllegalStateException(

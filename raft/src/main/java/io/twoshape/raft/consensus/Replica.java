@@ -114,6 +114,15 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
   }
 
   @Override
+  public boolean isElecting() {
+    return switch (role) {
+      case Follower _ -> elections.isLeaderExpiring();
+      case Candidate candidate -> !candidate.isPreVote() || elections.isLeaderExpiring();
+      case Leader leader -> !leader.isAnnounced();
+    };
+  }
+
+  @Override
   public long getTerm() {
     return hardState.getTerm();
   }
@@ -203,6 +212,7 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
     if (obsolete) {
       return;
     }
+    elections.onTick();
     role.onTick(heartbeatDue);
     recovery.pollPeers();
     applier.resumeApplying();
@@ -302,7 +312,7 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
 
   void transitionToLeader() {
     LOG.debug("node {} leads group {} in term {}", node.nodeId, groupId, getTerm());
-    elections.onLeaderKnown();
+    elections.onElected();
     Leader leader = new Leader(this);
     role = leader;
     leader.start();

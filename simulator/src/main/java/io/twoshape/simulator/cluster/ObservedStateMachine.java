@@ -32,6 +32,11 @@ record ObservedStateMachine(
   }
 
   @Override
+  public void onLeaderHeard() {
+    target.onLeaderHeard();
+  }
+
+  @Override
   public void onLeadershipLost() {
     target.onLeadershipLost();
   }
