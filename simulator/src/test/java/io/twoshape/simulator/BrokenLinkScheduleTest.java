@@ -1,12 +1,11 @@
 package io.twoshape.simulator;
 
-import io.twoshape.orchestrator.api.DecisionSite;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.orchestrator.api.DecisionSite;
 import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simulator.workload.Submission;
 import io.twoshape.store.replication.StreamChannel;
@@ -17,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -79,7 +79,8 @@ class BrokenLinkScheduleTest extends ScriptedCluster {
 
   @ParameterizedTest
   @CsvSource({"0,", "200,", "400,", "0,SOURCE", "200,SOURCE", "400,SOURCE"})
-  void sourceLeaderThatHearsNoControlNodeReopensAfterAnAbort(int cutDelayMillis, DecisionSite site) {
+  void sourceLeaderThatHearsNoControlNodeReopensAfterAnAbort(
+      int cutDelayMillis, DecisionSite site) {
     decideAt = site;
     advanceTo(Phase.READ_FLIP);
     startLoad();

@@ -61,7 +61,11 @@ class FailoverScheduleTest extends ScriptedCluster {
   private CompletableFuture<Result> sendWriteToLastNode() {
     CompletableFuture<Result> result = new CompletableFuture<>();
     client.probeWrite(
-        nodes.getLast(), getEpoch().number(), "v1", createPut(KEY, "status", "new"), result::complete);
+        nodes.getLast(),
+        getEpoch().number(),
+        "v1",
+        createPut(KEY, "status", "new"),
+        result::complete);
     return result;
   }
 }

@@ -1,8 +1,5 @@
 package io.twoshape.simulator;
 
-import java.util.ArrayList;
-import io.twoshape.simruntime.Envelope;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
@@ -13,11 +10,13 @@ import io.twoshape.core.row.Row;
 import io.twoshape.rpc.message.ClientMessage;
 import io.twoshape.rpc.message.Operation;
 import io.twoshape.rpc.message.Result;
+import io.twoshape.simruntime.Envelope;
 import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.workload.Submission;
 import io.twoshape.store.RelayMessage;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -26,6 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One client loses its links to nodes that the rest of the cluster still reaches. */
 class RelayScheduleTest extends ScriptedCluster {
@@ -144,7 +144,9 @@ class RelayScheduleTest extends ScriptedCluster {
 
     awaitResult(result, Result.Written.class);
     observer.remove();
-    assertThat(messages).filteredOn(RelayScheduleTest::isRelayedWrite).hasSize(directRouteReturns ? 0 : 1);
+    assertThat(messages)
+        .filteredOn(RelayScheduleTest::isRelayedWrite)
+        .hasSize(directRouteReturns ? 0 : 1);
   }
 
   @Test

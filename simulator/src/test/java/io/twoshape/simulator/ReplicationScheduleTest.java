@@ -1,7 +1,5 @@
 package io.twoshape.simulator;
 
-import io.twoshape.orchestrator.api.DecisionSite;
-import org.junit.jupiter.params.provider.NullSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.NodeInfo;
@@ -13,6 +11,7 @@ import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.orchestrator.api.Command;
+import io.twoshape.orchestrator.api.DecisionSite;
 import io.twoshape.orchestrator.api.Status;
 import io.twoshape.raft.consensus.RaftMessage;
 import io.twoshape.rpc.message.ClientMessage;
@@ -32,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.NullSource;
 
 class ReplicationScheduleTest extends ScriptedCluster {
   private static final int FILE_TRANSFER_PROTOCOL_ID = 3;

@@ -1,6 +1,5 @@
 package io.twoshape.store;
 
-import io.twoshape.store.serving.ElectionHold;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.codec.ByteSlice;
@@ -19,6 +18,7 @@ import io.twoshape.store.replication.CopyHeader;
 import io.twoshape.store.replication.ReceivedCopy;
 import io.twoshape.store.replication.ReplicationServices;
 import io.twoshape.store.replication.RetainedChanges;
+import io.twoshape.store.serving.ElectionHold;
 import io.twoshape.store.serving.HeldRequests;
 import io.twoshape.store.serving.MirrorHandler;
 import io.twoshape.store.shard.LeaderLog;

@@ -128,7 +128,7 @@ final class ClusterView {
     refreshFrom(contacts.get(loop.getRandom().nextInt(contacts.size())).id());
   }
 
-  private void refreshFrom(int nodeId) {
+  void refreshFrom(int nodeId) {
     long now = loop.nanoTime();
     if (now - nextRefreshNanos >= 0) {
       nextRefreshNanos = now + REFRESH_INTERVAL_NANOS;

@@ -130,7 +130,9 @@ final class LeaderLocator {
       sendProbe(leader, leader, call, nowNanos);
     }
     // A replica answers the first probe when its election ends, so no shard waits for another's.
-    if (leader == null || leader.tryAcquireSuccessorProbe(nowNanos, intervalNanos) || elapsedNanos == 0) {
+    if (leader == null
+        || leader.tryAcquireSuccessorProbe(nowNanos, intervalNanos)
+        || elapsedNanos == 0) {
       probeNextReplica(call, nowNanos);
     }
     if (elapsedNanos >= REFRESH_AFTER_NANOS) {
@@ -197,7 +199,10 @@ final class LeaderLocator {
     for (NodeState replica : listReplicas(site)) {
       if (!relays.isEmpty() && replica.otherSiteRelayProbes.tryAcquire(nowNanos, intervalNanos)) {
         replica.otherSiteRelayIndex = (replica.otherSiteRelayIndex + 1) % relays.size();
-        sendProbe(relays.get(replica.otherSiteRelayIndex), replica, call, nowNanos);
+        NodeState relay = relays.get(replica.otherSiteRelayIndex);
+        sendProbe(relay, replica, call, nowNanos);
+        // The link may have failed just after a cutover that this client has not seen.
+        cluster.refreshFrom(relay.id);
       }
     }
   }

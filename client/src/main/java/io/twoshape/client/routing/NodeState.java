@@ -135,7 +135,8 @@ final class NodeState {
     if (!hasRelayedReply) {
       hasRelayedReply = true;
       firstRelayedReplyNanos = nowNanos;
-    } else if (nowNanos - firstRelayedReplyNanos >= RELAY_DELAY_NANOS && nowNanos - reconnectDeadlineNanos >= 0) {
+    } else if (nowNanos - firstRelayedReplyNanos >= RELAY_DELAY_NANOS
+        && nowNanos - reconnectDeadlineNanos >= 0) {
       replaceRelay(candidate);
     }
   }

@@ -1,6 +1,5 @@
 package io.twoshape.client.routing;
 
-import java.util.List;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.row.ErrorCode;
@@ -8,6 +7,7 @@ import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.rpc.message.ClientMessage.Reply;
 import io.twoshape.rpc.message.Result;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

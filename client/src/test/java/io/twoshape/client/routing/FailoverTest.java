@@ -1,17 +1,17 @@
 package io.twoshape.client.routing;
 
-import io.twoshape.core.row.Row;
-import io.twoshape.core.row.Mutation;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.row.ErrorCode;
+import io.twoshape.core.row.Mutation;
+import io.twoshape.core.row.Row;
 import io.twoshape.rpc.message.Result;
 import io.twoshape.simruntime.NetworkFaults;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -19,7 +19,8 @@ import org.junit.jupiter.api.Test;
 
 class FailoverTest extends RouterFixture {
   private static final Result WRITTEN = new Result.Written(1, 5, Site.A);
-  private static final List<String> KEYS = IntStream.range(0, 40).mapToObj(index -> "key" + index).toList();
+  private static final List<String> KEYS =
+      IntStream.range(0, 40).mapToObj(index -> "key" + index).toList();
 
   @Test
   void followsAndRemembersALeaderHint() {
@@ -73,7 +74,9 @@ class FailoverTest extends RouterFixture {
 
     runForMillis(230);
 
-    assertThat(deliveries).extracting(delivery -> delivery.request().shard()).containsExactlyInAnyOrder(0, 1, 2, 3);
+    assertThat(deliveries)
+        .extracting(delivery -> delivery.request().shard())
+        .containsExactlyInAnyOrder(0, 1, 2, 3);
   }
 
   @Test
@@ -93,14 +96,19 @@ class FailoverTest extends RouterFixture {
   }
 
   private void freezeLeaderOfFourShards() {
-    map = new ClusterMap(2, NODES, Collections.nCopies(4, List.of(1, 2, 3)), Collections.nCopies(4, List.of(4, 5, 6)));
+    map =
+        new ClusterMap(
+            2,
+            NODES,
+            Collections.nCopies(4, List.of(1, 2, 3)),
+            Collections.nCopies(4, List.of(4, 5, 6)));
     fetchDescription();
     nodes.get(1).pause();
   }
 
   private void submitDelete(String key) {
-      Mutation delete = new Mutation(Mutation.Kind.DELETE, key, Row.EMPTY, Mutation.ANY_VERSION);
-      router.write("orders", "v1", List.of(delete), CallOptions.DEFAULT, outcomes::add);
+    Mutation delete = new Mutation(Mutation.Kind.DELETE, key, Row.EMPTY, Mutation.ANY_VERSION);
+    router.write("orders", "v1", List.of(delete), CallOptions.DEFAULT, outcomes::add);
   }
 
   @Test

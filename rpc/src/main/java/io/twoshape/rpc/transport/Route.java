@@ -58,7 +58,8 @@ final class Route {
     connecting = true;
     long attempt = ++attemptNumber;
     // An attempt that timed out has outlasted the backoff, and a gap would prolong a partition.
-    Duration delay = Duration.ofMillis(backoffMillis).minusNanos(loop.nanoTime() - attemptStartNanos);
+    Duration delay =
+        Duration.ofMillis(backoffMillis).minusNanos(loop.nanoTime() - attemptStartNanos);
     loop.schedule(
         delay.isNegative() ? Duration.ZERO : delay,
         () -> {

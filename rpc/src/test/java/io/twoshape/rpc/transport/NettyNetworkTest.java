@@ -1,8 +1,5 @@
 package io.twoshape.rpc.transport;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.NodeInfo;
@@ -10,7 +7,10 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.rpc.loop.NettyEventLoop;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -103,7 +103,8 @@ class NettyNetworkTest extends NetworkFixture {
     int messageCount = 3000;
     NodeInfo address = allocateNode(1, Site.A);
     Endpoint node = startNode(address, CREDENTIALS);
-    List<Endpoint> clients = List.of(startClient("app-token", null), startClient("app-token", null));
+    List<Endpoint> clients =
+        List.of(startClient("app-token", null), startClient("app-token", null));
     for (Endpoint client : clients) {
       client.send(address, APP, "connect");
       node.takeMessage();
@@ -123,7 +124,10 @@ class NettyNetworkTest extends NetworkFixture {
     while (senderIds.size() < 2 * messageCount) {
       senderIds.add(node.takeMessage().sender().id());
     }
-    assertThat(IntStream.range(1, senderIds.size()).filter(index -> !senderIds.get(index).equals(senderIds.get(index - 1))).count())
+    assertThat(
+            IntStream.range(1, senderIds.size())
+                .filter(index -> !senderIds.get(index).equals(senderIds.get(index - 1)))
+                .count())
         .as("turn count")
         .isGreaterThan(50);
   }
