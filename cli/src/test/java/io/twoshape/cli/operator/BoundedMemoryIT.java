@@ -35,7 +35,6 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,6 +44,7 @@ import org.junit.jupiter.api.io.TempDir;
  * out of heap or direct memory.
  */
 class BoundedMemoryIT {
+  private static final NodeSettings SETTINGS = NodeSettings.DEFAULT.withSetting("memory_mib", 512);
   private static final int CLIENT_COUNT = 8;
   private static final int HTTP_CONNECTION_COUNT = 800;
   private static final int ROW_COUNT = 1600;
@@ -56,14 +56,8 @@ class BoundedMemoryIT {
   private TestCluster cluster;
   private List<TwoshapeClient> clients = List.of();
 
-  @BeforeEach
-  void startCluster() {
-    cluster =
-        TestCluster.start(
-            directory,
-            NodeSettings.DEFAULT
-                .withSetting("memory_mib", 512)
-                .withSetting("log_retention_mib", 0));
+  private void startCluster(NodeSettings settings) {
+    cluster = TestCluster.start(directory, settings);
     clients =
         Stream.generate(() -> TwoshapeClient.builder().clusterDirectory(directory).connect())
             .limit(CLIENT_COUNT)
@@ -84,6 +78,7 @@ class BoundedMemoryIT {
 
   @Test
   void aBurstOfLargeWritesCausesOnlyRetryableFailures() {
+    startCluster(SETTINGS);
 
     List<CompletableFuture<WriteResult>> writes =
         IntStream.range(0, ROW_COUNT)
@@ -105,44 +100,26 @@ class BoundedMemoryIT {
   }
 
   @Test
-  void aLinkOutageThatExceedsTheRetainedChangesEndsInANewCopy() {
-    cluster.runCommand(
-        0, "migrate start " + Installation.resolvePath("examples/split-address.yaml"));
-    cluster.runCommand(0, "migrate advance --to read-flip");
-    cluster.waitUntil(status -> status.lagMillis() == 0);
-    // A paused migration starts no copy, so the need for one stays observable.
-    cluster.runCommand(0, "migrate pause");
+  void aLinkOutageWithinTheDefaultRetentionEndsInACatchUp() {
+    startCluster(SETTINGS);
+    runLinkOutage();
 
-    cluster
-        .nodes()
-        .setLinkConditions(
-            new LinkConditions(
-                0,
-                0,
-                0,
-                LinkConditions.Cut.between(
-                    cluster.getStoreIds(Site.A), cluster.getStoreIds(Site.B))));
-    for (int index = 0; index < ROW_COUNT; index++) {
-      getTable(index).insert("row-" + index, LARGE_ROW);
-    }
-    // The log's segments alone would hold the inserts.
-    for (int index = 0; index < ROW_COUNT / 2; index++) {
-      getTable(index).put("row-" + index, LARGE_ROW);
-    }
-    cluster.nodes().setLinkConditions(LinkConditions.NONE);
+    cluster.waitUntil(status -> status.lagMillis() == 0);
+    assertAllRowsAfterCutover();
+  }
+
+  @Test
+  void aLinkOutageThatExceedsTheRetainedChangesEndsInANewCopy() {
+    startCluster(SETTINGS.withSetting("log_retention_mib", 0));
+    runLinkOutage();
 
     cluster.waitUntil(status -> countCopyingShards(status) == TestCluster.SHARD_COUNT);
-    cluster.runCommand(0, "migrate resume");
-    cluster.runCommand(0, "migrate advance --to site-cutover");
-    for (int index = 0; index < ROW_COUNT; index++) {
-      ReadResult result = getTable(index).get("row-" + index).orElseThrow();
-      assertThat(result.site()).isEqualTo(Site.B);
-      assertThat(result.columns()).isEqualTo(LARGE_ROW);
-    }
+    assertAllRowsAfterCutover();
   }
 
   @Test
   void aBurstOfLargeReadsIsPartlyRefusedAsOverloaded() {
+    startCluster(SETTINGS);
     long epoch = getTable(0).put("hot", LARGE_ROW).epoch();
     List<CompletableFuture<String>> answers =
         Stream.generate(CompletableFuture<String>::new).limit(ROW_COUNT).toList();
@@ -175,6 +152,7 @@ class BoundedMemoryIT {
 
   @Test
   void manyLargeHttpRequestsCauseOnlyRetryableFailures() {
+    startCluster(SETTINGS);
     HttpCaller app = cluster.createAppCaller(Site.A);
     long epoch = getTable(0).put("hot", LARGE_ROW).epoch();
     String body = RowJson.format(LARGE_ROW);
@@ -190,6 +168,7 @@ class BoundedMemoryIT {
 
   @Test
   void repeatedLargeHttpReadsAtEveryNodeCauseOnlyRetryableFailures() {
+    startCluster(SETTINGS);
     int keyCount = 16;
     IntStream.range(0, keyCount).forEach(index -> getTable(0).put("row-" + index, LARGE_ROW));
 
@@ -212,6 +191,43 @@ class BoundedMemoryIT {
                     Thread::startVirtualThread))
         .toList()
         .forEach(CompletableFuture::join);
+  }
+
+  private void runLinkOutage() {
+    cluster.runCommand(
+        0, "migrate start " + Installation.resolvePath("examples/split-address.yaml"));
+    cluster.runCommand(0, "migrate advance --to read-flip");
+    cluster.waitUntil(status -> status.lagMillis() == 0);
+    // A paused migration starts no copy, so the need for one stays observable.
+    cluster.runCommand(0, "migrate pause");
+
+    cluster
+        .nodes()
+        .setLinkConditions(
+            new LinkConditions(
+                0,
+                0,
+                0,
+                LinkConditions.Cut.between(
+                    cluster.getStoreIds(Site.A), cluster.getStoreIds(Site.B))));
+    for (int index = 0; index < ROW_COUNT; index++) {
+      getTable(index).insert("row-" + index, LARGE_ROW);
+    }
+    // The log's segments alone would hold the inserts.
+    for (int index = 0; index < ROW_COUNT / 2; index++) {
+      getTable(index).put("row-" + index, LARGE_ROW);
+    }
+    cluster.nodes().setLinkConditions(LinkConditions.NONE);
+  }
+
+  private void assertAllRowsAfterCutover() {
+    cluster.runCommand(0, "migrate resume");
+    cluster.runCommand(0, "migrate advance --to site-cutover");
+    for (int index = 0; index < ROW_COUNT; index++) {
+      ReadResult result = getTable(index).get("row-" + index).orElseThrow();
+      assertThat(result.site()).isEqualTo(Site.B);
+      assertThat(result.columns()).isEqualTo(LARGE_ROW);
+    }
   }
 
   private static void assertOnlyRetryableStatuses(IntFunction<HttpCaller.Reply> sendRequest) {

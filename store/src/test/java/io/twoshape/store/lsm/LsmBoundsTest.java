@@ -42,6 +42,12 @@ final class LsmBoundsTest {
       assertThat(node.disk.listFiles()).as("files written on the event loop").isEmpty();
       assertThat(node.stores.getMemtableBytes()).isLessThanOrEqualTo(MEMTABLE_BYTES_MAX);
     }
+    for (int index = 0; index < 5000; index++) {
+      // Like the applier of the log, the writer continues as soon as the node is not full.
+      node.world.runUntil(() -> !node.stores.isFull(), Duration.ofSeconds(10));
+      writeValue(store, "third" + index, VALUE);
+      assertThat(node.stores.getMemtableBytes()).isLessThanOrEqualTo(MEMTABLE_BYTES_MAX);
+    }
     node.finishBackgroundTasks();
     assertThat(node.stores.getMemtableBytes()).isLessThanOrEqualTo(MEMTABLE_BYTES_MAX / 3);
     assertThat(node.stores.isOverloaded()).isFalse();
