@@ -11,6 +11,12 @@ public interface CommittedLog {
    */
   void retainAfter(long index);
 
+  /**
+   * Says whether the reader for which entries are retained is making progress. At the disk budget,
+   * its entries then outlast those of absent readers.
+   */
+  void setReaderActive(boolean active);
+
   /** Returns the index up to which the leader has no use for entries. */
   long getReleasedIndex();
 

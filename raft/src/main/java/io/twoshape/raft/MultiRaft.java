@@ -152,6 +152,11 @@ public final class MultiRaft implements RaftHost {
   }
 
   @Override
+  public CatchUpLimiter getCatchUpLimiter() {
+    return node.getCatchUpLimiter();
+  }
+
+  @Override
   public FileTransfer getFileTransfer() {
     return fileTransfer;
   }

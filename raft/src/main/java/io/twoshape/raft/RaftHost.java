@@ -52,4 +52,6 @@ public interface RaftHost {
   DiskStatus getDiskStatus();
 
   FileTransfer getFileTransfer();
+
+  CatchUpLimiter getCatchUpLimiter();
 }

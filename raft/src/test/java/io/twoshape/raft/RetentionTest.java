@@ -43,6 +43,43 @@ class RetentionTest {
         () -> cluster.nodes.stream().allMatch(node -> node.listArchiveFiles().isEmpty()));
   }
 
+  @Test
+  void catchUpKeepsToTheSharedRate() {
+    startPacedCatchUp(1e6);
+
+    assertThat(cluster.runUntil(() -> cluster.getReplica(3).getCommandCount() == 100))
+        .isBetween(Duration.ofSeconds(9), Duration.ofSeconds(12));
+  }
+
+  @Test
+  void catchUpWithNoSharedRateOvertakesTheWrites() {
+    startPacedCatchUp(0);
+
+    int commandCount = 0;
+    while (commandCount < 1000 && cluster.getReplica(3).getCommandCount() < 97 + commandCount) {
+      proposeLargeCommand();
+      commandCount++;
+    }
+
+    // Each command shrinks the backlog of 100 by a quarter of a command.
+    assertThat(commandCount).isBetween(300, 450);
+  }
+
+  @Test
+  void catchUpThatACommitWaitsForIsNotPaced() {
+    cluster = new TestCluster(1, RaftSettings.DEFAULTS, 3, 1).bootstrap(3);
+    cluster.getNode(3).process.pause();
+    writePacedBacklog(0);
+    cluster.getNode(3).process.resume();
+    cluster.world.runFor(SETTLE_TIME);
+    assertThat(cluster.getReplica(3).getCommandCount()).isLessThan(50);
+
+    cluster.getNode(2).process.crash();
+    cluster.commitCommands(1);
+
+    assertThat(cluster.getHistory(0).getCommandCount()).isEqualTo(101);
+  }
+
   @Property(tries = 20, seed = "1")
   void retentionSurvivesPowerLossesOfEveryOtherMember(@ForAll long seed) {
     cluster = new TestCluster(seed, SETTINGS, 5, 1).bootstrap(5);
@@ -213,6 +250,26 @@ class RetentionTest {
       cluster.commitCommands(1);
       cluster.world.runFor(Duration.ofMillis(10));
     }
+  }
+
+  private void startPacedCatchUp(double sharedBytesPerSecond) {
+    cluster = new TestCluster(1, RaftSettings.DEFAULTS, 3, 1);
+    runOutage(0);
+    writePacedBacklog(sharedBytesPerSecond);
+    cluster.getNode(3).start();
+  }
+
+  /** Writes 100 commands, or 10 MB. */
+  private void writePacedBacklog(double sharedBytesPerSecond) {
+    cluster.getNode(1).host.getCatchUpLimiter().setSharedRate(() -> sharedBytesPerSecond);
+    for (int i = 0; i < 100; i++) {
+      proposeLargeCommand();
+    }
+  }
+
+  private void proposeLargeCommand() {
+    cluster.awaitLeader().propose(100_000);
+    cluster.world.runFor(Duration.ofMillis(20));
   }
 
   private void runOutage(int commandCount) {

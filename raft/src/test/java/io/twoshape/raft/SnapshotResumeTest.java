@@ -50,6 +50,17 @@ class SnapshotResumeTest {
   }
 
   @Test
+  void concurrentSnapshotsConvergeIfTheBudgetCoversOne() {
+    // A snapshot takes 40 s at a quarter of the rate, in which its group logs about 25 KB.
+    startCluster(SETTINGS.withLogSize(512, 2).withArchiveBytesMax(30_000), 4);
+    wipeNode();
+
+    runLoad(4 * 40);
+
+    assertThat(countHealthyReplicas()).isEqualTo(4);
+  }
+
+  @Test
   void refusedOffersOfLargeHeadersUseLittleBandwidth() {
     int groupCount = 6;
     int seconds = 20;

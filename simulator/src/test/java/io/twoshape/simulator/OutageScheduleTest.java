@@ -123,6 +123,42 @@ class OutageScheduleTest extends ScriptedCluster {
     healAndExpectNoCopy();
   }
 
+  @Test
+  void catchUpWithNoSharedRateFollowsTheWritesAndOvertakesThem() {
+    setSharedCatchUpRate(0);
+    network.setSiteLinkCut(true);
+    writeLargeRows(20);
+    runMillis(2000);
+
+    network.heal();
+    runMillis(3000);
+    assertThat(countUnconfirmedChanges()).isGreaterThan(10);
+    writeLargeRows(80);
+    runMillis(500);
+
+    assertThat(countUnconfirmedChanges()).isZero();
+    setSharedCatchUpRate(1e9);
+    healAndExpectNoCopy();
+  }
+
+  private void setSharedCatchUpRate(double bytesPerSecond) {
+    for (SimNode node : getStoreNodes(Site.A)) {
+      node.findReplica(0).node().raft().getCatchUpLimiter().setSharedRate(() -> bytesPerSecond);
+    }
+  }
+
+  private void writeLargeRows(int rowCount) {
+    for (int i = 0; i < rowCount; i++) {
+      writeRow(createPut(findKey(0), "notes", "x".repeat(50_000)));
+      runMillis(100);
+    }
+  }
+
+  private long countUnconfirmedChanges() {
+    return waitForLeader(Site.A, 0).findReplica(0).state().getPosition()
+        - waitForLeader(Site.B, 0).findReplica(0).state().getPosition();
+  }
+
   /** Writes about twice the size of the log's segments. */
   private void writeBacklog() {
     for (int i = 0; i < 40; i++) {

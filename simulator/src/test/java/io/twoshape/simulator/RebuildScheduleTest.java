@@ -73,6 +73,26 @@ class RebuildScheduleTest extends LargeShardCluster {
   }
 
   @Test
+  void backfillThatBeginsDuringATransferRestartsItOnlyOnce() {
+    advanceTo(Phase.DUAL_SHAPE);
+    pollUntil(() -> getStatus().lagMillis() == 0);
+    wipeNode(Duration.ofSeconds(20));
+    runUntilSent(0.5);
+
+    wiped.losePower();
+    advanceTo(Phase.BACKFILL);
+    SimNode leader = waitForLeader(Site.A, 0);
+    waitUntil(() -> leader.findReplica(0).state().getRewritePosition() > 0);
+    cluster.restartNode(wiped);
+    for (double shardFraction : List.of(0.9, 1.2, 1.4)) {
+      runUntilSent(shardFraction);
+      restartSender();
+    }
+
+    assertThat(finishRebuild()).isBetween(1.5, 2.0);
+  }
+
+  @Test
   void replicaIsNotVerifiedAtAMarkBeforeItsNewestRows() {
     advanceTo(Phase.READ_FLIP);
     wipeNode(Duration.ofSeconds(20));

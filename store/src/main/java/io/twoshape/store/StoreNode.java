@@ -17,6 +17,7 @@ import io.twoshape.rpc.message.ClientMessage;
 import io.twoshape.store.control.ControlLink;
 import io.twoshape.store.maintenance.StepScheduler;
 import io.twoshape.store.mirror.MirrorMessage;
+import io.twoshape.store.pacing.CatchUpRate;
 import io.twoshape.store.pacing.LatencyGovernor;
 import io.twoshape.store.serving.TrafficMeter;
 import io.twoshape.store.shard.MedianClock;
@@ -90,6 +91,7 @@ public final class StoreNode implements ControlLink.Node, NodeContext.Control {
             new LatencyGovernor(
                 config.settings.speedThreadShare(), config.settings.backgroundTaskCount()),
             this);
+    raft.getCatchUpLimiter().setSharedRate(new CatchUpRate(node.governor()));
     controlLink = new ControlLink(config.self, mapFile.getMap(), loop, network, this);
 
     replicas = new LocalReplicas(node, disk);

@@ -43,6 +43,7 @@ final class Leader implements Role {
 
   void stop() {
     followers.values().forEach(Progress::close);
+    log.getRetained().setActiveFollowerIndex(Long.MAX_VALUE);
     if (announced) {
       replica.stateMachine.onLeadershipLost();
     }
@@ -220,10 +221,17 @@ final class Leader implements Role {
 
   private void releaseEntries() {
     long index = Math.min(applier.getAppliedIndex(), log.getRetained().getStateMachineIndex());
+    long activeIndex = Long.MAX_VALUE;
     for (Progress follower : followers.values()) {
       index = Math.min(index, follower.getNeededIndex());
+      activeIndex = Math.min(activeIndex, follower.getActiveIndex());
     }
     log.getRetained().setReleasedIndex(index);
+    log.getRetained().setActiveFollowerIndex(activeIndex);
+  }
+
+  private boolean hasHealthyQuorumWithout(int followerId) {
+    return Quorum.hasMajority(voters, id -> id != followerId && isHealthy(id));
   }
 
   private void updateFollowers() {
@@ -237,6 +245,9 @@ final class Leader implements Role {
     }
     Stream.concat(voters.stream(), membership.learners().stream())
         .filter(id -> id != node.nodeId)
-        .forEach(id -> followers.computeIfAbsent(id, _ -> new Progress(replica, reads, id)));
+        .forEach(
+            id ->
+                followers.computeIfAbsent(
+                    id, _ -> new Progress(replica, reads, id, () -> hasHealthyQuorumWithout(id))));
   }
 }

@@ -3,6 +3,7 @@ package io.twoshape.raft.consensus;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
+import io.twoshape.raft.CatchUpLimiter;
 import io.twoshape.raft.FileTransfer;
 import io.twoshape.raft.RaftSettings;
 import io.twoshape.raft.consensus.RaftMessage.RecoveryReply;
@@ -28,6 +29,7 @@ public final class NodeContext {
   final FileTransfer fileTransfer;
   final Outbox outbox;
   private final NodeLog log;
+  private final CatchUpLimiter catchUpLimiter;
   private final PacedTask flushTask;
   private final Queue<Runnable> tasksBeforeFlush = new ArrayDeque<>();
   private long heartbeatNanos;
@@ -53,7 +55,12 @@ public final class NodeContext {
     FlushPacer pacer = new FlushPacer();
     outbox = new Outbox(loop, network, pacer, responsiveness, this::requestFlush);
     log = new NodeLog(settings, loop, disk);
+    catchUpLimiter = new CatchUpLimiter(loop::nanoTime);
     flushTask = new PacedTask(loop, pacer::getIntervalNanos, this::flush);
+  }
+
+  public CatchUpLimiter getCatchUpLimiter() {
+    return catchUpLimiter;
   }
 
   public NodeLog getLog() {

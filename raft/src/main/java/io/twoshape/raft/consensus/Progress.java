@@ -1,5 +1,6 @@
 package io.twoshape.raft.consensus;
 
+import io.twoshape.raft.CatchUpLimiter;
 import io.twoshape.raft.consensus.RaftMessage.Append;
 import io.twoshape.raft.consensus.RaftMessage.AppendReply;
 import io.twoshape.raft.log.Entry;
@@ -8,6 +9,7 @@ import io.twoshape.raft.log.GroupLog;
 import io.twoshape.raft.log.LogPosition;
 import io.twoshape.raft.log.RetainedLog;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,9 @@ final class Progress {
   private final ReadQueue reads;
   private final int followerId;
   private final SnapshotSender snapshots;
+  private final CatchUpLimiter.Quota quota;
+  private final BooleanSupplier paced;
+  private long creditedIndex;
   private long nonce;
   private long sentIndex;
   private long windowStartIndex;
@@ -40,10 +45,12 @@ final class Progress {
   private boolean reading;
   private boolean closed;
 
-  Progress(Replica replica, ReadQueue reads, int followerId) {
+  /** {@code paced} must be false while commits wait for this follower. */
+  Progress(Replica replica, ReadQueue reads, int followerId, BooleanSupplier paced) {
     this.replica = replica;
     this.reads = reads;
     this.followerId = followerId;
+    this.paced = paced;
     log = replica.log;
     retained = log.getRetained();
     // Until the follower answers, it may be the reader that the previous leader waited for.
@@ -52,6 +59,8 @@ final class Progress {
     windowStartIndex = sentIndex;
     health = new FollowerHealth(replica.node.timing, replica.applier.getCommitIndex());
     snapshots = new SnapshotSender(replica, followerId);
+    quota = replica.node.getCatchUpLimiter().createQuota();
+    creditedIndex = sentIndex;
   }
 
   /** Returns the last index that the follower has synced and that counts toward a commit. */
@@ -83,12 +92,19 @@ final class Progress {
     return neededIndex >= retained.getBaseIndex() ? neededIndex : Long.MAX_VALUE;
   }
 
+  /** As {@link #getNeededIndex}, if the follower is receiving entries or a snapshot. */
+  long getActiveIndex() {
+    boolean active = snapshots.getActiveIndex() != 0 || (health.isAnswering() && !snapshotNeeded);
+    return active ? getNeededIndex() : Long.MAX_VALUE;
+  }
+
   void onTick(boolean heartbeatDue) {
     health.onTick(replica.applier.getCommitIndex());
     snapshots.onTick();
     if (snapshots.getActiveIndex() != 0) {
       neededIndex = snapshots.getActiveIndex();
     }
+    refillQuota();
     if (heartbeatDue) {
       sendHeartbeat();
     }
@@ -103,7 +119,9 @@ final class Progress {
       if (!log.isCached(sentIndex + 1)) {
         // Many groups catch up at once, so a window of two batches keeps them from delaying
         // heartbeats.
-        if (windowStartIndex >= lastBatchStartIndex && !reading) {
+        if (windowStartIndex >= lastBatchStartIndex
+            && !reading
+            && (!paced.getAsBoolean() || quota.tryAcquireBatch())) {
           sendFromDisk();
         }
         return;
@@ -166,6 +184,15 @@ final class Progress {
     snapshots.cancel();
   }
 
+  private void refillQuota() {
+    quota.addWrittenBytes(log.countBytes(creditedIndex, log.getLastIndex()));
+    creditedIndex = log.getLastIndex();
+    if (!log.isCached(sentIndex + 1)) {
+      sendEntries();
+    }
+    quota.discardUnusedCredit();
+  }
+
   private boolean canSendEntries() {
     return !closed
         && !probing
@@ -199,6 +226,7 @@ final class Progress {
         batch -> {
           reading = false;
           if (canSendEntries() && sentIndex == previousIndex) {
+            quota.addSentBytes(paced.getAsBoolean() ? EntryBatch.countCommandBytes(batch) : 0);
             sendBatch(batch);
           }
           sendEntries();

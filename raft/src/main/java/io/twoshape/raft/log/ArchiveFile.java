@@ -32,7 +32,7 @@ record ArchiveFile(
   private static final int FOOTER_BYTES = 2 * Integer.BYTES;
 
   /** Syncing in small steps keeps the file from delaying the log's own fsync. */
-  private static final int BLOCKS_PER_SYNC = 2;
+  static final int BLOCKS_PER_SYNC_MIN = 2;
 
   private static final Codec<EntryBatch> BLOCK_CODEC = Codecs.derive(EntryBatch.class);
   private static final Codec<BlockIndex> INDEX_CODEC =
@@ -49,12 +49,14 @@ record ArchiveFile(
   /** Writes the blocks of a new file, and then their index. */
   static final class Writer {
     private final Disk.File file;
+    private final int blocksPerSync;
     private final List<BlockLocation> blocks = new ArrayList<>();
     private LogPosition last;
     private long size;
 
-    Writer(Disk.File file, LogPosition base) {
+    Writer(Disk.File file, LogPosition base, int blocksPerSync) {
       this.file = file;
+      this.blocksPerSync = blocksPerSync;
       this.last = base;
     }
 
@@ -64,7 +66,7 @@ record ArchiveFile(
       blocks.add(
           new BlockLocation(last.index(), size, content.length, Checksums.computeCrc32c(content)));
       appendBytes(content);
-      if (blocks.size() % BLOCKS_PER_SYNC == 0) {
+      if (blocks.size() % blocksPerSync == 0) {
         file.sync();
       }
     }

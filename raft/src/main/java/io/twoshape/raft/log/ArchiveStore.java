@@ -60,6 +60,7 @@ final class ArchiveStore {
       LogPosition base,
       int sequence,
       List<Function<Disk, List<Entry>>> blocks,
+      int blocksPerSync,
       Consumer<ArchiveFile> onDurable) {
     long number = nextNumber++;
     loop.offload(
@@ -68,7 +69,7 @@ final class ArchiveStore {
           String temporaryName = ArchiveFile.FILE_PREFIX + "_" + number + Disk.TEMPORARY_SUFFIX;
           ArchiveFile written;
           try (Disk.File file = disk.open(temporaryName)) {
-            ArchiveFile.Writer writer = new ArchiveFile.Writer(file, base);
+            ArchiveFile.Writer writer = new ArchiveFile.Writer(file, base, blocksPerSync);
             blocks.forEach(block -> writer.writeBlock(block.apply(disk)));
             writer.writeIndex();
             written =

@@ -6,13 +6,14 @@ import java.util.Optional;
 
 /**
  * Copies the entries that readers still need out of the segments that are due for removal, one file
- * at a time. At the budget, the group with the largest archive loses its oldest entries.
+ * at a time.
  */
 final class Archiver {
   private static final int NO_SEQUENCE = Integer.MAX_VALUE;
 
   private final Collection<GroupLog> logs;
   private final ArchiveBudget budget;
+  private final EvictionPolicy evictionPolicy;
   private int readSequence = NO_SEQUENCE;
   private int endSequence;
 
@@ -20,6 +21,7 @@ final class Archiver {
   Archiver(Collection<GroupLog> logs, ArchiveBudget budget) {
     this.logs = logs;
     this.budget = budget;
+    evictionPolicy = new EvictionPolicy(logs);
   }
 
   /** Returns the first segment that the running copy reads, or the largest int. */
@@ -30,6 +32,7 @@ final class Archiver {
   /** Works toward the removal of the segments before {@code sequence}, which are checkpointed. */
   void archiveSegmentsBefore(int sequence) {
     endSequence = sequence;
+    evictionPolicy.updateActiveReaders();
     freeSpace(0);
     archiveNextFile();
   }
@@ -61,8 +64,11 @@ final class Archiver {
       freeSpace(byteCount);
     } else {
       readSequence = log.findSequenceAfter(baseIndex);
+      // At a fixed size per sync, a slow fsync would limit the copy to less than the write rate.
+      int overdueSegmentCount = Math.max(1, endSequence - readSequence);
       retained.archiveEntries(
           lastIndex,
+          ArchiveFile.BLOCKS_PER_SYNC_MIN * overdueSegmentCount,
           () -> {
             readSequence = NO_SEQUENCE;
             // Otherwise the same entries would be archived again after an eviction.
@@ -74,11 +80,7 @@ final class Archiver {
 
   private void freeSpace(long byteCount) {
     while (!budget.hasSpaceFor(byteCount)) {
-      logs.stream()
-          .map(GroupLog::getRetained)
-          .max(Comparator.comparingLong(RetainedLog::getArchivedBytes))
-          .orElseThrow()
-          .evictFirstFile();
+      evictionPolicy.selectLog().evictFirstFile();
     }
   }
 }

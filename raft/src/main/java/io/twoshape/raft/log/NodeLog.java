@@ -121,6 +121,7 @@ public final class NodeLog {
           batches.getFirst().base(),
           Math.min(retained.findNeededSequence(), writeAheadLog.getDurableSequence()),
           batches.stream().<Function<Disk, List<Entry>>>map(batch -> _ -> batch.entries()).toList(),
+          ArchiveFile.BLOCKS_PER_SYNC_MIN,
           onDone);
     } else {
       retained.stopFetching();

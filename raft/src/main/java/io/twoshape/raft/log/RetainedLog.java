@@ -28,6 +28,8 @@ public final class RetainedLog implements CommittedLog {
   private long archivedBytes;
   private long releasedIndex;
   private long stateMachineIndex = Long.MAX_VALUE;
+  private long activeFollowerIndex = Long.MAX_VALUE;
+  private boolean readerActive;
   private boolean fetchable = true;
 
   RetainedLog(int groupId, GroupLog log, ArchiveStore store) {
@@ -39,6 +41,16 @@ public final class RetainedLog implements CommittedLog {
   @Override
   public void retainAfter(long index) {
     stateMachineIndex = index;
+  }
+
+  @Override
+  public void setReaderActive(boolean active) {
+    readerActive = active;
+  }
+
+  /** Sets the index after which a follower that is making progress needs entries. */
+  public void setActiveFollowerIndex(long index) {
+    activeFollowerIndex = index;
   }
 
   /** Returns the index after which the local state machine needs entries. */
@@ -152,6 +164,12 @@ public final class RetainedLog implements CommittedLog {
     return archivedBytes;
   }
 
+  /** Returns whether a reader that is making progress needs the oldest archive file. */
+  boolean isFirstFileInUse() {
+    long index = Math.min(activeFollowerIndex, readerActive ? stateMachineIndex : Long.MAX_VALUE);
+    return !filesByLastIndex.isEmpty() && filesByLastIndex.firstKey() > index;
+  }
+
   long countNeededBytes() {
     return archivedBytes
         + log.countBytes(Math.max(getNeededIndex(), getArchivedIndex()), log.getLastIndex());
@@ -173,7 +191,7 @@ public final class RetainedLog implements CommittedLog {
   }
 
   /** Copies entries up to {@code lastIndex} to a file. Their segments must stay until it ends. */
-  void archiveEntries(long lastIndex, Runnable onDone) {
+  void archiveEntries(long lastIndex, int blocksPerSync, Runnable onDone) {
     long baseIndex = getArchivedIndex();
     List<Function<Disk, List<Entry>>> blocks = new ArrayList<>();
     for (long index = baseIndex; index < lastIndex; ) {
@@ -181,17 +199,27 @@ public final class RetainedLog implements CommittedLog {
       blocks.add(read::readEntries);
       index += read.locations().length;
     }
-    writeFile(log.getPosition(baseIndex), log.findSequenceAfter(baseIndex), blocks, onDone);
+    writeFile(
+        log.getPosition(baseIndex),
+        log.findSequenceAfter(baseIndex),
+        blocks,
+        blocksPerSync,
+        onDone);
   }
 
   /** Writes a file of one term, which is kept if it then extends the log at either end. */
   void writeFile(
-      LogPosition base, int sequence, List<Function<Disk, List<Entry>>> blocks, Runnable onDone) {
+      LogPosition base,
+      int sequence,
+      List<Function<Disk, List<Entry>>> blocks,
+      int blocksPerSync,
+      Runnable onDone) {
     store.writeFile(
         groupId,
         base,
         sequence,
         blocks,
+        blocksPerSync,
         file -> {
           addFile(file);
           discardDetachedFiles();

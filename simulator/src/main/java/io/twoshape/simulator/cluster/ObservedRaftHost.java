@@ -1,6 +1,7 @@
 package io.twoshape.simulator.cluster;
 
 import io.twoshape.core.driver.DiskStatus;
+import io.twoshape.raft.CatchUpLimiter;
 import io.twoshape.raft.FileTransfer;
 import io.twoshape.raft.Membership;
 import io.twoshape.raft.RaftGroup;
@@ -52,6 +53,11 @@ record ObservedRaftHost(RaftHost host, SimNode node, List<ReplicaObserver> obser
   @Override
   public DiskStatus getDiskStatus() {
     return host.getDiskStatus();
+  }
+
+  @Override
+  public CatchUpLimiter getCatchUpLimiter() {
+    return host.getCatchUpLimiter();
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.twoshape.store.replication;
 
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.driver.ShardStatus.Replication;
+import io.twoshape.raft.CatchUpLimiter;
 import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.NodeContext;
 import io.twoshape.store.shard.ShardContext;
@@ -28,6 +29,9 @@ public final class StreamSender implements StreamEnd {
 
   private static final Duration DISCOVERY_TIMEOUT = Duration.ofMillis(200);
 
+  /** A shorter lag, as after an election at either site, is sent at once. */
+  private static final long PACED_LAG_MILLIS_MIN = 1000;
+
   /** What the standby had acknowledged before probe {@code id} was first sent. */
   private record PendingProbe(long id, long term, long position) {}
 
@@ -38,6 +42,7 @@ public final class StreamSender implements StreamEnd {
   private final SendWindow window;
   private final StreamChannel channel;
   private final OutboundCopy copy;
+  private final CatchUpLimiter.Quota quota;
   private @Nullable PendingProbe probe;
   private int peerId;
   private long peerTerm;
@@ -61,6 +66,7 @@ public final class StreamSender implements StreamEnd {
     this.channel = services.channel();
     this.peerId = peerId;
     this.copy = new OutboundCopy(shard, retained, services, () -> round++);
+    this.quota = node.raft().getCatchUpLimiter().createQuota();
     this.nextPosition = shard.state().getPosition() + 1;
     this.nextHeartbeatNanos = node.loop().nanoTime();
     this.round = node.loop().getRandom().nextLong();
@@ -74,6 +80,7 @@ public final class StreamSender implements StreamEnd {
    */
   public void onChangeCommitted(long position, byte[] encoded) {
     window.offerChange(position, encoded);
+    quota.addWrittenBytes(encoded.length);
   }
 
   /** Sends what is due. It runs on every tick, and at once when an epoch commits. */
@@ -89,6 +96,8 @@ public final class StreamSender implements StreamEnd {
       copy.startIfPossible(peerId, isPeerReachable());
       trimThrough(copy.getTrimPosition());
     }
+    quota.discardUnusedCredit();
+    shard.group().getCommittedLog().setReaderActive(isPeerReachable());
     if (node.computeElapsedNanos(nextHeartbeatNanos) >= 0) {
       sendHeartbeat();
     }
@@ -185,6 +194,7 @@ public final class StreamSender implements StreamEnd {
 
   @Override
   public void close() {
+    shard.group().getCommittedLog().setReaderActive(false);
     window.close();
     copy.cancel();
   }
@@ -219,6 +229,11 @@ public final class StreamSender implements StreamEnd {
     return acknowledgedPosition != UNKNOWN && !node.hasElapsed(REACHABLE_TIMEOUT, lastAckNanos);
   }
 
+  /** During a seal, writes wait for the standby. */
+  private boolean isPaced() {
+    return !shard.state().getEpoch().sealed() && computeLagMillis() >= PACED_LAG_MILLIS_MIN;
+  }
+
   private void sendChanges() {
     if (!isStreaming()) {
       return;
@@ -226,7 +241,8 @@ public final class StreamSender implements StreamEnd {
     window.moveAfter(acknowledgedPosition);
     window.loadChanges();
     long endPosition = window.findSendEnd();
-    while (nextPosition < endPosition) {
+    boolean paced = nextPosition < endPosition && isPaced();
+    while (nextPosition < endPosition && (!paced || quota.tryAcquireBatch())) {
       List<byte[]> changes = new ArrayList<>();
       int bytes = 0;
       while (nextPosition + changes.size() < endPosition
@@ -234,6 +250,7 @@ public final class StreamSender implements StreamEnd {
         changes.add(window.getChange(nextPosition + changes.size()));
         bytes += changes.getLast().length;
       }
+      quota.addSentBytes(paced ? bytes : 0);
       sendBatch(peerId, changes);
       nextPosition += changes.size();
     }

@@ -39,6 +39,9 @@ final class RetainedChangesTest {
     }
 
     @Override
+    public void setReaderActive(boolean active) {}
+
+    @Override
     public long getReleasedIndex() {
       return releasedIndex;
     }
