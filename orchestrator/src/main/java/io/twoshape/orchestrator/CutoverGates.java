@@ -85,7 +85,9 @@ final class CutoverGates {
                     + lagMillisMax
                     + " ms",
                 (source, target) ->
-                    findSaturation(rollback ? List.of(target) : List.of(source, target))),
+                    rollback
+                        ? findSaturation(List.of(target))
+                        : findWarmUpOrSaturation(List.of(source, target))),
         createIntervalGate(),
         mirrorGate.createGate(command, leavesOverload));
   }
@@ -157,6 +159,17 @@ final class CutoverGates {
       }
     }
     return null;
+  }
+
+  private @Nullable String findWarmUpOrSaturation(List<ShardStatus> statuses) {
+    for (ShardStatus status : statuses) {
+      if (context.nodes().isWarmingUp(status.leaderId())) {
+        return "is led by node "
+            + status.leaderId()
+            + ", which is still warming up after its first start";
+      }
+    }
+    return findSaturation(statuses);
   }
 
   /** A pause adds to a backlog, and a saturated node has no capacity to process either. */

@@ -185,6 +185,11 @@ final class ScriptedDriver implements ShardDriver, NodeDriver {
   }
 
   @Override
+  public boolean isWarmingUp(int nodeId) {
+    return false;
+  }
+
+  @Override
   public Duration getRequestDelay(int nodeId) {
     return store.saturatedSites.stream()
             .anyMatch(site -> store.map.getNodeIds(NodeInfo.Role.STORE, site).contains(nodeId))

@@ -3,16 +3,22 @@ package io.twoshape.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Phase;
 import io.twoshape.rpc.message.Result;
+import io.twoshape.simruntime.MessageFilter;
+import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.workload.AppClient;
+import io.twoshape.simulator.workload.Submission;
+import io.twoshape.store.StoreNode;
+import io.twoshape.store.control.ControlMessage;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** How a client learns the result of an election. The first store node leads shard 0. */
+/** What lengthens a failover, inside a cutover or not. The first store node leads shard 0. */
 class FailoverScheduleTest extends ScriptedCluster {
 
   private static final String KEY = findKey(0);
@@ -56,6 +62,41 @@ class FailoverScheduleTest extends ScriptedCluster {
     CompletableFuture<Result> later = sendWriteToLastNode();
     runMillis(5);
     assertThat(later).isCompletedWithValueMatching(Result.Retry.class::isInstance);
+  }
+
+  @Test
+  void warmUpDelaysACutoverButNoRollback() {
+    StoreNode store = nodes.getFirst().findStore();
+    advanceTo(Phase.READ_FLIP);
+    store.setWarmingUp(true);
+
+    Submission cutover = submitAdvance(Phase.SITE_CUTOVER);
+    runMillis(10_000);
+    assertThat(cutover.getLastResult()).asString().contains("node 4, which is still warming up");
+    store.setWarmingUp(false);
+    harness.awaitSuccess(cutover);
+
+    store.setWarmingUp(true);
+    rollBackTo(Phase.READ_FLIP);
+    store.setWarmingUp(false);
+  }
+
+  @Test
+  void preferredLeaderTakesItsShardBackOnlyAfterTheSeal() {
+    SimNode preferred = nodes.getFirst();
+    advanceTo(Phase.READ_FLIP);
+    preferred.getProcess().pause();
+    submitAdvance(Phase.SITE_CUTOVER);
+    waitUntil(() -> getShardEpoch(Site.A, 0).sealed());
+    SimNode leader = waitForLeader(Site.A, 0);
+    MessageFilter decision = holdMessagesTo(leader, ControlMessage.PROTOCOL);
+
+    preferred.getProcess().resume();
+    runMillis(5000);
+
+    assertThat(waitForLeader(Site.A, 0)).isSameAs(leader).isNotSameAs(preferred);
+    decision.release();
+    waitUntil(() -> preferred.equals(cluster.findLeader(new Group(Site.A, 0))));
   }
 
   private CompletableFuture<Result> sendWriteToLastNode() {

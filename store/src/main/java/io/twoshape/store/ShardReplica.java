@@ -221,7 +221,7 @@ public final class ShardReplica implements StateMachine {
 
   /**
    * Steers the group toward its placement. The preferred leader waits for the end of a site copy,
-   * because it may lack a part of the copy.
+   * because it may lack a part of the copy, and of a seal, which a transfer would prolong.
    */
   void followPlacement() {
     ClusterMap map = shard.node().control().getClusterMap();
@@ -238,7 +238,9 @@ public final class ShardReplica implements StateMachine {
 
   private boolean defersRebalance() {
     return leader != null
-        && (leader.hasCopyProgress() || !leader.getSuccessorWarmer().isReady(preferredLeaderId));
+        && (leader.hasCopyProgress()
+            || shard.node().control().getEpoch().sealed()
+            || !leader.getSuccessorWarmer().isReady(preferredLeaderId));
   }
 
   @Nullable ShardLeader getLeader() {

@@ -63,6 +63,7 @@ public final class StoreNode implements ControlLink.Node, NodeContext.Control {
 
   private Epoch epoch = Epoch.INITIAL;
   private WorkOrder workOrder = WorkOrder.NONE;
+  private boolean warmingUp;
 
   public StoreNode(
       Config config,
@@ -188,6 +189,16 @@ public final class StoreNode implements ControlLink.Node, NodeContext.Control {
   @Override
   public List<ShapeUsage> getShapeUsage() {
     return traffic.getShapeUsage();
+  }
+
+  @Override
+  public boolean isWarmingUp() {
+    return warmingUp;
+  }
+
+  /** While {@code warmingUp}, a cutover waits for this node. */
+  public void setWarmingUp(boolean warmingUp) {
+    this.warmingUp = warmingUp;
   }
 
   @Override

@@ -62,6 +62,9 @@ public interface NodeDriver {
    */
   Duration getRequestDelay(int nodeId);
 
+  /** Returns whether the live store node runs start-up work that takes its cores and will end. */
+  boolean isWarmingUp(int nodeId);
+
   /** Returns null if the shard's leader at {@code site} has not reported recently. */
   @Nullable ReplicaSet getReplicaSet(Site site, int shard);
 

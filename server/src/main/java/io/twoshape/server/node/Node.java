@@ -75,6 +75,7 @@ public final class Node {
             runtime.loop(),
             runtime.founding(),
             () -> node.service.findUnreadyReason().isEmpty(),
+            node.service::setWarmingUp,
             node::pinThreads);
     LOG.info(
         "{} node {} of site {} listens on {}:{} and {}",

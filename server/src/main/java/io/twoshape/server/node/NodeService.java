@@ -13,5 +13,8 @@ interface NodeService {
   /** Returns why the node is not ready. Call it on the node's loop. */
   Optional<String> findUnreadyReason();
 
+  /** Announces the start and the end of a warm-up. Call it on the node's loop. */
+  default void setWarmingUp(boolean warmingUp) {}
+
   void addRoutes(HttpRoutes routes, EpochSource epochs);
 }

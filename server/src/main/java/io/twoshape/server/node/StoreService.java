@@ -70,6 +70,11 @@ final class StoreService implements NodeService {
   }
 
   @Override
+  public void setWarmingUp(boolean warmingUp) {
+    store.setWarmingUp(warmingUp);
+  }
+
+  @Override
   public void addRoutes(HttpRoutes routes, EpochSource epochs) {
     new MonitoringApi(runtime.directory(), runtime.self().id(), runtime.loop())
         .addStoreRoutes(routes, store);

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,24 +74,33 @@ public final class RehearsalTrigger {
   /**
    * Polls {@code isReady} on the node's {@code loop}, so that start-up and recovery go first.
    * {@code onEnded} runs off the loop.
+   *
+   * @param cutoverBlocker gets true, on the loop, while a {@code founding} node warms up: all do so
+   *     at once, without waiting for idle cores
    */
   public void startWhenReady(
-      EventLoop loop, boolean founding, BooleanSupplier isReady, Runnable onEnded) {
+      EventLoop loop,
+      boolean founding,
+      BooleanSupplier isReady,
+      Consumer<Boolean> cutoverBlocker,
+      Runnable onEnded) {
 
     loop.schedule(
         founding ? POLL_INTERVAL : RESTART_POLL_INTERVAL,
         () -> {
           if (isReady.getAsBoolean()) {
+            cutoverBlocker.accept(founding);
             Thread.ofPlatform()
                 .name("warm-up")
                 .daemon()
                 .start(
                     () -> {
                       warmUpNode(founding);
+                      loop.execute(() -> cutoverBlocker.accept(false));
                       onEnded.run();
                     });
           } else {
-            startWhenReady(loop, founding, isReady, onEnded);
+            startWhenReady(loop, founding, isReady, cutoverBlocker, onEnded);
           }
         });
   }

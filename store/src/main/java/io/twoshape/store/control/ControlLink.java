@@ -61,6 +61,8 @@ public final class ControlLink {
     /** Returns for how long some shard has had queued writes; 0 if none has any now. */
     long getWriteBacklogNanos();
 
+    boolean isWarmingUp();
+
     boolean isDiskHung();
 
     void probeDisk();

@@ -96,7 +96,8 @@ public sealed interface ControlMessage {
       List<BrokenLink> brokenLinks,
       Usage usage,
       TrafficTotals traffic,
-      long requestDelayMillis) {}
+      long requestDelayMillis,
+      boolean warmingUp) {}
 
   /**
    * Who uses which shape.

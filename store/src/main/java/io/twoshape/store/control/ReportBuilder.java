@@ -105,6 +105,7 @@ final class ReportBuilder {
         delayMeter.sampleDelayMillis(
             loop.nanoTime(),
             Math.max(network.getClientBacklogNanos(), node.getWriteBacklogNanos()),
-            traffic.writeLatency()));
+            traffic.writeLatency()),
+        node.isWarmingUp());
   }
 }

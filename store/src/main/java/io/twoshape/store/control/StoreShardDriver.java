@@ -255,6 +255,11 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
   }
 
   @Override
+  public boolean isWarmingUp(int nodeId) {
+    return isLive(nodeId) && getReports().findHeartbeat(nodeId).orElseThrow().warmingUp();
+  }
+
+  @Override
   public List<Recovery> getRecoveries(int nodeId) {
     return isLive(nodeId)
         ? getReports().findHeartbeat(nodeId).orElseThrow().recoveries()

@@ -163,6 +163,11 @@ final class LinkedCluster {
     }
 
     @Override
+    public boolean isWarmingUp() {
+      return false;
+    }
+
+    @Override
     public boolean isDiskHung() {
       return false;
     }
