@@ -13,6 +13,8 @@ from collections import Counter
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
+from run_file import decode_compressed_values
+
 ROUND_TRIP_MICROS = 20_000
 MEMORY_MIB = 512
 NO_REPLY = 0
@@ -38,6 +40,12 @@ def wait_until(condition, description, timeout_seconds=120, interval_seconds=0.0
             raise TimeoutError(f"{description}: not reached in {timeout_seconds} s")
         time.sleep(interval_seconds)
     return result
+
+
+def file_matches(path, pattern):
+    content = path.read_bytes()
+    return pattern.search(content) or (
+        ".run" in path.resolve().name and any(map(pattern.search, decode_compressed_values(content))))
 
 
 class Cluster:
@@ -134,7 +142,7 @@ class Cluster:
         paths = []
         for path in candidates:
             with suppress(OSError):  # The node has deleted or closed the file meanwhile.
-                if path.is_file() and pattern.search(path.read_bytes()):
+                if path.is_file() and file_matches(path, pattern):
                     paths.append(str(path.resolve()))
         return paths
 

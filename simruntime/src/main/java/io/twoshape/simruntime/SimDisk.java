@@ -4,7 +4,6 @@ import io.twoshape.core.runtime.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.ClosedChannelException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -309,13 +308,17 @@ public final class SimDisk implements Disk {
     }
   }
 
-  /** Returns the names of the files that contain {@code text} as Latin-1 bytes. */
+  /**
+   * Returns the names of the files that contain {@code text} as Latin-1 bytes, compressed or not.
+   */
   public List<String> listFilesContaining(String text) {
-    return listFiles().stream().filter(name -> readText(name).contains(text)).toList();
+    return listFiles().stream()
+        .filter(name -> StoredText.contains(readContent(name), text))
+        .toList();
   }
 
-  private String readText(String name) {
+  private byte[] readContent(String name) {
     FileContent content = getContent(name);
-    return new String(content.read(0, content.getSize()), StandardCharsets.ISO_8859_1);
+    return content.read(0, content.getSize());
   }
 }

@@ -13,6 +13,7 @@ import io.twoshape.core.epoch.Phase;
 import io.twoshape.server.Json;
 import io.twoshape.server.config.NodeEntry;
 import io.twoshape.server.disk.UncheckedIo;
+import io.twoshape.simruntime.StoredText;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -121,8 +122,8 @@ class MigrationIT {
           .untilAsserted(
               () ->
                   assertThat(readDataFiles(node.id()))
-                      .contains("410 Quarrystone Ave")
-                      .doesNotContain(OLD_COLUMN_TEXT));
+                      .anyMatch(file -> StoredText.contains(file, "410 Quarrystone Ave"))
+                      .noneMatch(file -> StoredText.contains(file, OLD_COLUMN_TEXT)));
     }
 
     Path nextPlan =
@@ -386,14 +387,14 @@ class MigrationIT {
     }
   }
 
-  /** Returns the bytes of every file of a node. Neither its rows nor its log are compressed. */
-  private String readDataFiles(int nodeId) throws IOException {
-    StringBuilder content = new StringBuilder();
+  /** Returns the bytes of every file of a node. */
+  private List<byte[]> readDataFiles(int nodeId) throws IOException {
+    List<byte[]> contents = new ArrayList<>();
     try (Stream<Path> files = Files.walk(cluster.getDirectory().resolveDataDirectory(nodeId))) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
-        content.append(Files.readString(file, StandardCharsets.ISO_8859_1));
+        contents.add(Files.readAllBytes(file));
       }
     }
-    return content.toString();
+    return contents;
   }
 }

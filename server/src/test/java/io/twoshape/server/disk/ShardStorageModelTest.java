@@ -18,6 +18,7 @@ import io.twoshape.plan.Plan;
 import io.twoshape.plan.RecordMappers;
 import io.twoshape.plan.SchemaFile;
 import io.twoshape.rpc.loop.NettyEventLoop;
+import io.twoshape.simruntime.StoredText;
 import io.twoshape.store.lsm.LsmSettings;
 import io.twoshape.store.lsm.LsmStores;
 import io.twoshape.store.storage.CopyBase;
@@ -109,9 +110,9 @@ final class ShardStorageModelTest {
 
     for (Path file : FileTrees.listChildren(directory)) {
       if (file.getFileName().toString().startsWith("shard-0-")) {
-        assertThat(Files.readString(file, ISO_8859_1))
+        assertThat(StoredText.contains(Files.readAllBytes(file), OLD_VALUE))
             .as(file.toString())
-            .doesNotContain(OLD_VALUE);
+            .isFalse();
       }
     }
   }

@@ -4,6 +4,7 @@ import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.row.Bytes;
 import io.twoshape.plan.record.RecordSplitter;
 import io.twoshape.store.storage.NotCachedException;
+import io.twoshape.store.storage.SectionBatch;
 import io.twoshape.store.storage.SortedStore;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -121,6 +122,14 @@ final class SimStore implements SortedStore {
       }
 
       @Override
+      public boolean tryAddSections(SectionBatch batch) {
+        if (existing.higherKey(batch.afterKey()) != null) {
+          throw new IllegalStateException("a batch of sections overlaps the keys of " + name);
+        }
+        return load.tryAddSections(batch);
+      }
+
+      @Override
       public void commit() {
         load.commit();
         stores.scheduleRandomFlush(SimStore.this, FLUSH_RATE_PER_LOAD);
@@ -144,10 +153,21 @@ final class SimStore implements SortedStore {
       }
 
       @Override
+      public @Nullable SectionBatch readSections() {
+        requireOpen();
+        return export.readSections();
+      }
+
+      @Override
       public void close() {
         export.close();
       }
     };
+  }
+
+  @Override
+  public ByteSlice decodeSections(SectionBatch batch) {
+    return store.decodeSections(batch);
   }
 
   @Override

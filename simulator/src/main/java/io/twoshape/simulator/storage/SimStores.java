@@ -171,7 +171,8 @@ public final class SimStores implements SortedStores {
                   random.nextInt(1, 16),
                   // Sections of a few bytes divide these few rows into several fragments.
                   random.nextInt(4) == 0 ? random.nextInt(1, 4) : random.nextInt(128, 2048),
-                  random.nextInt(256, 1024)));
+                  random.nextInt(256, 1024),
+                  random.nextBoolean()));
     }
     return engine;
   }

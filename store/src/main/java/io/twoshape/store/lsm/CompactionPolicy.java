@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * times their fully compacted size: at most a quarter is replaced entries, and one step of a merge
  * adds about an eighth. The measurements are in journal/range-split-runs.md.
  *
- * @param sectionBytes the unit of all absolute sizes
+ * @param sectionBytes the unit of all absolute sizes, which are uncompressed ones
  */
 record CompactionPolicy(int sectionBytes) {
   static final int RUN_COUNT_MAX = 12;
@@ -37,7 +37,7 @@ record CompactionPolicy(int sectionBytes) {
   /** Returns whether the compactions of a store with {@code runs} must not be slowed. */
   boolean isBehind(List<Run> runs) {
     long oldestBytes = runs.getLast().getDataBytes();
-    long newerBytes = Run.sumDataBytes(runs) - oldestBytes;
+    long newerBytes = weighNewerRuns(runs.subList(0, runs.size() - 1), runs.getLast());
     long thresholdBytes = Math.max(getSlackBytes(), oldestBytes / REPLACED_DIVISOR);
     return runs.size() >= RUN_COUNT_MAX
         || newerBytes > thresholdBytes + Math.max(getSlackBytes(), thresholdBytes / 8);
@@ -78,7 +78,7 @@ record CompactionPolicy(int sectionBytes) {
     long entryCount = newer.stream().mapToLong(Run::getEntryCount).sum();
     // The second estimate is for deletes, and for small values that replace large ones.
     long replacedBytes =
-        Math.max(Run.sumDataBytes(newer), oldestBytes / oldest.getEntryCount() * entryCount);
+        Math.max(weighNewerRuns(newer, oldest), oldestBytes / oldest.getEntryCount() * entryCount);
     if (replacedBytes >= Math.clamp(getSlackBytes(), oldestBytes / REPLACED_DIVISOR, oldestBytes)) {
       return new Merge(newer, null);
     }
@@ -116,6 +116,12 @@ record CompactionPolicy(int sectionBytes) {
       prefixLength = excessCount >= 0 ? index + 1 : prefixLength;
     }
     return prefixLength;
+  }
+
+  /** Returns the size of {@code newer}, or more if they compress worse than {@code oldest}. */
+  private static long weighNewerRuns(List<Run> newer, Run oldest) {
+    double compressionRatio = (double) oldest.getDataBytes() / Run.sumStoredBytes(List.of(oldest));
+    return Math.max(Run.sumDataBytes(newer), (long) (Run.sumStoredBytes(newer) * compressionRatio));
   }
 
   private long getSlackBytes() {

@@ -84,6 +84,16 @@ final class CurrentVersion {
     replaceVersion(new StoreVersion(previous.memtables, runs));
   }
 
+  /** Replaces {@code oldest} with {@code extended}, and adds {@code newest}, in one step. */
+  synchronized void commitLoad(List<Run> oldest, List<Run> extended, List<Run> newest) {
+    StoreVersion previous = peekVersion();
+    List<Run> runs = new ArrayList<>(newest);
+    runs.addAll(previous.runs);
+    runs.removeAll(oldest);
+    runs.addAll(extended);
+    replaceVersion(new StoreVersion(previous.memtables, runs));
+  }
+
   /** Returns 0 after {@link #close}. */
   long getUnflushedBytes() {
     StoreVersion current = version;

@@ -10,19 +10,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One entry of a run file. Each has a checksum of its own, so a point read fetches and checks no
- * other row. Integers are little-endian.
+ * other row. The key is a prefix of the section's last key, and then the suffix. The value is
+ * compressed unless the saved bytes are 0. {@link EntryReader} is the inverse.
  *
- * <pre>| checksum: 4 | value length, or -1: 4 | key length: 2 | key | value |</pre>
+ * <pre>
+ * | checksum: 4 | prefix length | suffix length | value length + 1, or 0 | saved bytes | suffix | value |
+ * </pre>
  */
 final class EntryFormat {
-  static final int HEADER_BYTES = 10;
-  private static final int VALUE_LENGTH_OFFSET = 4;
-  private static final int KEY_LENGTH_OFFSET = 8;
-  private static final VarHandle INT =
+  static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final VarHandle CHAR =
-      MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final byte[] EMPTY_HEADER = new byte[HEADER_BYTES];
+  static final int CHECKSUM_BYTES = Integer.BYTES;
+
+  /** The most by which an entry exceeds its key and its value. */
+  private static final int OVERHEAD_BYTES_MAX = 14;
+
+  private static final byte[] EMPTY_CHECKSUM = new byte[CHECKSUM_BYTES];
 
   private EntryFormat() {}
 
@@ -32,50 +35,37 @@ final class EntryFormat {
     }
   }
 
+  /** Returns an upper bound of the entry's size. */
   static int computeEntryBytes(ByteSlice key, @Nullable ByteSlice value) {
-    return HEADER_BYTES + key.getLength() + (value == null ? 0 : value.getLength());
+    return OVERHEAD_BYTES_MAX + key.getLength() + (value == null ? 0 : value.getLength());
   }
 
-  /** Appends an entry, which is a tombstone if {@code value} is null. */
-  static void writeEntry(ByteWriter output, ByteSlice key, @Nullable ByteSlice value, int salt) {
+  /** Appends an entry, which is a tombstone if {@code valueLength} is -1. */
+  static void writeEntry(
+      ByteWriter output,
+      int prefixLength,
+      ByteSlice suffix,
+      int valueLength,
+      ByteSlice storedValue,
+      int salt) {
     int offset = output.size();
-    output.writeRaw(EMPTY_HEADER, 0, HEADER_BYTES);
-    output.writeRaw(key.getArray(), key.getOffset(), key.getLength());
-    if (value != null) {
-      output.writeRaw(value.getArray(), value.getOffset(), value.getLength());
-    }
+    output.writeRaw(EMPTY_CHECKSUM, 0, CHECKSUM_BYTES);
+    output.writeVarInt(prefixLength);
+    output.writeVarInt(suffix.getLength());
+    output.writeVarInt(valueLength + 1);
+    output.writeVarInt(Math.max(0, valueLength) - storedValue.getLength());
+    output.writeRaw(suffix.getArray(), suffix.getOffset(), suffix.getLength());
+    output.writeRaw(storedValue.getArray(), storedValue.getOffset(), storedValue.getLength());
     byte[] buffer = output.getBuffer();
-    INT.set(buffer, offset + VALUE_LENGTH_OFFSET, value == null ? -1 : value.getLength());
-    CHAR.set(buffer, offset + KEY_LENGTH_OFFSET, (char) key.getLength());
-    INT.set(buffer, offset, computeChecksum(buffer, offset, output.size() - offset, salt));
+    INT.set(buffer, offset, computeChecksum(buffer, offset, output.size(), salt));
   }
 
-  /** Returns the entry's size according to its header, which may be corrupt. */
-  static long readEntryBytes(byte[] buffer, int offset) {
-    return (long) HEADER_BYTES
-        + readKeyLength(buffer, offset)
-        + Math.max(0, readValueLength(buffer, offset));
+  static int computeSalt(long sectionSalt, int offset) {
+    return Long.hashCode(sectionSalt + offset);
   }
 
-  /** Returns whether {@code buffer} starts with a whole entry that matches its checksum. */
-  static boolean isIntact(byte[] buffer, int salt) {
-    long entryBytes = readEntryBytes(buffer, 0);
-    return entryBytes <= buffer.length
-        && (int) INT.get(buffer, 0) == computeChecksum(buffer, 0, (int) entryBytes, salt);
-  }
-
-  static int readKeyLength(byte[] buffer, int offset) {
-    return (char) CHAR.get(buffer, offset + KEY_LENGTH_OFFSET);
-  }
-
-  /** Returns -1 for a tombstone. */
-  static int readValueLength(byte[] buffer, int offset) {
-    return (int) INT.get(buffer, offset + VALUE_LENGTH_OFFSET);
-  }
-
-  private static int computeChecksum(byte[] buffer, int offset, int entryBytes, int salt) {
-    return Checksums.computeCrc32c(
-            buffer, offset + VALUE_LENGTH_OFFSET, entryBytes - VALUE_LENGTH_OFFSET)
+  static int computeChecksum(byte[] buffer, int start, int end, int salt) {
+    return Checksums.computeCrc32c(buffer, start + CHECKSUM_BYTES, end - start - CHECKSUM_BYTES)
         ^ salt;
   }
 }

@@ -27,6 +27,7 @@ final class Fragment {
   private final byte @Nullable [] lowerBound;
 
   private final long dataBytes;
+  private final long storedBytes;
   private final long entryCount;
   private final long tombstoneCount;
 
@@ -45,7 +46,8 @@ final class Fragment {
     this.sections = sections.toArray(Section[]::new);
     locator = new SectionLocator(this.sections);
     List<Section.Extent> extents = listExtents();
-    dataBytes = extents.stream().mapToLong(Section.Extent::dataBytes).sum();
+    dataBytes = extents.stream().mapToLong(Section.Extent::uncompressedBytes).sum();
+    storedBytes = extents.stream().mapToLong(Section.Extent::computeBytes).sum();
     entryCount = extents.stream().mapToLong(Section.Extent::entryCount).sum();
     tombstoneCount = extents.stream().mapToLong(Section.Extent::tombstoneCount).sum();
   }
@@ -79,18 +81,18 @@ final class Fragment {
   }
 
   /** Returns the key's value, {@link StoreVersion#TOMBSTONE}, or null if it has no entry. */
-  byte @Nullable [] findValue(byte[] key, long hash, Lookup lookup) {
+  byte @Nullable [] findValue(byte[] key, Lookup lookup) {
     if (isBelowBound(key)) {
       return null;
     }
-    byte[] main = findStoredValue(key, hash, lookup);
+    byte[] main = findStoredValue(key, lookup);
     if (companion == null
         || main == null
         || StoreVersion.isTombstone(main)
         || (lookup.mainPartOnly && main.length > 0)) {
       return main;
     }
-    byte[] companionPart = companion.fragment.findStoredValue(key, hash, lookup);
+    byte[] companionPart = companion.fragment.findStoredValue(key, lookup);
     if (companionPart == null) {
       return main;
     }
@@ -101,8 +103,30 @@ final class Fragment {
 
   Cursor openCursor(byte[] afterKey) {
     byte[] start = applyLowerBound(afterKey);
-    Cursor main = new RunCursor(file, listSectionsAfter(start), start);
+    Cursor main =
+        new RunCursor(SectionReader.iterateSections(file, listSectionsAfter(start)), start);
     return companion == null ? main : new JoinCursor(main, companion.fragment.openCursor(start));
+  }
+
+  /** Returns whether the first section that ends after {@code key} is valid in another store. */
+  boolean isMovableAfter(byte[] key) {
+    Section section = listSectionsAfter(key).getFirst();
+    return !section.getExtent().isVersion2()
+        && (companion == null || section.getExtent().aligned())
+        && (lowerBound == null || !section.equals(sections[0]));
+  }
+
+  /** Reads the movable sections that start after {@code key}, which is a section boundary. */
+  SectionGroup readGroupAfter(byte[] key, SectionReader mainReader, SectionReader companionReader) {
+    SectionContent main = mainReader.readSection(file, listSectionsAfter(key).getFirst());
+    SectionContent parts = null;
+    if (companion != null && companion.fragment.hasKeyAfter(key)) {
+      Section next = companion.fragment.listSectionsAfter(key).getFirst();
+      if (Arrays.compareUnsigned(next.getExtent().lastKey(), main.extent().lastKey()) <= 0) {
+        parts = companionReader.readSection(companion.fragment.file, next);
+      }
+    }
+    return new SectionGroup(main, parts, parts != null && hasWholeValueInCompanion());
   }
 
   /** Reads every entry and index, and throws if one is corrupt. */
@@ -156,10 +180,20 @@ final class Fragment {
     return Arrays.stream(sections).map(Section::getExtent).toList();
   }
 
+  /** Returns whether a section ends at {@code key}, which must not follow the last key. */
+  boolean endsSection(byte[] key) {
+    return Arrays.equals(sections[locator.findIndex(key)].getExtent().lastKey(), key);
+  }
+
   boolean hasKeyAfter(byte[] key) {
     return Arrays.compareUnsigned(getLastKey(), key) > 0;
   }
 
+  long getStoredBytes() {
+    return storedBytes + (companion == null ? 0 : companion.fragment.storedBytes);
+  }
+
+  /** Returns the uncompressed size, on which the work of a compaction depends. */
   long getDataBytes() {
     return dataBytes + (companion == null ? 0 : companion.fragment.dataBytes);
   }
@@ -181,7 +215,7 @@ final class Fragment {
   }
 
   /** Returns the sections that end after {@code key}. */
-  private List<Section> listSectionsAfter(byte[] key) {
+  List<Section> listSectionsAfter(byte[] key) {
     return listSections().subList(locator.findIndex(Keys.createSuccessor(key)), sections.length);
   }
 
@@ -189,8 +223,8 @@ final class Fragment {
     return companion == null ? Stream.of(this) : Stream.of(this, companion.fragment);
   }
 
-  private byte @Nullable [] findStoredValue(byte[] key, long hash, Lookup lookup) {
+  private byte @Nullable [] findStoredValue(byte[] key, Lookup lookup) {
     int index = locator.findIndex(key);
-    return index == sections.length ? null : sections[index].findValue(key, hash, lookup);
+    return index == sections.length ? null : sections[index].findValue(key, lookup);
   }
 }

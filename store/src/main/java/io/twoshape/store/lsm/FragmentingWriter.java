@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a run, and starts a new fragment whenever one is full. */
-final class FragmentingWriter implements RunWriter {
+final class FragmentingWriter implements SectionAppender {
   private final StoreFiles files;
   private final CompactionPolicy policy;
   private final List<Fragment> fragments;
@@ -14,7 +14,7 @@ final class FragmentingWriter implements RunWriter {
   private final boolean recycling;
   private long storeBytes;
   private long remainingBytes;
-  private @Nullable RunWriter writer;
+  private @Nullable SectionAppender writer;
 
   /**
    * Continues after {@code fragments}, in a store of {@code storeBytes}. With {@code recycling}, it
@@ -39,10 +39,16 @@ final class FragmentingWriter implements RunWriter {
       writer = beginFragment(key);
     }
     writer.addEntry(key, value);
-    remainingBytes -= EntryFormat.computeEntryBytes(key, value);
-    if (remainingBytes <= 0) {
-      finishFragment();
+    countBytes(EntryFormat.computeEntryBytes(key, value));
+  }
+
+  @Override
+  public void appendGroup(SectionGroup group) {
+    if (writer == null) {
+      writer = beginFragment(ByteSlice.of(group.main().readFirstKey()));
     }
+    writer.appendGroup(group);
+    countBytes(group.computeUncompressedBytes());
   }
 
   @Override
@@ -59,7 +65,14 @@ final class FragmentingWriter implements RunWriter {
     retainedFiles.forEach(file -> file.references.release());
   }
 
-  private RunWriter beginFragment(ByteSlice firstKey) {
+  private void countBytes(int byteCount) {
+    remainingBytes -= byteCount;
+    if (remainingBytes <= 0) {
+      finishFragment();
+    }
+  }
+
+  private SectionAppender beginFragment(ByteSlice firstKey) {
     storeBytes = Math.max(storeBytes, Fragment.sumDataBytes(fragments));
     remainingBytes = policy.computeFragmentBytesMax(storeBytes);
     if (fragments.isEmpty()) {

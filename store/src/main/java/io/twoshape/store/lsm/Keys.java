@@ -24,6 +24,10 @@ final class Keys {
     return HASH.hash(key.getArray(), key.getOffset(), key.getLength(), seed);
   }
 
+  static long computeHash(byte[] key, long seed) {
+    return HASH.hash(key, 0, key.length, seed);
+  }
+
   /** Returns the smallest key after {@code key}. */
   static byte[] createSuccessor(byte[] key) {
     return Arrays.copyOf(key, key.length + 1);

@@ -10,8 +10,9 @@ import java.util.function.LongSupplier;
  * @param indexBytesMax heap for cached section indexes
  * @param mappedBytesMax the size of the run files that are mapped into memory, which may change
  * @param openFileCountMax the cached file descriptors
- * @param sectionBytes the size at which a section takes no more entries
+ * @param sectionBytes the uncompressed size at which a section takes no more entries
  * @param exportChunkBytes the size at which a chunk of an export takes no more entries
+ * @param compressing whether new sections compress their values. Any store reads both kinds.
  */
 public record LsmSettings(
     long memtableBytesMax,
@@ -19,7 +20,8 @@ public record LsmSettings(
     LongSupplier mappedBytesMax,
     int openFileCountMax,
     int sectionBytes,
-    int exportChunkBytes) {
+    int exportChunkBytes,
+    boolean compressing) {
   /** Keeps the addresses of a memtable within 31 bits. */
   private static final long MEMTABLE_BYTES_LIMIT = 1 << 30;
 
@@ -31,6 +33,24 @@ public record LsmSettings(
     memtableBytesMax = Math.min(memtableBytesMax, MEMTABLE_BYTES_LIMIT);
   }
 
+  /** Creates the settings of compressing stores. */
+  public LsmSettings(
+      long memtableBytesMax,
+      long indexBytesMax,
+      LongSupplier mappedBytesMax,
+      int openFileCountMax,
+      int sectionBytes,
+      int exportChunkBytes) {
+    this(
+        memtableBytesMax,
+        indexBytesMax,
+        mappedBytesMax,
+        openFileCountMax,
+        sectionBytes,
+        exportChunkBytes,
+        true);
+  }
+
   public static LsmSettings forMemory(long memtableBytesMax, long indexBytesMax) {
     return new LsmSettings(
         memtableBytesMax, indexBytesMax, () -> 0, 2048, SectionIndex.OFFSET_LIMIT, 500 << 10);
@@ -38,6 +58,23 @@ public record LsmSettings(
 
   public LsmSettings withMappedBytesMax(LongSupplier bytes) {
     return new LsmSettings(
-        memtableBytesMax, indexBytesMax, bytes, openFileCountMax, sectionBytes, exportChunkBytes);
+        memtableBytesMax,
+        indexBytesMax,
+        bytes,
+        openFileCountMax,
+        sectionBytes,
+        exportChunkBytes,
+        compressing);
+  }
+
+  public LsmSettings withCompressing(boolean enabled) {
+    return new LsmSettings(
+        memtableBytesMax,
+        indexBytesMax,
+        mappedBytesMax,
+        openFileCountMax,
+        sectionBytes,
+        exportChunkBytes,
+        enabled);
   }
 }

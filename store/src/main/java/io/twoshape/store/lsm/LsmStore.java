@@ -2,6 +2,7 @@ package io.twoshape.store.lsm;
 
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.plan.record.RecordSplitter;
+import io.twoshape.store.storage.SectionBatch;
 import io.twoshape.store.storage.SortedStore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -127,14 +128,26 @@ final class LsmStore implements SortedStore {
 
   @Override
   public SortedStore.BulkLoad beginBulkLoad() {
-    return new AppendingLoad();
+    return new AppendingLoad(files, current, reservations, compactor::requestCompaction);
   }
 
   @Override
   public SortedStore.Export beginExport(byte[] afterKey) {
-    // An export may stay open for hours, so it must keep no memtable.
-    flush();
-    return new StoreExport(current.retainRuns(), afterKey, shared.settings().exportChunkBytes());
+    // The lock keeps a purge from changing the runs without the splitter.
+    synchronized (flushLock) {
+      // An export may stay open for hours, so it must keep no memtable.
+      flush();
+      return new StoreExport(
+          current.retainRuns(),
+          files.getSplitter(),
+          afterKey,
+          shared.settings().exportChunkBytes());
+    }
+  }
+
+  @Override
+  public ByteSlice decodeSections(SectionBatch batch) {
+    return BatchFormat.decodeLiveEntries(batch);
   }
 
   @Override
@@ -236,29 +249,5 @@ final class LsmStore implements SortedStore {
     files.setSplitter(null);
     files.saveRunList(current);
     return true;
-  }
-
-  /** Extends the oldest run, so any number of loads make one run and need no compaction. */
-  private final class AppendingLoad implements SortedStore.BulkLoad {
-    private final List<Run> oldest = reservations.reserveOldest(1);
-    private final RunWriter writer =
-        files.continueRun(oldest.isEmpty() ? List.of() : oldest.getFirst().getFragments());
-
-    @Override
-    public void add(ByteSlice key, ByteSlice value) {
-      writer.addEntry(key, value);
-    }
-
-    @Override
-    public void commit() {
-      current.replaceRuns(oldest, Run.joinFragments(writer.finishFragments()));
-    }
-
-    @Override
-    public void close() {
-      writer.close();
-      reservations.releaseRuns(oldest);
-      compactor.requestCompaction();
-    }
   }
 }

@@ -49,8 +49,7 @@ public final class LsmStores implements SortedStores {
 
   @Override
   public SortedStore create(String name) {
-    return loadStore(
-        name, StoreFiles.create(directory, name, shared.settings().sectionBytes(), hashSeed));
+    return loadStore(name, StoreFiles.create(directory, name, shared.settings(), hashSeed));
   }
 
   @Override
@@ -96,7 +95,7 @@ public final class LsmStores implements SortedStores {
   }
 
   private @Nullable SortedStore openStore(String name, boolean verifying) {
-    StoreFiles files = StoreFiles.open(directory, name, shared.settings().sectionBytes());
+    StoreFiles files = StoreFiles.open(directory, name, shared.settings());
     return files == null || (verifying && !files.verifyFragments(Fragment::verifyChecksums))
         ? null
         : loadStore(name, files);

@@ -1,7 +1,6 @@
 package io.twoshape.store.lsm;
 
 import io.twoshape.core.codec.ByteSlice;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -52,7 +51,8 @@ final class MergeStep {
 
     Cursor cursor =
         new MergeCursor(
-            Stream.concat(merge.openCursors(), Stream.of(new FragmentsCursor(replaced, Keys.START)))
+            Stream.concat(
+                    merge.openCursors(), Stream.of(ChainCursor.openFragments(replaced, Keys.START)))
                 .toList());
     // Only after the target's end can a range end at any key.
     long remainingBytes = endIndex < target.size() ? 0 : stepBytes;
@@ -73,10 +73,7 @@ final class MergeStep {
         return cursor.key.toByteArray();
       }
     }
-    return merge.sources().stream()
-        .map(run -> run.getFragments().getLast().getLastKey())
-        .max(Arrays::compareUnsigned)
-        .orElseThrow();
+    return Run.findLastKey(merge.sources());
   }
 
   /** Returns the target with {@code written} in place of the range, or no run if it is empty. */

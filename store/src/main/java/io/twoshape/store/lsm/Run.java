@@ -1,6 +1,7 @@
 package io.twoshape.store.lsm;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,13 +36,28 @@ final class Run {
     return runs.stream().mapToLong(Run::getDataBytes).sum();
   }
 
+  static long sumStoredBytes(List<Run> runs) {
+    return runs.stream()
+        .flatMap(run -> run.fragments.stream())
+        .mapToLong(Fragment::getStoredBytes)
+        .sum();
+  }
+
+  /** {@code runs} must not be empty. */
+  static byte[] findLastKey(List<Run> runs) {
+    return runs.stream()
+        .map(run -> run.fragments.getLast().getLastKey())
+        .max(Arrays::compareUnsigned)
+        .orElseThrow();
+  }
+
   /** Returns the key's value, {@link StoreVersion#TOMBSTONE}, or null if it has no entry. */
-  byte @Nullable [] findValue(byte[] key, long hash, Lookup lookup) {
+  byte @Nullable [] findValue(byte[] key, Lookup lookup) {
     if (soleFragment != null) {
-      return soleFragment.findValue(key, hash, lookup);
+      return soleFragment.findValue(key, lookup);
     }
     int index = findFragmentIndex(key);
-    return index == fragments.size() ? null : fragments.get(index).findValue(key, hash, lookup);
+    return index == fragments.size() ? null : fragments.get(index).findValue(key, lookup);
   }
 
   /**
@@ -51,10 +67,16 @@ final class Run {
     return locator.findIndex(key);
   }
 
+  /** Returns whether {@code key} is {@link Keys#START} or the last key of a section. */
+  boolean isSectionBoundary(byte[] key) {
+    int index = findFragmentIndex(key);
+    return key.length == 0 || (index < fragments.size() && fragments.get(index).endsSection(key));
+  }
+
   Cursor openCursor(byte[] afterKey) {
     return soleFragment != null
         ? soleFragment.openCursor(afterKey)
-        : new FragmentsCursor(listFragmentsAfter(afterKey), afterKey);
+        : ChainCursor.openFragments(listFragmentsAfter(afterKey), afterKey);
   }
 
   /** Returns this run without its keys up to {@code key}, or no run if it has no other. */
@@ -98,7 +120,7 @@ final class Run {
     return fragments.stream().mapToLong(Fragment::getTombstoneCount).sum();
   }
 
-  private List<Fragment> listFragmentsAfter(byte[] key) {
+  List<Fragment> listFragmentsAfter(byte[] key) {
     return fragments.subList(findFragmentIndex(Keys.createSuccessor(key)), fragments.size());
   }
 }

@@ -1,31 +1,35 @@
 package io.twoshape.store.lsm;
 
+import io.twoshape.core.codec.ByteSlice;
 import java.util.Iterator;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Reads the entries after a key, one verified section at a time. */
+/** Decodes the entries after a key, from verified sections. */
 final class RunCursor extends Cursor {
-  private final RunFile file;
-  private final Iterator<Section> sections;
+  private final Iterator<SectionContent> sections;
   private final byte[] afterKey;
   private boolean positioned;
-  private byte[] buffer = new byte[0];
-
+  private EntryReader entry = new EntryReader(false, Keys.START);
+  private byte[] sectionLastKey = Keys.START;
+  private @Nullable SymbolTable symbols;
   private int offset;
   private int limit;
 
-  RunCursor(RunFile file, List<Section> sections, byte[] afterKey) {
-    this.file = file;
-    this.sections = sections.iterator();
+  /** Each of {@code sections} must stay valid until the next one is requested. */
+  RunCursor(Iterator<SectionContent> sections, byte[] afterKey) {
+    this.sections = sections;
     this.afterKey = afterKey;
   }
 
   @Override
   boolean advance() {
     while (offset < limit || readSection()) {
-      decodeEntry();
+      offset = (int) entry.readHeader(offset).getEndOffset();
+      entry.copyKey(sectionLastKey, resizeSlice(key, entry.getKeyLength()));
       if (positioned || key.compareUnsigned(afterKey) > 0) {
         positioned = true;
+        tombstone = entry.getValueLength() < 0;
+        entry.decodeValue(symbols, resizeSlice(value, Math.max(0, entry.getValueLength())));
         return true;
       }
     }
@@ -36,25 +40,24 @@ final class RunCursor extends Cursor {
     if (!sections.hasNext()) {
       return false;
     }
-    Section.Extent extent = sections.next().getExtent();
-
-    offset = 0;
-    limit = extent.dataBytes();
-    if (buffer.length < limit) {
-      // Sections differ slightly in size.
-      buffer = new byte[limit + limit / 16];
-    }
-    file.readSection(extent, buffer);
+    SectionContent section = sections.next();
+    Section.Extent extent = section.extent();
+    entry = section.createReader();
+    sectionLastKey = extent.lastKey();
+    offset = section.bytes().getOffset();
+    limit = offset + extent.dataBytes();
+    ByteSlice table = extent.isVersion2() ? new ByteSlice() : section.readTrailer().symbols();
+    symbols = table.getLength() == 0 ? null : new SymbolTable(table);
     return true;
   }
 
-  private void decodeEntry() {
-
-    int keyLength = EntryFormat.readKeyLength(buffer, offset);
-    int valueLength = EntryFormat.readValueLength(buffer, offset);
-    key.wrap(buffer, offset + EntryFormat.HEADER_BYTES, keyLength);
-    value.wrap(buffer, offset + EntryFormat.HEADER_BYTES + keyLength, Math.max(0, valueLength));
-    tombstone = valueLength < 0;
-    offset = value.getOffset() + value.getLength();
+  /** Returns the slice's array, whose spare bytes let the decoder write whole words. */
+  private static byte[] resizeSlice(ByteSlice slice, int length) {
+    byte[] array = slice.getArray();
+    if (array.length < length + Long.BYTES) {
+      array = new byte[length + length / 2 + Long.BYTES];
+    }
+    slice.wrap(array, 0, length);
+    return array;
   }
 }

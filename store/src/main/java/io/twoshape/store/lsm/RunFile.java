@@ -1,9 +1,12 @@
 package io.twoshape.store.lsm;
 
-import io.twoshape.core.codec.Checksums;
+import io.twoshape.core.codec.ByteSlice;
+import io.twoshape.core.row.Bytes;
 import io.twoshape.core.runtime.Disk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /**
@@ -33,11 +36,13 @@ final class RunFile {
 
   private final StoreDirectory directory;
   private final String storeName;
+  private final Kind kind;
   private final long number;
   private final String name;
   private final FifoCache.Slot<Descriptor> descriptor = new FifoCache.Slot<>();
   private final MappedReader mapped;
   private final List<Section> sections = new ArrayList<>();
+  private final Map<Bytes, SymbolTable> symbolTables = new ConcurrentHashMap<>();
   private final Object appendLock = new Object();
   private volatile long endPosition;
   private volatile long syncedPosition;
@@ -46,12 +51,17 @@ final class RunFile {
   RunFile(StoreDirectory directory, String storeName, Kind kind, long number, long endPosition) {
     this.directory = directory;
     this.storeName = storeName;
+    this.kind = kind;
     this.number = number;
     this.endPosition = endPosition;
     syncedPosition = endPosition;
     name = storeName + "." + number + kind.suffix;
     mapped = new MappedReader(directory, name);
     references = new ReferenceCount(() -> directory.deletions.submit(this::delete));
+  }
+
+  Kind getKind() {
+    return kind;
   }
 
   long getNumber() {
@@ -73,6 +83,12 @@ final class RunFile {
   synchronized Section addSection(Section.Extent extent) {
     sections.add(new Section(this, extent));
     return sections.getLast();
+  }
+
+  /** Sections share equal tables, which keeps them in the CPU's cache. */
+  SymbolTable internSymbolTable(ByteSlice serialized) {
+    return symbolTables.computeIfAbsent(
+        Bytes.copyOf(serialized.toByteArray()), _ -> new SymbolTable(serialized));
   }
 
   long createSalt() {
@@ -102,14 +118,6 @@ final class RunFile {
     } finally {
       open.references.release();
     }
-  }
-
-  /** Reads and verifies the entries of a section. */
-  void readSection(Section.Extent extent, byte[] target) {
-    readFully(extent.position(), target, extent.dataBytes());
-    requireChecksumMatch(
-        Checksums.computeCrc32c(target, 0, extent.dataBytes()) == extent.checksum(),
-        extent.position());
   }
 
   void append(byte[] source, int length) {

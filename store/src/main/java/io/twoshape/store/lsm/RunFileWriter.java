@@ -2,17 +2,16 @@ package io.twoshape.store.lsm;
 
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.codec.ByteWriter;
-import io.twoshape.core.codec.Checksums;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/** Appends entries to one run file. */
-final class RunFileWriter implements RunWriter {
-  /** Bounds the index of a section of small entries, which a point read may have to load. */
-  private static final int SECTION_ENTRY_COUNT_MAX = 2048;
+/** Appends sections to one run file. */
+final class RunFileWriter implements SectionAppender {
+  /** The memory of a writer, which the next one reuses. */
+  record Buffers(SectionBuilder builder, ByteWriter output) {}
 
   /**
    * Writes end at multiples of this many section sizes. The kernel then caches the file in large
@@ -24,15 +23,10 @@ final class RunFileWriter implements RunWriter {
   private final List<Section> sections;
   private final int sectionBytes;
   private final long hashSeed;
-  private final Queue<ByteWriter> idleBuffers;
+  private final EncoderSource encoders;
+  private final Queue<Buffers> idleBuffers;
+  private final SectionBuilder builder;
   private final ByteWriter output;
-  private final ByteSlice lastKey;
-  private final long[] hashes;
-  private final int[] offsets;
-  private long sectionSalt;
-  private int sectionStart;
-  private int entryCount;
-  private int tombstoneCount;
 
   /** Starts a fragment with {@code sections}, which {@code file} already holds. */
   RunFileWriter(
@@ -40,18 +34,20 @@ final class RunFileWriter implements RunWriter {
       List<Section> sections,
       int sectionBytes,
       long hashSeed,
-      Queue<ByteWriter> idleBuffers) {
+      EncoderSource encoders,
+      Queue<Buffers> idleBuffers) {
     this.idleBuffers = idleBuffers;
     this.file = file;
     this.sections = new ArrayList<>(sections);
     this.sectionBytes = sectionBytes;
     this.hashSeed = hashSeed;
-    output = Objects.requireNonNullElseGet(idleBuffers.poll(), ByteWriter::new);
-    lastKey =
-        ByteSlice.of(sections.isEmpty() ? Keys.START : sections.getLast().getExtent().lastKey());
-    hashes = new long[Math.min(SECTION_ENTRY_COUNT_MAX, sectionBytes)];
-    offsets = new int[hashes.length];
-    sectionSalt = file.createSalt();
+    this.encoders = encoders;
+    Buffers buffers =
+        Objects.requireNonNullElseGet(
+            idleBuffers.poll(),
+            () -> new Buffers(new SectionBuilder(sectionBytes), new ByteWriter()));
+    builder = buffers.builder;
+    output = buffers.output;
   }
 
   static IllegalArgumentException createOrderError(RunFile file) {
@@ -60,26 +56,23 @@ final class RunFileWriter implements RunWriter {
 
   @Override
   public void addEntry(ByteSlice key, @Nullable ByteSlice value) {
-    EntryFormat.requireKeyLength(key.getLength());
-    if (Keys.compare(lastKey, key) >= 0) {
-      throw createOrderError(file);
-    }
-    int offset = output.size();
-    writeEntry(key, value);
-    lastKey.wrap(output.getBuffer(), offset + EntryFormat.HEADER_BYTES, key.getLength());
-    hashes[entryCount] = Keys.computeHash(key, hashSeed);
-    offsets[entryCount++] = offset - sectionStart;
-    tombstoneCount += value == null ? 1 : 0;
-    if (output.size() - sectionStart >= sectionBytes || entryCount == hashes.length) {
-      finishSection();
+    bufferEntry(key, value);
+    if (isSectionFull()) {
+      finishSection(false);
     }
   }
 
   @Override
-  public List<Fragment> finishFragments() {
-    if (entryCount > 0) {
-      finishSection();
+  public void appendGroup(SectionGroup group) {
+    if (group.companion() != null) {
+      throw new IllegalArgumentException("the group has a companion, but not " + file.getName());
     }
+    appendSection(group.main());
+  }
+
+  @Override
+  public List<Fragment> finishFragments() {
+    finishSection(false);
     writeOutput(output.size());
     return sections.isEmpty() ? List.of() : List.of(new Fragment(file, sections));
   }
@@ -87,29 +80,49 @@ final class RunFileWriter implements RunWriter {
   @Override
   public void close() {
     file.references.release();
+    builder.clear();
     output.clear();
-    idleBuffers.offer(output);
+    idleBuffers.offer(new Buffers(builder, output));
   }
 
-  private void finishSection() {
-    int dataBytes = output.size() - sectionStart;
-    Section.Extent extent =
-        new Section.Extent(
-            file.getEndPosition() + sectionStart,
-            dataBytes,
-            entryCount,
-            tombstoneCount,
-            Checksums.computeCrc32c(output.getBuffer(), sectionStart, dataBytes),
-            lastKey.toByteArray(),
-            sectionSalt);
-    int[] slots = SectionIndex.buildSlots(hashes, offsets, entryCount);
-    writeEntry(new ByteSlice(), ByteSlice.of(SectionIndex.encodeSlots(slots)));
-    sections.add(file.addSection(extent));
-    sections.getLast().cacheIndex(slots);
-    lastKey.wrap(extent.lastKey(), 0, extent.lastKey().length);
-    entryCount = 0;
-    tombstoneCount = 0;
-    sectionSalt = file.createSalt();
+  /** As {@link #addEntry}, but the caller must finish a full section. */
+  void bufferEntry(ByteSlice key, @Nullable ByteSlice value) {
+    EntryFormat.requireKeyLength(key.getLength());
+    requireAscending(key);
+    builder.addEntry(key, value);
+  }
+
+  boolean isSectionFull() {
+    return builder.isFull();
+  }
+
+  /** Ends the section, unless it is empty. See {@link Section.Extent} for {@code aligned}. */
+  void finishSection(boolean aligned) {
+    if (!builder.isEmpty()) {
+      writeSection(builder.finishSection(file.createSalt(), hashSeed, encoders, aligned));
+    }
+  }
+
+  void appendSection(SectionContent content) {
+    requireAscending(ByteSlice.of(content.readFirstKey()));
+    finishSection(false);
+    writeSection(content);
+  }
+
+  private void requireAscending(ByteSlice key) {
+    if (builder.isEmpty()
+        ? !sections.isEmpty() && key.compareUnsigned(sections.getLast().getExtent().lastKey()) <= 0
+        : Keys.compare(key, builder.getLastKey()) <= 0) {
+      throw createOrderError(file);
+    }
+  }
+
+  private void writeSection(SectionContent content) {
+    sections.add(
+        file.addSection(content.extent().withPosition(file.getEndPosition() + output.size())));
+    sections.getLast().cacheTrailer(content.readTrailer());
+    ByteSlice bytes = content.bytes();
+    output.writeRaw(bytes.getArray(), bytes.getOffset(), bytes.getLength());
     writeOutput(
         output.size()
             - Math.floorMod(
@@ -125,11 +138,5 @@ final class RunFileWriter implements RunWriter {
       output.clear();
       output.writeRaw(buffer, length, remainingBytes);
     }
-    sectionStart = output.size();
-  }
-
-  private void writeEntry(ByteSlice key, @Nullable ByteSlice value) {
-    EntryFormat.writeEntry(
-        output, key, value, Section.computeEntrySalt(sectionSalt, output.size() - sectionStart));
   }
 }

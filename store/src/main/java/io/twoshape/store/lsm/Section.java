@@ -1,23 +1,25 @@
 package io.twoshape.store.lsm;
 
 import io.twoshape.core.codec.Since;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Consecutive entries of a run file, followed by their {@link SectionIndex} as an entry with an
- * empty key. The index is loaded on demand and may be evicted. A section is its own cache slot, and
- * copies the fields of its extent, because each further object would cost a lookup one cache miss.
+ * Consecutive entries of a run file, followed by their {@link SectionTrailer}. The index is loaded
+ * on demand and may be evicted. A section is its own cache slot, and copies the fields of its
+ * extent, because each further object would cost a lookup one cache miss.
  */
 final class Section extends FifoCache.Slot<int[]> {
   /**
    * What a {@link RunList} records of a section.
    *
-   * @param dataBytes the size of the entries without the index
+   * @param dataBytes the size of the entries without the trailer
    * @param entryCount includes the tombstones
    * @param checksum of all entries, which a scan verifies faster than that of each
-   * @param salt a random value in each entry's checksum, which invalidates any other bytes at this
-   *     position. It is 0 in format version 2, which derives it from the file number.
+   * @param salt a random value in each entry's checksum, which invalidates the bytes of any other
+   *     section. It is 0 in format version 2, which derives it from the file number.
+   * @param hashSeed that of the store that first wrote the section
+   * @param uncompressedBytes the sum of {@link EntryFormat#computeEntryBytes}
+   * @param aligned whether the companion parts of its entries are one whole section, or none
    */
   record Extent(
       long position,
@@ -26,9 +28,50 @@ final class Section extends FifoCache.Slot<int[]> {
       int tombstoneCount,
       int checksum,
       byte[] lastKey,
-      @Since(3) long salt) {
+      @Since(3) long salt,
+      @Since(3) long hashSeed,
+      @Since(3) int trailerBytes,
+      @Since(3) int uncompressedBytes,
+      @Since(3) boolean aligned) {
+    boolean isVersion2() {
+      return salt == 0;
+    }
+
+    int computeBytes() {
+      return dataBytes + trailerBytes;
+    }
+
     long computeEndPosition() {
-      return position + dataBytes + computeIndexBytes(entryCount);
+      return position + computeBytes();
+    }
+
+    Extent withPosition(long newPosition) {
+      return copyWith(newPosition, hashSeed, trailerBytes, uncompressedBytes);
+    }
+
+    /** Fills in the fields that format version 2 lacks. */
+    Extent withDefaults(long storeHashSeed) {
+      int indexBytes = SectionIndex.computeSlotCount(entryCount) * Integer.BYTES;
+      return isVersion2()
+          ? copyWith(
+              position, storeHashSeed, EntryReader.VERSION_2_HEADER_BYTES + indexBytes, dataBytes)
+          : this;
+    }
+
+    private Extent copyWith(
+        long newPosition, long newHashSeed, int newTrailerBytes, int newUncompressedBytes) {
+      return new Extent(
+          newPosition,
+          dataBytes,
+          entryCount,
+          tombstoneCount,
+          checksum,
+          lastKey,
+          salt,
+          newHashSeed,
+          newTrailerBytes,
+          newUncompressedBytes,
+          aligned);
     }
   }
 
@@ -40,21 +83,26 @@ final class Section extends FifoCache.Slot<int[]> {
   private final RunFile file;
   private final long position;
   private final long salt;
+  private final long hashSeed;
   private final int dataBytes;
   private final int entryCount;
+  private final boolean version2;
+  private final byte[] lastKey;
   private final Extent extent;
+
+  /** Set before the index is first cached. */
+  private volatile @Nullable SymbolTable symbols;
 
   Section(RunFile file, Extent extent) {
     this.file = file;
     this.extent = extent;
     position = extent.position;
-    salt = extent.salt != 0 ? extent.salt : file.getNumber() * VERSION_2_SALT_FACTOR + position;
+    version2 = extent.isVersion2();
+    salt = version2 ? file.getNumber() * VERSION_2_SALT_FACTOR + position : extent.salt;
+    hashSeed = extent.hashSeed;
     dataBytes = extent.dataBytes;
     entryCount = extent.entryCount;
-  }
-
-  static int computeEntrySalt(long sectionSalt, int offset) {
-    return Long.hashCode(sectionSalt + offset);
+    lastKey = extent.lastKey;
   }
 
   Extent getExtent() {
@@ -62,12 +110,13 @@ final class Section extends FifoCache.Slot<int[]> {
   }
 
   /** Returns the key's value, {@link StoreVersion#TOMBSTONE}, or null if it has no entry. */
-  byte @Nullable [] findValue(byte[] key, long hash, Lookup lookup) {
+  byte @Nullable [] findValue(byte[] key, Lookup lookup) {
     int[] slots = getCachedValue();
     if (slots == null) {
       lookup.requireBlocking();
       slots = loadIndex();
     }
+    long hash = Keys.computeHash(key, hashSeed);
     // Waiting for slots.length would add a cache miss.
     int slotCount = SectionIndex.computeSlotCount(entryCount);
     for (int slotIndex = Keys.computeSlotIndex(hash, slotCount);
@@ -83,32 +132,38 @@ final class Section extends FifoCache.Slot<int[]> {
   }
 
   int[] loadIndex() {
-    byte[] entry = new byte[computeIndexBytes(entryCount)];
-    file.readFully(position + dataBytes, entry, entry.length);
+    byte[] buffer = new byte[extent.trailerBytes];
+    file.readFully(position + dataBytes, buffer, buffer.length);
+    EntryReader entry = new EntryReader(version2, buffer).readHeader(0);
     verifyEntry(entry, dataBytes);
-    int[] slots = SectionIndex.decodeSlots(entry, EntryFormat.HEADER_BYTES);
-    cacheIndex(slots);
-    return slots;
+    return cacheTrailer(SectionTrailer.parse(entry, entryCount));
   }
 
-  void cacheIndex(int[] slots) {
+  /** Returns the index. */
+  int[] cacheTrailer(SectionTrailer trailer) {
+    if (symbols == null && trailer.symbols().getLength() > 0) {
+      symbols = file.internSymbolTable(trailer.symbols());
+    }
+    int[] slots = trailer.decodeSlots();
     file.getIndexCache().put(this, slots, slots.length * Integer.BYTES + INDEX_OVERHEAD_BYTES);
+    return slots;
   }
 
   /** Returns null if the entry at {@code offset} has another key. */
   private byte @Nullable [] readValue(int offset, byte[] key, Lookup lookup) {
-    byte[] entry = readEntry(offset, lookup);
-    int keyEnd = EntryFormat.HEADER_BYTES + EntryFormat.readKeyLength(entry, 0);
-    if (!Arrays.equals(entry, EntryFormat.HEADER_BYTES, keyEnd, key, 0, key.length)) {
+    EntryReader entry = readEntry(offset, lookup);
+    if (!entry.hasKey(key, lastKey)) {
       return null;
     }
-    int valueLength = EntryFormat.readValueLength(entry, 0);
-    return valueLength < 0
-        ? StoreVersion.TOMBSTONE
-        : Arrays.copyOfRange(entry, keyEnd, keyEnd + valueLength);
+    if (entry.getValueLength() < 0) {
+      return StoreVersion.TOMBSTONE;
+    }
+    byte[] value = new byte[entry.getValueLength()];
+    entry.decodeValue(symbols, value);
+    return value;
   }
 
-  private byte[] readEntry(int offset, Lookup lookup) {
+  private EntryReader readEntry(int offset, Lookup lookup) {
     try {
       return readVerifiedEntry(offset, lookup);
     } catch (InternalError e) {
@@ -117,30 +172,27 @@ final class Section extends FifoCache.Slot<int[]> {
     }
   }
 
-  private byte[] readVerifiedEntry(int offset, Lookup lookup) {
+  private EntryReader readVerifiedEntry(int offset, Lookup lookup) {
     int bytesMax = dataBytes - offset;
     // The index has no lengths, so an entry of over 1.5 times the mean takes a second read.
-    byte[] entry = readBytes(offset, Math.min(bytesMax, dataBytes / entryCount * 3 / 2), lookup);
-    long entryBytes = EntryFormat.readEntryBytes(entry, 0);
-    if (entryBytes > entry.length && entryBytes <= bytesMax) {
-      entry = readBytes(offset, (int) entryBytes, lookup);
+    int readBytes =
+        Math.min(bytesMax, dataBytes / entryCount * 3 / 2 + EntryReader.HEADER_BYTES_MAX);
+    EntryReader entry = readRange(offset, readBytes, lookup);
+    if (entry.getEndOffset() > readBytes && entry.getEndOffset() <= bytesMax) {
+      entry = readRange(offset, (int) entry.getEndOffset(), lookup);
     }
     verifyEntry(entry, offset);
     return entry;
   }
 
-  private void verifyEntry(byte[] entry, int offset) {
+  private void verifyEntry(EntryReader entry, int offset) {
     file.requireChecksumMatch(
-        EntryFormat.isIntact(entry, computeEntrySalt(salt, offset)), position + offset);
+        entry.isIntact(EntryFormat.computeSalt(salt, offset)), position + offset);
   }
 
-  private static int computeIndexBytes(int entryCount) {
-    return EntryFormat.HEADER_BYTES + SectionIndex.computeSlotCount(entryCount) * Integer.BYTES;
-  }
-
-  private byte[] readBytes(int offset, int length, Lookup lookup) {
+  private EntryReader readRange(int offset, int length, Lookup lookup) {
     byte[] content = new byte[length];
     file.readRange(position + offset, content, lookup);
-    return content;
+    return new EntryReader(version2, content).readHeader(0);
   }
 }

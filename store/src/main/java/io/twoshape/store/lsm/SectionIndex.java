@@ -1,8 +1,5 @@
 package io.twoshape.store.lsm;
 
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-
 /**
  * The hash table of a section's keys, with linear probing. One cache miss yields an entry's offset
  * or shows that there is none, so a run needs no Bloom filter. A slot is 0, or:
@@ -37,23 +34,6 @@ final class SectionIndex {
   /** Returns the offset in {@code slot} if its fingerprint is that of {@code hash}, or else -1. */
   static int matchSlot(int slot, long hash) {
     return (slot & -OFFSET_LIMIT) == computeFingerprint(hash) ? slot & (OFFSET_LIMIT - 1) : -1;
-  }
-
-  static byte[] encodeSlots(int[] slots) {
-    byte[] content = new byte[slots.length * Integer.BYTES];
-    ByteBuffer.wrap(content).order(ByteOrder.LITTLE_ENDIAN).asIntBuffer().put(slots);
-    return content;
-  }
-
-  /** Decodes the bytes from {@code offset} to the end of {@code content}. */
-  static int[] decodeSlots(byte[] content, int offset) {
-    int[] slots = new int[(content.length - offset) / Integer.BYTES];
-    ByteBuffer.wrap(content)
-        .position(offset)
-        .order(ByteOrder.LITTLE_ENDIAN)
-        .asIntBuffer()
-        .get(slots);
-    return slots;
   }
 
   private static int computeFingerprint(long hash) {

@@ -1,6 +1,5 @@
 package io.twoshape.store.lsm;
 
-import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.VersionedFile;
@@ -36,7 +35,8 @@ final class StoreDirectory {
   final MappingBudget mappings;
   final TaskQueue deletions;
   final RunFileRegistry runFiles;
-  final Queue<ByteWriter> idleWriteBuffers = new ArrayBlockingQueue<>(IDLE_BUFFER_COUNT_MAX);
+  final Queue<RunFileWriter.Buffers> idleWriteBuffers =
+      new ArrayBlockingQueue<>(IDLE_BUFFER_COUNT_MAX);
 
   private final Set<String> storeNames = new ConcurrentSkipListSet<>();
 
@@ -98,15 +98,13 @@ final class StoreDirectory {
     return file;
   }
 
-  Fragment openFragment(String storeName, RunFile.Kind kind, RunList.StoredFile stored) {
+  Fragment openFragment(
+      String storeName, RunFile.Kind kind, RunList.StoredFile stored, long hashSeed) {
+    List<Section.Extent> extents =
+        stored.sections().stream().map(extent -> extent.withDefaults(hashSeed)).toList();
     RunFile file =
-        new RunFile(
-            this,
-            storeName,
-            kind,
-            stored.number(),
-            stored.sections().getLast().computeEndPosition());
-    return new Fragment(file, stored.sections().stream().map(file::addSection).toList());
+        new RunFile(this, storeName, kind, stored.number(), extents.getLast().computeEndPosition());
+    return new Fragment(file, extents.stream().map(file::addSection).toList());
   }
 
   /** Makes the next start of the node discard the store. */

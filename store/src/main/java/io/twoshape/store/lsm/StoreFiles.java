@@ -1,10 +1,11 @@
 package io.twoshape.store.lsm;
 
-import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.plan.record.RecordSplitter;
 import io.twoshape.store.storage.SortedStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -16,8 +17,9 @@ final class StoreFiles {
 
   private final StoreDirectory directory;
   private final String storeName;
-  private final int sectionBytes;
+  private final LsmSettings settings;
   private final long hashSeed;
+  private final Map<RunFile.Kind, EncoderSource> encoders = new ConcurrentHashMap<>();
   private StoreVersion durable;
   private volatile @Nullable RecordSplitter splitter;
 
@@ -30,10 +32,14 @@ final class StoreFiles {
   private boolean atCheckpoint;
 
   private StoreFiles(
-      StoreDirectory directory, String storeName, int sectionBytes, long hashSeed, List<Run> runs) {
+      StoreDirectory directory,
+      String storeName,
+      LsmSettings settings,
+      long hashSeed,
+      List<Run> runs) {
     this.directory = directory;
     this.storeName = storeName;
-    this.sectionBytes = sectionBytes;
+    this.settings = settings;
     this.hashSeed = hashSeed;
     durable = new StoreVersion(List.of(), runs);
     listFiles(runs).forEach(file -> file.references.release());
@@ -41,15 +47,16 @@ final class StoreFiles {
 
   /** Does no I/O: the first {@link #saveRunList} makes the store durable. */
   static StoreFiles create(
-      StoreDirectory directory, String storeName, int sectionBytes, long hashSeed) {
+      StoreDirectory directory, String storeName, LsmSettings settings, long hashSeed) {
     directory.addStore(storeName);
-    return new StoreFiles(directory, storeName, sectionBytes, hashSeed, List.of());
+    return new StoreFiles(directory, storeName, settings, hashSeed, List.of());
   }
 
   /**
    * Returns null if a file is missing, of another age than the run list, or known to be corrupt.
    */
-  static @Nullable StoreFiles open(StoreDirectory directory, String storeName, int sectionBytes) {
+  static @Nullable StoreFiles open(
+      StoreDirectory directory, String storeName, LsmSettings settings) {
     RunList runList = directory.getRunListFile(storeName).read();
     if (runList == null || directory.isMarkedCorrupt(storeName)) {
       return null;
@@ -63,7 +70,7 @@ final class StoreFiles {
       unlistedFiles.remove(file.getName());
     }
 
-    StoreFiles files = new StoreFiles(directory, storeName, sectionBytes, runList.hashSeed(), runs);
+    StoreFiles files = new StoreFiles(directory, storeName, settings, runList.hashSeed(), runs);
     if (!files.verifyFragments(Fragment::verifyLastSections)) {
       return null;
     }
@@ -77,7 +84,7 @@ final class StoreFiles {
   }
 
   long computeHash(byte[] key) {
-    return Keys.computeHash(ByteSlice.of(key), hashSeed);
+    return Keys.computeHash(key, hashSeed);
   }
 
   @Nullable RecordSplitter getSplitter() {
@@ -86,6 +93,8 @@ final class StoreFiles {
 
   synchronized void setSplitter(@Nullable RecordSplitter newSplitter) {
     splitter = newSplitter;
+    // A symbol table of whole values would put an old column's text into a main file.
+    encoders.clear();
     headerSaved = false;
   }
 
@@ -115,17 +124,18 @@ final class StoreFiles {
   /** Begins a run whose fragments suit a store of {@code storeBytes}, or of the run's own size. */
   RunWriter beginRun(long storeBytes) {
     return new FragmentingWriter(
-        this, new CompactionPolicy(sectionBytes), List.of(), storeBytes, false);
+        this, new CompactionPolicy(settings.sectionBytes()), List.of(), storeBytes, false);
   }
 
   /**
    * Begins a run that starts with {@code fragments}. It overwrites spare files if there are any.
    */
-  RunWriter continueRun(List<Fragment> fragments) {
-    return new FragmentingWriter(this, new CompactionPolicy(sectionBytes), fragments, 0, true);
+  SectionAppender continueRun(List<Fragment> fragments) {
+    return new FragmentingWriter(
+        this, new CompactionPolicy(settings.sectionBytes()), fragments, 0, true);
   }
 
-  RunWriter beginFragment(boolean recycling) {
+  SectionAppender beginFragment(boolean recycling) {
     RunFile file = directory.createRunFile(storeName, RunFile.Kind.MAIN);
     if (recycling) {
       directory.runFiles.reuseSpare(file.getName());
@@ -134,7 +144,7 @@ final class StoreFiles {
   }
 
   /** Begins a fragment that starts with the entries of {@code fragment}, in the same files. */
-  RunWriter continueFragment(Fragment fragment) {
+  SectionAppender continueFragment(Fragment fragment) {
     return addCompanionWriter(
         continueFile(fragment, fragment.listSections()), fragment.getCompanion());
   }
@@ -224,7 +234,8 @@ final class StoreFiles {
     }
   }
 
-  private RunWriter addCompanionWriter(RunWriter main, Fragment.@Nullable Companion existing) {
+  private SectionAppender addCompanionWriter(
+      RunFileWriter main, Fragment.@Nullable Companion existing) {
     RecordSplitter current = splitter;
     if (current == null) {
       return main;
@@ -238,7 +249,7 @@ final class StoreFiles {
             existing.hasWholeValue());
   }
 
-  private RunWriter beginFile(RunFile.Kind kind) {
+  private RunFileWriter beginFile(RunFile.Kind kind) {
     return createWriter(directory.createRunFile(storeName, kind), List.of());
   }
 
@@ -246,22 +257,30 @@ final class StoreFiles {
    * Begins a fragment in the file of {@code fragment}, with some of its sections. It overwrites
    * none.
    */
-  private RunWriter continueFile(Fragment fragment, List<Section> sections) {
+  private RunFileWriter continueFile(Fragment fragment, List<Section> sections) {
     fragment.getFile().references.retain();
     return createWriter(fragment.getFile(), sections);
   }
 
-  private RunWriter createWriter(RunFile file, List<Section> sections) {
-    return new RunFileWriter(file, sections, sectionBytes, hashSeed, directory.idleWriteBuffers);
+  private RunFileWriter createWriter(RunFile file, List<Section> sections) {
+    return new RunFileWriter(
+        file,
+        sections,
+        settings.sectionBytes(),
+        hashSeed,
+        encoders.computeIfAbsent(file.getKind(), _ -> new EncoderSource(settings)),
+        directory.idleWriteBuffers);
   }
 
   private static List<Run> openRuns(StoreDirectory directory, String storeName, RunList runList) {
     List<List<Fragment>> runs = new ArrayList<>();
     for (RunList.StoredFragment stored : runList.fragments()) {
-      Fragment fragment = directory.openFragment(storeName, RunFile.Kind.MAIN, stored.main());
+      Fragment fragment =
+          directory.openFragment(storeName, RunFile.Kind.MAIN, stored.main(), runList.hashSeed());
       if (stored.companion() != null) {
         Fragment companion =
-            directory.openFragment(storeName, RunFile.Kind.COMPANION, stored.companion());
+            directory.openFragment(
+                storeName, RunFile.Kind.COMPANION, stored.companion(), runList.hashSeed());
         fragment =
             fragment.withCompanion(new Fragment.Companion(companion, stored.hasWholeValue()));
       }

@@ -39,7 +39,7 @@ final class StoreVersion {
       value = memtables.get(index).findValue(key, hash);
     }
     for (int index = 0; value == null && index < runs.size(); index++) {
-      value = runs.get(index).findValue(key, hash, lookup);
+      value = runs.get(index).findValue(key, lookup);
     }
     return isTombstone(value) ? null : value;
   }
@@ -53,7 +53,7 @@ final class StoreVersion {
   }
 
   long estimateBytes() {
-    return getMemtableBytes() + Run.sumDataBytes(runs);
+    return getMemtableBytes() + Run.sumStoredBytes(runs);
   }
 
   /** Counts a key once for each memtable and run that has it. */

@@ -25,7 +25,25 @@ public final class ChunkCompressor {
     };
   }
 
-  private CopyChunk compress(ByteSlice content, int level) {
+  CopyChunk createChunk(SectionBatch batch) {
+    ByteSlice newer = batch.newerEntries();
+    return new CopyChunk.Sections(
+        newer.getLength(),
+        newer.getLength() == 0
+            ? batch
+            : batch.withNewerEntries(compress(newer, COMPACT_LEVEL).frame()));
+  }
+
+  SectionBatch decompress(CopyChunk.Sections chunk) {
+    SectionBatch batch = chunk.batch();
+    return chunk.newerEntriesLength() == 0
+        ? batch
+        : batch.withNewerEntries(
+            decompress(
+                new CopyChunk.CompressedData(chunk.newerEntriesLength(), batch.newerEntries())));
+  }
+
+  private CopyChunk.CompressedData compress(ByteSlice content, int level) {
     reserveBuffer(Math.toIntExact(Zstd.compressBound(content.getLength())));
     long length =
         Zstd.compressByteArray(

@@ -37,4 +37,8 @@ sealed interface CopyChunk {
   /** {@link Data} as a Zstandard frame, for the link between the sites. */
   @Tag(4)
   record CompressedData(int contentLength, ByteSlice frame) implements CopyChunk {}
+
+  /** A batch whose newer entries, unless there are none, are a Zstandard frame. */
+  @Tag(5)
+  record Sections(int newerEntriesLength, SectionBatch batch) implements CopyChunk {}
 }

@@ -1,6 +1,5 @@
 package io.twoshape.store.storage;
 
-import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.runtime.ChunkSink;
 import io.twoshape.core.runtime.EventLoop;
 import java.time.Duration;
@@ -8,7 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +34,11 @@ public final class CopyImport {
   private final EventLoop loop;
   private final SerialWorker worker;
   private final List<TableLayout> tables;
+
+  /** Where the transfer's last chunks end. Another sender's chunks may have had other sizes. */
   private final Deque<CopyCursor> recentCursors = new ArrayDeque<>();
+
+  private CopyCursor cursor;
   private long consistentPosition;
   private @Nullable RangeLoader loader;
   private int unsavedChunkCount;
@@ -52,7 +55,8 @@ public final class CopyImport {
     base = progress.base();
     worker = new SerialWorker(loop, kind.pool);
     tables = new ArrayList<>(progress.tables());
-    recentCursors.add(progress.cursor());
+    cursor = progress.cursor();
+    recentCursors.add(cursor);
     consistentPosition = progress.consistentPosition();
     registry.retain(TableLayout.listGenerations(tables));
   }
@@ -62,7 +66,7 @@ public final class CopyImport {
   }
 
   public CopyCursor getCursor() {
-    return recentCursors.getLast();
+    return cursor;
   }
 
   /**
@@ -89,6 +93,9 @@ public final class CopyImport {
               .formatted(base.position(), deleted ? "deleted" : "being received"));
     }
     receiving = true;
+    while (recentCursors.size() > 1) {
+      recentCursors.removeLast();
+    }
     savedNanos = loop.nanoTime();
     return new Sink(committer);
   }
@@ -123,14 +130,14 @@ public final class CopyImport {
     loader = new RangeLoader(registry.get(table.generation()), range, getCursor().lastKey());
   }
 
-  private void loadEntries(Supplier<ByteSlice> entries, Runnable onLoaded) {
+  private void loadChunk(Function<RangeLoader, RangeLoader.Result> load, Runnable onLoaded) {
     RangeLoader current = loader;
     if (current == null) {
       onLoaded.run(); // The range repeats a table that is complete.
       return;
     }
     worker.offload(
-        () -> current.loadEntries(entries.get()),
+        () -> load.apply(current),
         result -> {
           TableLayout table = tables.removeLast();
           tables.add(
@@ -155,10 +162,13 @@ public final class CopyImport {
     }
   }
 
-  private void moveCursor(CopyCursor cursor) {
-    if (getCursor().isBefore(cursor)) {
+  private void moveCursor(CopyCursor chunkEnd) {
+    if (cursor.isBefore(chunkEnd)) {
       unsavedChunkCount++;
-      recentCursors.addLast(cursor);
+      cursor = chunkEnd;
+    }
+    if (recentCursors.getLast().isBefore(chunkEnd)) {
+      recentCursors.addLast(chunkEnd);
     }
     if (recentCursors.size() > REWIND_CHUNK_COUNT + 1) {
       recentCursors.removeFirst();
@@ -175,8 +185,8 @@ public final class CopyImport {
     savedNanos = loop.nanoTime();
   }
 
-  private CopyProgress describeProgress(CopyCursor cursor) {
-    return new CopyProgress(kind, base, List.copyOf(tables), cursor, consistentPosition);
+  private CopyProgress describeProgress(CopyCursor reached) {
+    return new CopyProgress(kind, base, List.copyOf(tables), reached, consistentPosition);
   }
 
   /** Receives one transfer. */
@@ -232,9 +242,12 @@ public final class CopyImport {
                   beginRange(range);
                   onWritten.run();
                 });
-        case CopyChunk.Data data -> loadEntries(data::content, onWritten);
+        case CopyChunk.Data data ->
+            loadChunk(target -> target.loadEntries(data.content()), onWritten);
         case CopyChunk.CompressedData data ->
-            loadEntries(() -> compressor.decompress(data), onWritten);
+            loadChunk(target -> target.loadEntries(compressor.decompress(data)), onWritten);
+        case CopyChunk.Sections sections ->
+            loadChunk(target -> target.loadSections(compressor.decompress(sections)), onWritten);
       }
     }
 

@@ -138,9 +138,7 @@ final class CopySource implements ChunkSource {
   private void readRows(Part part, SortedStore.Export range, Consumer<Optional<byte[]>> onChunk) {
     CopyCompression compression = nextCompression.get();
     worker.offload(
-        () ->
-            Optional.ofNullable(readEntries(part, range))
-                .map(entries -> encodeChunk(compressor.createChunk(entries, compression))),
+        () -> Optional.ofNullable(readChunk(part, range, compression)).map(this::encodeChunk),
         chunk -> {
           if (!closed && chunk.isPresent()) {
             onChunk.accept(chunk);
@@ -150,11 +148,26 @@ final class CopySource implements ChunkSource {
         });
   }
 
-  private @Nullable ByteSlice readEntries(Part part, SortedStore.Export range) {
+  private @Nullable CopyChunk readChunk(
+      Part part, SortedStore.Export range, CopyCompression compression) {
     if (rangeChunkCount++ == RANGE_CHUNK_COUNT) {
       closeExport();
       return null;
     }
+    // A section cannot be cut at the last key of a part.
+    SectionBatch batch =
+        compression == CopyCompression.COMPACT || part.lastKey != null
+            ? null
+            : range.readSections();
+    if (batch != null) {
+      cursor = new CopyCursor(cursor.tableId(), batch.lastKey());
+      return compressor.createChunk(batch);
+    }
+    ByteSlice entries = readEntries(part, range);
+    return entries == null ? null : compressor.createChunk(entries, compression);
+  }
+
+  private @Nullable ByteSlice readEntries(Part part, SortedStore.Export range) {
     ByteSlice entries = range.readChunk();
     if (entries == null) {
       finishPart(part);

@@ -2,6 +2,7 @@ package io.twoshape.store.storage;
 
 import io.twoshape.core.codec.ByteReader;
 import io.twoshape.core.codec.ByteSlice;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * therefore does not depend on how far the sender has rewritten. Calls block.
  */
 final class RangeLoader {
-  /** How far the table has been loaded, and what the rewrites did to the last chunk. */
+  /** The key at which a chunk ends, and what the rewrites did to it. */
   record Result(byte[] lastKey, RewriteCounts counts) {}
 
   private final Generation generation;
@@ -24,6 +25,20 @@ final class RangeLoader {
     this.generation = generation;
     this.range = range;
     this.lastKey = lastKey;
+  }
+
+  /** Decodes the batch only if its rows need a rewrite or another splitter, or some are loaded. */
+  Result loadSections(SectionBatch batch) {
+    RewriteCounts counts = RewriteCounts.ZERO;
+    if (Arrays.compareUnsigned(batch.lastKey(), lastKey) > 0) {
+      if (!range.rewrites().isEmpty()
+          || Arrays.compareUnsigned(batch.afterKey(), lastKey) < 0
+          || !openLoad().tryAddSections(batch)) {
+        counts = loadEntries(generation.getStore().decodeSections(batch)).counts;
+      }
+      lastKey = batch.lastKey();
+    }
+    return new Result(batch.lastKey(), counts);
   }
 
   Result loadEntries(ByteSlice entries) {
@@ -44,7 +59,7 @@ final class RangeLoader {
     if (pastLastKey) {
       lastKey = key.toByteArray();
     }
-    return new Result(lastKey, pass == null ? RewriteCounts.ZERO : pass.getCounts(0));
+    return new Result(key.toByteArray(), pass == null ? RewriteCounts.ZERO : pass.getCounts(0));
   }
 
   /** Makes the loaded rows a part of the generation's next checkpoint. More may follow. */

@@ -44,6 +44,13 @@ public interface SortedStore extends AutoCloseable {
     /** Copies an entry whose key follows every key in the store and in this load. */
     void add(ByteSlice key, ByteSlice value);
 
+    /**
+     * Appends a batch without decoding it. Its key range must follow every key in the store and in
+     * this load, and takes no write before the commit. Returns false, and adds nothing, if the
+     * store has another splitter.
+     */
+    boolean tryAddSections(SectionBatch batch);
+
     void commit();
 
     @Override
@@ -57,6 +64,12 @@ public interface SortedStore extends AutoCloseable {
   interface Export extends AutoCloseable {
     /** Returns a slice that is valid until the next call, or null after the last chunk. */
     @Nullable ByteSlice readChunk();
+
+    /**
+     * As {@link #readChunk}, but decodes only the newer entries. Returns null if the next keys, if
+     * any, need that method: then its next chunk ends where this one can continue.
+     */
+    @Nullable SectionBatch readSections();
 
     @Override
     void close();
@@ -114,6 +127,9 @@ public interface SortedStore extends AutoCloseable {
 
   /** Exports the entries after {@code afterKey}, with at least the writes made before this call. */
   Export beginExport(byte[] afterKey);
+
+  /** Returns the live entries of any store's batch as a chunk of an {@link Export}. */
+  ByteSlice decodeSections(SectionBatch batch);
 
   void flush();
 

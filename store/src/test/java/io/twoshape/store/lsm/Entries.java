@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.codec.ByteReader;
 import io.twoshape.core.codec.ByteSlice;
+import io.twoshape.store.storage.SectionBatch;
 import io.twoshape.store.storage.SortedStore;
 import io.twoshape.store.storage.SortedStores;
 import java.util.NavigableMap;
@@ -60,13 +61,32 @@ final class Entries {
     }
     try (SortedStore.Export export = source.beginExport(Keys.START);
         SortedStore.BulkLoad load = copy.beginBulkLoad()) {
-      for (ByteSlice chunk = export.readChunk(); chunk != null; chunk = export.readChunk()) {
-        for (ByteReader reader = chunk.createReader(); reader.hasRemaining(); ) {
-          load.add(reader.readSlice(), reader.readSlice());
-        }
+      while (copyNextKeys(export, load)) {
+        // Each call copies one batch or chunk.
       }
       load.commit();
     }
     return copy;
+  }
+
+  /** Moves sections where it can. Returns false at the end of {@code export}. */
+  static boolean copyNextKeys(SortedStore.Export export, SortedStore.BulkLoad load) {
+    SectionBatch batch = export.readSections();
+    if (batch == null) {
+      return addChunk(load, export.readChunk());
+    }
+    assertThat(load.tryAddSections(batch)).as("the splitters are equal").isTrue();
+    return true;
+  }
+
+  /** Returns false if {@code chunk} is null. */
+  static boolean addChunk(SortedStore.BulkLoad load, ByteSlice chunk) {
+    if (chunk == null) {
+      return false;
+    }
+    for (ByteReader reader = chunk.createReader(); reader.hasRemaining(); ) {
+      load.add(reader.readSlice(), reader.readSlice());
+    }
+    return true;
   }
 }

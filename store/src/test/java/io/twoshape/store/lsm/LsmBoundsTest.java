@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.store.storage.SortedStore;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,17 +20,18 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The bounds on memory, disk space and file count. */
 final class LsmBoundsTest {
   private static final int MEMTABLE_BYTES_MAX = 300 << 10;
   private static final int LARGE_ROW_COUNT = 20_000;
   private static final String VALUE = "v".repeat(200);
+  private static final LsmSettings SETTINGS =
+      new LsmSettings(MEMTABLE_BYTES_MAX, 4096, () -> 0, 4, 2048, 500 << 10);
 
-  private final SimulatedNode node =
-      new SimulatedNode(1, new LsmSettings(MEMTABLE_BYTES_MAX, 4096, () -> 0, 4, 2048, 500 << 10));
-  private final SortedStore store = node.stores.create("store");
+  private SimulatedNode node = new SimulatedNode(1, SETTINGS);
+  private SortedStore store = node.stores.create("store");
 
   @Test
   void stalledFlushesOverloadTheNodeAndThenFillIt() {
@@ -83,8 +85,9 @@ final class LsmBoundsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {30, 100})
-  void filesStayUnderOneAndAHalfTimesTheirCompactedSize(int uniformPercent) {
+  @CsvSource({"30, false", "100, false", "30, true", "100, true"})
+  void filesStayUnderOneAndAHalfTimesTheirCompactedSize(int uniformPercent, boolean compressing) {
+    createStore(compressing);
     loadLargeStore();
     long liveBytes = node.measureRunFileBytes();
     SplittableRandom random = new SplittableRandom(1);
@@ -108,7 +111,26 @@ final class LsmBoundsTest {
   }
 
   @Test
+  void newerRunsThatCompressWorseAreMergedByTheirStoredSize() {
+    loadLargeStore();
+    List<String> loadedFiles = node.listRunFiles();
+    SplittableRandom random = new SplittableRandom(1);
+
+    for (int index = 0; index < LARGE_ROW_COUNT; index += 10) {
+      byte[] noise = new byte[VALUE.length()];
+      random.nextBytes(noise);
+      writeValue(store, formatKey(index), new String(noise, StandardCharsets.ISO_8859_1));
+    }
+    store.flush();
+    node.finishBackgroundTasks();
+
+    assertThat(loadedFiles).isNotEmpty().noneMatch(node.disk::exists);
+  }
+
+  @Test
   void compactionRewritesOnlyTheKeyRangeThatChanged() {
+    // A compressed VALUE is hardly larger than the tombstone that replaces it.
+    createStore(false);
     loadLargeStore();
     List<String> loadedFiles = node.listRunFiles();
     long loadedBytes = node.measureRunFileBytes();
@@ -227,6 +249,11 @@ final class LsmBoundsTest {
     assertThat(slots)
         .extracting(FifoCache.Slot::getCachedValue)
         .containsExactly(null, null, "c", "d");
+  }
+
+  private void createStore(boolean compressing) {
+    node = new SimulatedNode(1, SETTINGS.withCompressing(compressing));
+    store = node.stores.create("store");
   }
 
   private void loadLargeStore() {

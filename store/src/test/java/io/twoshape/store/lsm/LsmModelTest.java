@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.runtime.VersionedFile;
 import io.twoshape.simruntime.InjectedDiskException;
+import io.twoshape.store.storage.SectionBatch;
 import io.twoshape.store.storage.SortedStore;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -80,6 +81,7 @@ final class LsmModelTest {
 
   private static final class Schedule {
     private final SplittableRandom random;
+    private final SplittableRandom copyRandom;
     private final SimulatedNode node;
     private final Deque<OpenSnapshot> snapshots = new ArrayDeque<>();
 
@@ -94,6 +96,7 @@ final class LsmModelTest {
 
     Schedule(long seed) {
       random = new SplittableRandom(seed);
+      copyRandom = new SplittableRandom(~seed);
       node =
           new SimulatedNode(
               seed,
@@ -103,7 +106,8 @@ final class LsmModelTest {
                   () -> 16 << 10,
                   random.nextInt(1, 8),
                   1 << random.nextInt(random.nextBoolean() ? 2 : 13),
-                  random.nextInt(16, 2048)));
+                  random.nextInt(16, 2048),
+                  seed % 2 == 0));
       store = node.stores.create(NAME);
       flushStore();
     }
@@ -240,11 +244,46 @@ final class LsmModelTest {
       store.deleteAfter(encodeText(afterKey));
     }
 
+    /** The second copy moves sections that the first has received, truncated or written itself. */
     private void checkCopy() {
       SortedStore copy = copyStore(store, node.stores, "copy");
       assertThat(scanEntries(copy)).isEqualTo(expected);
-      copy.close();
+      resumeCopy(copy);
+      SortedStore secondCopy = copyStore(copy, node.stores, "second-copy");
+      for (SortedStore checked : List.of(copy, secondCopy)) {
+        assertThat(scanEntries(checked)).isEqualTo(expected);
+        expected.forEach((key, value) -> assertThat(getValue(checked, key)).isEqualTo(value));
+        checked.close();
+      }
+      deleteCopies();
+    }
+
+    /** Copies the keys after a random one again, with a mix of all three ways to move them. */
+    private void resumeCopy(SortedStore copy) {
+      byte[] cursor =
+          encodeText(
+              expected.keySet().stream()
+                  .skip(copyRandom.nextInt(expected.size() + 1))
+                  .findFirst()
+                  .orElse(""));
+      copy.deleteAfter(cursor);
+      try (SortedStore.Export export = store.beginExport(cursor);
+          SortedStore.BulkLoad load = copy.beginBulkLoad()) {
+        while (Entries.copyNextKeys(export, load)) {
+          SectionBatch batch = copyRandom.nextInt(4) == 0 ? export.readSections() : null;
+          if (batch != null) {
+            Entries.addChunk(load, copy.decodeSections(batch));
+          } else if (copyRandom.nextInt(4) == 0) {
+            Entries.addChunk(load, export.readChunk());
+          }
+        }
+        load.commit();
+      }
+    }
+
+    private void deleteCopies() {
       node.stores.delete("copy");
+      node.stores.delete("second-copy");
     }
 
     private void checkSnapshots() {
@@ -273,7 +312,7 @@ final class LsmModelTest {
       }
       node.restartProcess();
       snapshots.clear();
-      node.stores.delete("copy");
+      deleteCopies();
       store = random.nextBoolean() ? node.stores.openVerified(NAME) : node.stores.open(NAME);
       assertThat(store).as("the store after a crash").isNotNull();
       expected = scanEntries(store);

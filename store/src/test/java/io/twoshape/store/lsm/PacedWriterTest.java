@@ -11,10 +11,7 @@ final class PacedWriterTest {
   private final SimulatedNode node = new SimulatedNode(1, settings);
   private final StoreFiles files =
       StoreFiles.create(
-          new StoreDirectory(node.disk, node.process.getLoop(), settings),
-          "store",
-          settings.sectionBytes(),
-          1);
+          new StoreDirectory(node.disk, node.process.getLoop(), settings), "store", settings, 1);
   private long sleepCount;
 
   @ParameterizedTest

@@ -56,7 +56,7 @@ final class ShardCopiesTest {
           new LsmStores(
               disk,
               process.getLoop(),
-              new LsmSettings(1 << 20, 1 << 20, () -> 0, 64, 2048, CHUNK_BYTES));
+              new LsmSettings(1 << 20, 1 << 20, () -> 0, 64, sectionBytes, CHUNK_BYTES));
       storage = new ShardStorage(0, stores, disk, process.getLoop());
     }
 
@@ -76,6 +76,7 @@ final class ShardCopiesTest {
   private static final int FORWARDING_LAG_CHUNKS_MAX = 17;
   private static final String OLD_VALUE = "value-of-the-old-column";
 
+  private int sectionBytes = 2048;
   private final SimWorld world = new SimWorld(1);
   private final List<Node> senders = List.of(new Node(1), new Node(2));
   private final Node receiver = new Node(3);
@@ -166,6 +167,7 @@ final class ShardCopiesTest {
 
   @Test
   void powerLossDuringATransferRepeatsABoundedPart() {
+    limitSectionsToOneChunk();
     changeRows(1000);
     receiver.storage.getCopies().beginImport(CopyKind.SNAPSHOT, createBase());
     List<byte[]> chunks = readChunks(CopyCursor.START);
@@ -179,6 +181,7 @@ final class ShardCopiesTest {
 
   @Test
   void importWhoseFilesAreAheadOfItsManifestContinues() {
+    limitSectionsToOneChunk();
     changeRows(100);
     CopyBase base = createBase();
     receiver.storage.getCopies().beginImport(CopyKind.SNAPSHOT, base);
@@ -242,6 +245,12 @@ final class ShardCopiesTest {
     export.close();
     world.runFor(Duration.ofSeconds(1));
     assertThat(sender.storage.isFullyRewritten()).isTrue();
+  }
+
+  /** A section moves in one chunk, so larger ones would leave too few chunks. */
+  private void limitSectionsToOneChunk() {
+    sectionBytes = CHUNK_BYTES;
+    senders.forEach(Node::restartAfterPowerLoss);
   }
 
   private void storeInterruptedSnapshot() {

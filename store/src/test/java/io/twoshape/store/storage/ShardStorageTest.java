@@ -9,7 +9,6 @@ import io.twoshape.core.row.Bytes;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.runtime.ChunkSink;
 import io.twoshape.core.runtime.ChunkSource;
-import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.schema.Migration;
 import io.twoshape.core.schema.RecordMapper;
 import io.twoshape.core.schema.Table;
@@ -142,13 +141,13 @@ final class ShardStorageTest {
     getTable().beginRewrite(++position, CONTRACTED);
     finishRewrite();
     assertThat(storage.isFullyRewritten()).isFalse();
-    assertThat(readAllFiles()).contains(value);
+    assertThat(disk.listFilesContaining(value)).isNotEmpty();
     checkpointStorage();
     world.runFor(Duration.ofSeconds(1));
     assertThat(storage.isFullyRewritten()).as("while the old file is a spare").isFalse();
     stores.deleteSpareFiles();
     world.runUntil(storage::isFullyRewritten, Duration.ofSeconds(1));
-    assertThat(readAllFiles()).doesNotContain(value);
+    assertThat(disk.listFilesContaining(value)).isEmpty();
   }
 
   @Test
@@ -162,7 +161,7 @@ final class ShardStorageTest {
     world.runFor(Duration.ofSeconds(1));
 
     assertThat(stores.listNames()).isEqualTo(generations);
-    assertThat(readAllFiles()).doesNotContain(OLD_VALUE);
+    assertThat(disk.listFilesContaining(OLD_VALUE)).isEmpty();
     assertThat(storage.isFullyRewritten()).as("while a restart would replay old rows").isFalse();
     checkpointStorage();
     assertThat(storage.isFullyRewritten()).isTrue();
@@ -182,7 +181,7 @@ final class ShardStorageTest {
     finishRewriteAndDeleteFiles();
 
     assertThat(readRows(storage)).isEqualTo(expected);
-    assertThat(readAllFiles()).doesNotContain(OLD_VALUE);
+    assertThat(disk.listFilesContaining(OLD_VALUE)).isEmpty();
   }
 
   @Test
@@ -445,15 +444,6 @@ final class ShardStorageTest {
           .isTrue();
     }
     return rows;
-  }
-
-  private String readAllFiles() {
-    StringBuilder content = new StringBuilder();
-    for (String name : disk.listFiles()) {
-      Disk.File file = disk.open(name);
-      content.append(new String(file.read(0, (int) file.size()), StandardCharsets.ISO_8859_1));
-    }
-    return content.toString();
   }
 
   private void awaitCallback(Consumer<Runnable> operation) {
