@@ -54,27 +54,35 @@ final class Compactor {
     private final long inputBytesMax;
     private volatile @Nullable Merge merge;
 
+    /** The last step's inputs still take disk space, so no other step may start. */
+    private volatile boolean awaitingDeletions;
+
     MergeTask(TaskQueue queue, long inputBytesMax) {
       this.queue = queue;
       this.inputBytesMax = inputBytesMax;
     }
 
     void submit() {
-      if (merge == null) {
-        queue.submit(this);
-      } else {
-        files.runAfterDeletions(() -> queue.submit(this));
-      }
+      queue.submit(this);
     }
 
     @Override
     public void run() {
+      if (awaitingDeletions) {
+        return;
+      }
       List<Run> inputs = reservations.tryReserve(this::selectInputs);
       if (inputs.isEmpty()) {
         return;
       }
       try {
         runStep(Objects.requireNonNull(merge), inputs);
+        awaitingDeletions = true;
+        files.runAfterDeletions(
+            () -> {
+              awaitingDeletions = false;
+              submit();
+            });
         requestCompaction();
       } finally {
         reservations.releaseRuns(inputs);
