@@ -1,5 +1,9 @@
 package io.twoshape.checker;
 
+import java.util.List;
+import io.twoshape.checker.report.Findings;
+import io.twoshape.checker.report.CheckReport;
+import io.twoshape.checker.format.PartitionRange;
 import static io.twoshape.checker.HistoryScript.createPatch;
 import static io.twoshape.checker.HistoryScript.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -250,6 +254,19 @@ class PlantedViolationTest {
     addWriteAcrossSwitch(2_000_001, false);
     script.assertViolation(Promise.P5, Kind.LONG_PAUSE);
     assertThat(script.checkHistory().getCount(Counter.WORST_PAUSE_MICROS)).isEqualTo(2_000_001);
+  }
+
+  @Test
+  void keepsEveryViolationAndPrintsFive() {
+    Findings findings = new Findings();
+    for (int index = 0; index < 600; index++) {
+      findings.addViolation(Kind.LONG_PAUSE, List.of(Promise.P5), "write " + index);
+    }
+    CheckReport report =
+        HistoryChecker.mergeReports(List.of(new Evidence().createReport(PartitionRange.ALL, findings)));
+
+    assertThat(report.violations()).hasSize(600);
+    assertThat(report.formatText()).contains("595 more violations are not shown");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.twoshape.checker.report;
 
+import java.util.stream.Stream;
 import io.twoshape.checker.format.PartitionRange;
 import java.util.List;
 import java.util.Map;
@@ -8,7 +9,7 @@ import java.util.Map;
  * The result of checking one history.
  *
  * @param results one per promise, in order
- * @param violations examples of each kind; {@code violationCount} counts all of them
+ * @param violations up to 100,000 of each kind; {@code violationCount} counts all of them
  * @param undecidedReasons examples of what could not be decided
  * @param counts the events that the verdicts rest on
  */
@@ -19,6 +20,8 @@ public record CheckReport(
     List<Violation> violations,
     List<String> undecidedReasons,
     Map<Counter, Long> counts) {
+  private static final int EXAMPLE_COUNT_MAX = 5;
+
   /** A verdict, and a summary of the events that it rests on. */
   public record PromiseResult(Promise promise, Verdict verdict, String evidence) {}
 
@@ -46,6 +49,13 @@ public record CheckReport(
         .noneMatch(verdict -> verdict == Verdict.VIOLATED || verdict == Verdict.UNDECIDED);
   }
 
+  /** Returns the first few violations of each kind. */
+  public List<Violation> selectExamples() {
+    return Stream.of(Violation.Kind.values())
+        .flatMap(kind -> violations.stream().filter(violation -> violation.kind() == kind).limit(EXAMPLE_COUNT_MAX))
+        .toList();
+  }
+
   /** Returns a line per promise, followed by the explanations. */
   public String formatText() {
     StringBuilder text = new StringBuilder();
@@ -58,10 +68,11 @@ public record CheckReport(
                   result.promise().getTitle(),
                   result.evidence()));
     }
-    violations.forEach(violation -> text.append("%n%s%n".formatted(violation)));
-    if (violationCount > violations.size()) {
+    List<Violation> examples = selectExamples();
+    examples.forEach(violation -> text.append("%n%s%n".formatted(violation)));
+    if (violationCount > examples.size()) {
       text.append(
-          "%n%d more violations are not shown.%n".formatted(violationCount - violations.size()));
+          "%n%d more violations are not shown.%n".formatted(violationCount - examples.size()));
     }
     undecidedReasons.forEach(reason -> text.append("%nundecided: %s%n".formatted(reason)));
     return text.toString();

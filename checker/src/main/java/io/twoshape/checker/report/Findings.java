@@ -10,9 +10,12 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 
-/** Counts violations and undecided checks, and keeps a few examples. It is thread-safe. */
+/** Counts violations and undecided checks, and keeps their explanations. It is thread-safe. */
 public final class Findings {
-  private static final int EXAMPLE_COUNT_MAX = 5;
+  /** Of each kind. It only bounds the memory for a history in which nearly every row is wrong. */
+  private static final int VIOLATION_COUNT_MAX = 100_000;
+
+  private static final int UNDECIDED_REASON_COUNT_MAX = 5;
 
   // Keeping the smallest examples makes a report independent of thread scheduling.
   private final Map<Violation.Kind, TreeSet<Violation>> examples =
@@ -33,7 +36,7 @@ public final class Findings {
   public synchronized void addReport(CheckReport report) {
     violationCount += report.violationCount();
     report.violations().forEach(this::keepViolation);
-    report.undecidedReasons().forEach(reason -> keepExample(undecidedReasons, reason));
+    report.undecidedReasons().forEach(reason -> keepExample(undecidedReasons, reason, UNDECIDED_REASON_COUNT_MAX));
     for (CheckReport.PromiseResult result : report.results()) {
       if (result.verdict() == Verdict.VIOLATED) {
         violated.add(result.promise());
@@ -45,7 +48,7 @@ public final class Findings {
 
   public synchronized void addUndecided(Collection<Promise> promises, String reason) {
     undecided.addAll(promises);
-    keepExample(undecidedReasons, reason);
+    keepExample(undecidedReasons, reason, UNDECIDED_REASON_COUNT_MAX);
   }
 
   public synchronized Verdict getVerdict(Promise promise, boolean exercised) {
@@ -74,12 +77,12 @@ public final class Findings {
     keepExample(
         examples.computeIfAbsent(
             violation.kind(), _ -> new TreeSet<>(Comparator.comparing(Violation::explanation))),
-        violation);
+        violation, VIOLATION_COUNT_MAX);
   }
 
-  private static <T> void keepExample(NavigableSet<T> kept, T example) {
+  private static <T> void keepExample(NavigableSet<T> kept, T example, int countMax) {
     kept.add(example);
-    if (kept.size() > EXAMPLE_COUNT_MAX) {
+    if (kept.size() > countMax) {
       kept.pollLast();
     }
   }

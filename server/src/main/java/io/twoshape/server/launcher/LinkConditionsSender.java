@@ -13,6 +13,9 @@ import java.util.stream.Gatherers;
 
 /** Delivers the link conditions that the cluster directory records to running nodes. */
 final class LinkConditionsSender {
+  /** A node that misses the end of a drill would stay throttled, and block every cutover. */
+  private static final int REMOTE_ATTEMPT_COUNT = 3;
+
   private final LinkConditions conditions;
   private final NodeHttpClient http;
   private final boolean local;
@@ -32,6 +35,14 @@ final class LinkConditionsSender {
   }
 
   private Optional<String> sendToNode(NodeEntry node) {
+    Optional<String> failure = sendRequest(node);
+    for (int attempt = 1; !local && failure.isPresent() && attempt < REMOTE_ATTEMPT_COUNT; attempt++) {
+      failure = sendRequest(node);
+    }
+    return failure;
+  }
+
+  private Optional<String> sendRequest(NodeEntry node) {
     try {
       http.sendRequest(node, "PUT", "/v1/link-conditions", conditions, LinkConditions.class);
       return Optional.empty();

@@ -21,6 +21,7 @@ public record LoadMeasurements(
     LatencySeries sendDelays,
     SlowestRequests slowestReads,
     SlowestRequests slowestWrites,
+    SlowWrites slowWrites,
     Map<ErrorCode, Long> readRefusals,
     Map<ErrorCode, Long> writeRefusals,
     Map<ErrorCode, RequestFailures> failures,
@@ -35,6 +36,7 @@ public record LoadMeasurements(
         new LatencySeries(),
         new SlowestRequests(),
         new SlowestRequests(),
+ new SlowWrites(),
         new EnumMap<>(ErrorCode.class),
         new EnumMap<>(ErrorCode.class),
         new EnumMap<>(ErrorCode.class),
@@ -48,6 +50,7 @@ public record LoadMeasurements(
     sendDelays.addAll(other.sendDelays);
     slowestReads.addAll(other.slowestReads);
     slowestWrites.addAll(other.slowestWrites);
+    other.slowWrites.listWrites().forEach(slowWrites::addWrite);
     other.readRefusals.forEach((code, count) -> readRefusals.merge(code, count, Long::sum));
     other.writeRefusals.forEach((code, count) -> writeRefusals.merge(code, count, Long::sum));
     other.failures.forEach((code, counts) -> failures.merge(code, counts, RequestFailures::add));

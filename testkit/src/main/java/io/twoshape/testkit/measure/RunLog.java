@@ -10,10 +10,12 @@ import java.util.List;
 /**
  * What the generator that runs the steps saw. Times are seconds from the start of the load.
  *
+ * @param startTimeMillis the wall-clock time of that start
  * @param failure why the run ended early; empty if it completed
  */
 public record RunLog(
     Parameters parameters,
+    long startTimeMillis,
     double loadSeconds,
     double durationSeconds,
     double auditSeconds,

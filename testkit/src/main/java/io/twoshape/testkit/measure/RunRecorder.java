@@ -115,6 +115,7 @@ public final class RunRecorder {
       double auditSeconds) {
     return new RunLog(
         parameters,
+        originMicros / 1000,
         loadSeconds,
         durationSeconds,
         auditSeconds,

@@ -1,5 +1,6 @@
 package io.twoshape.testkit.report;
 
+import io.twoshape.testkit.measure.SlowWrites;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.twoshape.checker.report.CheckReport;
 import io.twoshape.core.cluster.Site;
@@ -18,6 +19,7 @@ public record BenchReport(
     int formatVersion,
     @JsonUnwrapped RunLog.Parameters parameters,
     int generatorCount,
+    long startTimeMillis,
     boolean passed,
     String failure,
     long violationCount,
@@ -49,6 +51,7 @@ public record BenchReport(
     List<StepReport> steps,
     List<SwitchReport> switches,
     List<PauseWindow> controlWindows,
+    List<SlowWrites.SlowWrite> slowWrites,
     List<RunLog.FaultRecord> faults,
     List<String> faultWarnings,
     List<RunLog.NodeResources> nodes) {

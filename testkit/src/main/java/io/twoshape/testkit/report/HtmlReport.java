@@ -70,7 +70,7 @@ public final class HtmlReport {
     addTable(
         "Violations",
         List.of("Kind", "Promises", "Explanation"),
-        report.check().violations(),
+        report.check().selectExamples(),
         violation -> List.of(violation.kind(), violation.promises(), violation.explanation()));
   }
 

@@ -79,6 +79,7 @@ public final class ReportBuilder {
         BenchReport.FORMAT_VERSION,
         run.parameters(),
         generatorCount,
+        run.startTimeMillis(),
         check.isPassed() && run.failure().isEmpty() && unexpectedFailureCount == 0,
         run.failure(),
         check.violationCount(),
@@ -110,6 +111,7 @@ public final class ReportBuilder {
         run.steps().stream().map(this::describeStep).toList(),
         switches,
         controls,
+        measurements.slowWrites().listWrites(),
         run.faults(),
         run.faultWarnings(),
         run.nodes());

@@ -1,5 +1,7 @@
 package io.twoshape.testkit.workload;
 
+import io.twoshape.core.cluster.ClusterMap;
+import io.twoshape.testkit.measure.SlowWrites;
 import static io.twoshape.testkit.data.ShipmentGenerator.TABLE;
 
 import io.twoshape.checker.format.HistoryRecorder;
@@ -29,11 +31,13 @@ final class RequestRecorder {
   private final WriteResolver resolver;
   private final long originMicros;
   private final long roundTripMicros;
+  private final int shardCount;
 
   RequestRecorder(Workload workload, long originMicros, WriteResolver resolver) {
     this.resolver = resolver;
     this.originMicros = originMicros;
     history = workload.history();
+    shardCount = workload.shardCount();
     clients = workload.scenario().clients();
     roundTripMicros = TimeUnit.MICROSECONDS.convert(workload.roundTrip());
   }
@@ -105,6 +109,9 @@ final class RequestRecorder {
     }
     recordLatency(
         measurements.writes(), measurements.slowestWrites(), request, completedMicros, outcome);
+    if (pauseMicros >= SlowWrites.LATENCY_MICROS_MIN) {
+      measurements.slowWrites().addWrite(describeSlowWrite(request, mutation, pauseMicros));
+    }
     if (outcome.result() instanceof Result.Refused refusal) {
       measurements.writeRefusals().merge(refusal.code(), 1L, Long::sum);
       if (WriteOutcomes.isFailure(mutation, refusal)) {
@@ -114,6 +121,15 @@ final class RequestRecorder {
                 refusal.code(), new RequestFailures(1, 0, refusal.message()), RequestFailures::add);
       }
     }
+  }
+
+  private SlowWrites.SlowWrite describeSlowWrite(Request request, Mutation mutation, long latencyMicros) {
+    return new SlowWrites.SlowWrite(
+        (request.intendedMicros - originMicros) / 1e6,
+        latencyMicros / 1e3,
+        (request.sentMicros - request.intendedMicros) / 1e3,
+        request.clientIndex,
+        ClusterMap.computeShard(mutation.key(), shardCount));
   }
 
   private static Event.Write createWriteEvent(

@@ -1,5 +1,6 @@
 package io.twoshape.testkit.report;
 
+import io.twoshape.testkit.measure.SlowWrites.SlowWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -164,6 +165,26 @@ class ReportBuilderTest {
   }
 
   @Test
+  void mergeKeepsTheFiveSlowestWritesOfEachSecond() throws IOException {
+    LoadMeasurements follower = LoadMeasurements.createEmpty();
+    for (int client = 0; client < 8; client++) {
+      (client % 2 == 0 ? measurements : follower)
+          .slowWrites()
+          .addWrite(new SlowWrite(3 + client / 10.0, 900 - client, 0, client, 1));
+    }
+    follower.slowWrites().addWrite(new SlowWrite(4, 60, 0, 9, 1));
+
+    BenchReport report =
+        new ReportBuilder(
+                GeneratorReport.readAll(
+                    List.of(
+                        writePart(2, null, follower), writePart(1, createLog(""), measurements))))
+            .buildReport(CLEAN, 0);
+
+    assertThat(report.slowWrites()).extracting(SlowWrite::client).containsExactly(0, 1, 2, 3, 4, 9);
+  }
+
+  @Test
   void mergeRefusesAMissingGenerator() {
     assertThatThrownBy(
             () -> GeneratorReport.readAll(List.of(writePart(1, createLog(""), measurements))))
@@ -195,6 +216,7 @@ class ReportBuilderTest {
     return new RunLog(
         new RunLog.Parameters(
             "<script>", 1, 100, 2, 1, 6, 10, 40, 30, 2000, List.of(ErrorCode.UNAVAILABLE)),
+ 0,
         1,
         40,
         1,
