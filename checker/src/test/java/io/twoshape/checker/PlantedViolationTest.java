@@ -1,16 +1,15 @@
 package io.twoshape.checker;
 
-import java.util.List;
-import io.twoshape.checker.report.Findings;
-import io.twoshape.checker.report.CheckReport;
-import io.twoshape.checker.format.PartitionRange;
 import static io.twoshape.checker.HistoryScript.createPatch;
 import static io.twoshape.checker.HistoryScript.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twoshape.checker.format.PartitionRange;
 import io.twoshape.checker.history.Event;
 import io.twoshape.checker.history.Outcome;
+import io.twoshape.checker.report.CheckReport;
 import io.twoshape.checker.report.Counter;
+import io.twoshape.checker.report.Findings;
 import io.twoshape.checker.report.Promise;
 import io.twoshape.checker.report.Verdict;
 import io.twoshape.checker.report.Violation.Kind;
@@ -21,6 +20,7 @@ import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.row.VersionedRow;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -263,7 +263,8 @@ class PlantedViolationTest {
       findings.addViolation(Kind.LONG_PAUSE, List.of(Promise.P5), "write " + index);
     }
     CheckReport report =
-        HistoryChecker.mergeReports(List.of(new Evidence().createReport(PartitionRange.ALL, findings)));
+        HistoryChecker.mergeReports(
+            List.of(new Evidence().createReport(PartitionRange.ALL, findings)));
 
     assertThat(report.violations()).hasSize(600);
     assertThat(report.formatText()).contains("595 more violations are not shown");

@@ -88,14 +88,19 @@ final class SimEndpoint implements Network {
   }
 
   Connection openConnection(int peerId, Protocol<?> protocol) {
-    return connections
-        .computeIfAbsent(peerId, unused -> new EnumMap<>(Protocol.TrafficClass.class))
-        .computeIfAbsent(
-            protocol.trafficClass(),
-            unused -> {
-              network.getTraffic(protocol.id()).countConnection();
-              return new Connection();
-            });
+    Map<Protocol.TrafficClass, Connection> byTrafficClass = connections.get(peerId);
+    if (byTrafficClass == null) {
+      byTrafficClass = new EnumMap<>(Protocol.TrafficClass.class);
+      connections.put(peerId, byTrafficClass);
+      network.runHandshake(process, peerId);
+    }
+    Connection connection = byTrafficClass.get(protocol.trafficClass());
+    if (connection == null) {
+      connection = new Connection();
+      byTrafficClass.put(protocol.trafficClass(), connection);
+      network.getTraffic(protocol.id()).countConnection();
+    }
+    return connection;
   }
 
   boolean isConnectedTo(int peerId) {

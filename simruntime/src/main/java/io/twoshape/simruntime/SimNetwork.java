@@ -116,7 +116,12 @@ public final class SimNetwork {
   }
 
   public Traffic getTraffic(int protocolId) {
-    return trafficByProtocol.computeIfAbsent(protocolId, unused -> new Traffic());
+    Traffic traffic = trafficByProtocol.get(protocolId);
+    if (traffic == null) {
+      traffic = new Traffic();
+      trafficByProtocol.put(protocolId, traffic);
+    }
+    return traffic;
   }
 
   /** Tells {@code observer} that its connection to {@code peer} closed, which need not be true. */
@@ -199,6 +204,14 @@ public final class SimNetwork {
           world.trace(envelope::toString);
           receiver.getEndpoint().receive(sender.getPeer(), envelope);
         });
+  }
+
+  void runHandshake(SimProcess initiator, int peerId) {
+    SimProcess acceptor = processes.get(peerId);
+    if (acceptor != null) {
+      initiator.runHandshake(acceptor);
+      acceptor.runHandshake(initiator);
+    }
   }
 
   boolean canConnect(SimProcess initiator, int nodeId) {

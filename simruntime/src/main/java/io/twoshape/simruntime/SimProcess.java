@@ -5,7 +5,9 @@ import io.twoshape.core.runtime.Network;
 import io.twoshape.core.runtime.Peer;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /** One run of a node or client, from its start to its crash. */
@@ -16,9 +18,12 @@ public final class SimProcess {
   private final SimEventLoop loop;
   private final SimEndpoint endpoint;
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
+  private final Set<SimProcess> handshakePeers = new HashSet<>();
   private Runnable onDiskFailure = () -> {};
   private boolean alive = true;
   private boolean paused;
+  private long handshakeNanos;
+  private long handshakesEndNanos;
 
   SimProcess(SimWorld world, Peer peer, Site site, SplittableRandom random) {
     this.world = world;
@@ -51,6 +56,26 @@ public final class SimProcess {
   /** Sets the backlog that this process's network reports. It delays no message. */
   public void setClientBacklog(Duration backlog) {
     endpoint.setClientBacklogNanos(backlog.toNanos());
+  }
+
+  /** Sets how long the first connection with each further process pauses this one. */
+  public void setHandshakeDuration(Duration duration) {
+    handshakeNanos = duration.toNanos();
+  }
+
+  void runHandshake(SimProcess other) {
+    if (handshakePeers.add(other) && handshakeNanos > 0) {
+      long endNanos = Math.max(handshakesEndNanos, world.nanoTime()) + handshakeNanos;
+      handshakesEndNanos = endNanos;
+      pause();
+      world.scheduleAt(
+          endNanos,
+          () -> {
+            if (handshakesEndNanos == endNanos) {
+              resume();
+            }
+          });
+    }
   }
 
   SimEndpoint getEndpoint() {

@@ -1,9 +1,9 @@
 package io.twoshape.checker.report;
 
-import java.util.stream.Stream;
 import io.twoshape.checker.format.PartitionRange;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The result of checking one history.
@@ -52,7 +52,11 @@ public record CheckReport(
   /** Returns the first few violations of each kind. */
   public List<Violation> selectExamples() {
     return Stream.of(Violation.Kind.values())
-        .flatMap(kind -> violations.stream().filter(violation -> violation.kind() == kind).limit(EXAMPLE_COUNT_MAX))
+        .flatMap(
+            kind ->
+                violations.stream()
+                    .filter(violation -> violation.kind() == kind)
+                    .limit(EXAMPLE_COUNT_MAX))
         .toList();
   }
 

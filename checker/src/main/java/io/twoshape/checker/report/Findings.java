@@ -36,7 +36,9 @@ public final class Findings {
   public synchronized void addReport(CheckReport report) {
     violationCount += report.violationCount();
     report.violations().forEach(this::keepViolation);
-    report.undecidedReasons().forEach(reason -> keepExample(undecidedReasons, reason, UNDECIDED_REASON_COUNT_MAX));
+    report
+        .undecidedReasons()
+        .forEach(reason -> keepExample(undecidedReasons, reason, UNDECIDED_REASON_COUNT_MAX));
     for (CheckReport.PromiseResult result : report.results()) {
       if (result.verdict() == Verdict.VIOLATED) {
         violated.add(result.promise());
@@ -77,7 +79,8 @@ public final class Findings {
     keepExample(
         examples.computeIfAbsent(
             violation.kind(), _ -> new TreeSet<>(Comparator.comparing(Violation::explanation))),
-        violation, VIOLATION_COUNT_MAX);
+        violation,
+        VIOLATION_COUNT_MAX);
   }
 
   private static <T> void keepExample(NavigableSet<T> kept, T example, int countMax) {

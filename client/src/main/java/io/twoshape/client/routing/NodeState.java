@@ -33,6 +33,7 @@ final class NodeState {
   int silentTickCount;
 
   WarmUp warmUp = WarmUp.NOT_STARTED;
+  boolean followerWarmUpScheduled;
 
   /** From the latest reply. Unless it is 0, the requests for this node are mirrored. */
   int mirrorLatencyMaxMillis;

@@ -23,14 +23,18 @@ final class ShardView {
   /** Several times the CPU time of a TLS handshake in a JVM that has made few. */
   private static final long WARM_UP_MILLIS_PER_LEADER = 75;
 
+  private static final long FOLLOWER_WARM_UP_INTERVAL_NANOS = 30_000_000_000L;
+
   private final EventLoop loop;
   private final ClusterView cluster;
   private final Messenger messenger;
+  private final int shard;
   private final Runnable onProbeChangedLeader;
   private final LeaderLocator locatorA;
   private final LeaderLocator locatorB;
   private int announcedLeaderId;
   private long nextWarmUpNanos;
+  private long nextFollowerWarmUpNanos;
 
   /** The shard's own epoch, while it is known to be unable to reach the cluster's newest. */
   private @Nullable EpochSummary fallbackEpoch;
@@ -44,7 +48,9 @@ final class ShardView {
     this.loop = loop;
     this.cluster = cluster;
     this.messenger = messenger;
+    this.shard = shard;
     this.onProbeChangedLeader = onProbeChangedLeader;
+    nextFollowerWarmUpNanos = loop.nanoTime();
     locatorA = new LeaderLocator(cluster, messenger, shard, Site.A, this::onProbeReply);
     locatorB = new LeaderLocator(cluster, messenger, shard, Site.B, this::onProbeReply);
   }
@@ -71,7 +77,16 @@ final class ShardView {
   /** Learns routes from a reply, and returns whether a leader changed. */
   boolean observeLeaders(NodeState sender, Reply reply) {
     boolean leaderChanged = getLocator(sender.site).observeResult(sender, reply.result());
-    return observeStandbyLeader(reply.otherSiteLeaderId()) || leaderChanged;
+    long nowNanos = loop.nanoTime();
+    leaderChanged |= observeStandbyLeader(reply.otherSiteLeaderId(), nowNanos);
+    if (nowNanos - nextFollowerWarmUpNanos >= 0) {
+      nextFollowerWarmUpNanos = nowNanos + FOLLOWER_WARM_UP_INTERVAL_NANOS;
+      connectToFollowers(sender.site);
+      if (reply.otherSiteLeaderId() != NodeInfo.NO_NODE) {
+        connectToFollowers(sender.site.getOther());
+      }
+    }
+    return leaderChanged;
   }
 
   /** Learns the epoch, the version of the cluster map and whether to mirror from a reply. */
@@ -103,9 +118,9 @@ final class ShardView {
   }
 
   /** Prepares the route that a cutover would use, and returns whether its leader changed. */
-  private boolean observeStandbyLeader(int nodeId) {
+  private boolean observeStandbyLeader(int nodeId, long nowNanos) {
     if (nodeId == NodeInfo.NO_NODE
-        || (nodeId == announcedLeaderId && loop.nanoTime() - nextWarmUpNanos < 0)) {
+        || (nodeId == announcedLeaderId && nowNanos - nextWarmUpNanos < 0)) {
       return false;
     }
     NodeState node = cluster.findNode(nodeId);
@@ -113,8 +128,11 @@ final class ShardView {
     if (node == null || node.site == getEpoch().primarySite()) {
       return false;
     }
+    if (announcedLeaderId == NodeInfo.NO_NODE) {
+      nextFollowerWarmUpNanos = nowNanos;
+    }
     announcedLeaderId = nodeId;
-    nextWarmUpNanos = loop.nanoTime() + WARM_UP_INTERVAL_NANOS;
+    nextWarmUpNanos = nowNanos + WARM_UP_INTERVAL_NANOS;
     openConnection(node);
     return getLocator(node.site).updateLeader(node);
   }
@@ -130,6 +148,26 @@ final class ShardView {
             node.warmUp = NodeState.WarmUp.DONE;
             openConnection(node);
           });
+    }
+  }
+
+  /**
+   * A node that leads no shard would otherwise get every client's handshake just as it is elected.
+   * These connections follow those to the leaders, which a cutover needs first.
+   */
+  private void connectToFollowers(Site site) {
+    for (int nodeId : cluster.getMap().getReplicas(site, shard)) {
+      NodeState node = cluster.findNode(nodeId);
+      if (node != null && !node.followerWarmUpScheduled && !getLocator(site).isLeader(node)) {
+        node.followerWarmUpScheduled = true;
+        long windowMillis = computeWarmUpWindowMillis(site);
+        loop.schedule(
+            Duration.ofMillis(loop.getRandom().nextLong(windowMillis, 3 * windowMillis)),
+            () -> {
+              node.followerWarmUpScheduled = false;
+              messenger.openConnection(nodeId);
+            });
+      }
     }
   }
 

@@ -36,7 +36,9 @@ final class LinkConditionsSender {
 
   private Optional<String> sendToNode(NodeEntry node) {
     Optional<String> failure = sendRequest(node);
-    for (int attempt = 1; !local && failure.isPresent() && attempt < REMOTE_ATTEMPT_COUNT; attempt++) {
+    for (int attempt = 1;
+        !local && failure.isPresent() && attempt < REMOTE_ATTEMPT_COUNT;
+        attempt++) {
       failure = sendRequest(node);
     }
     return failure;

@@ -36,7 +36,7 @@ public record LoadMeasurements(
         new LatencySeries(),
         new SlowestRequests(),
         new SlowestRequests(),
- new SlowWrites(),
+        new SlowWrites(),
         new EnumMap<>(ErrorCode.class),
         new EnumMap<>(ErrorCode.class),
         new EnumMap<>(ErrorCode.class),

@@ -1,6 +1,5 @@
 package io.twoshape.testkit.report;
 
-import io.twoshape.testkit.measure.SlowWrites;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.twoshape.checker.report.CheckReport;
 import io.twoshape.core.cluster.Site;
@@ -10,6 +9,7 @@ import io.twoshape.testkit.measure.Interval;
 import io.twoshape.testkit.measure.LatencySummary;
 import io.twoshape.testkit.measure.RequestFailures;
 import io.twoshape.testkit.measure.RunLog;
+import io.twoshape.testkit.measure.SlowWrites;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -1,12 +1,11 @@
 package io.twoshape.testkit.workload;
 
-import io.twoshape.core.cluster.ClusterMap;
-import io.twoshape.testkit.measure.SlowWrites;
 import static io.twoshape.testkit.data.ShipmentGenerator.TABLE;
 
 import io.twoshape.checker.format.HistoryRecorder;
 import io.twoshape.checker.history.Event;
 import io.twoshape.client.routing.Outcome;
+import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.Row;
@@ -15,6 +14,7 @@ import io.twoshape.testkit.measure.LatencySeries;
 import io.twoshape.testkit.measure.LoadMeasurements;
 import io.twoshape.testkit.measure.RequestFailures;
 import io.twoshape.testkit.measure.RunClock;
+import io.twoshape.testkit.measure.SlowWrites;
 import io.twoshape.testkit.measure.SlowestRequests;
 import io.twoshape.testkit.scenario.Scenario;
 import java.util.Map;
@@ -123,7 +123,8 @@ final class RequestRecorder {
     }
   }
 
-  private SlowWrites.SlowWrite describeSlowWrite(Request request, Mutation mutation, long latencyMicros) {
+  private SlowWrites.SlowWrite describeSlowWrite(
+      Request request, Mutation mutation, long latencyMicros) {
     return new SlowWrites.SlowWrite(
         (request.intendedMicros - originMicros) / 1e6,
         latencyMicros / 1e3,

@@ -1,6 +1,5 @@
 package io.twoshape.testkit.report;
 
-import io.twoshape.testkit.measure.SlowWrites.SlowWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -19,6 +18,7 @@ import io.twoshape.testkit.measure.LoadMeasurements;
 import io.twoshape.testkit.measure.RequestFailures;
 import io.twoshape.testkit.measure.RunLog;
 import io.twoshape.testkit.measure.RunLog.StepKind;
+import io.twoshape.testkit.measure.SlowWrites.SlowWrite;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -216,7 +216,7 @@ class ReportBuilderTest {
     return new RunLog(
         new RunLog.Parameters(
             "<script>", 1, 100, 2, 1, 6, 10, 40, 30, 2000, List.of(ErrorCode.UNAVAILABLE)),
- 0,
+        0,
         1,
         40,
         1,

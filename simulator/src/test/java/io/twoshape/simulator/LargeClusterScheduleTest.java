@@ -1,0 +1,237 @@
+package io.twoshape.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.checker.history.Event;
+import io.twoshape.checker.history.Outcome;
+import io.twoshape.core.cluster.ClusterMap;
+import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.orchestrator.ControlSettings;
+import io.twoshape.orchestrator.api.Command;
+import io.twoshape.raft.RaftSettings;
+import io.twoshape.simruntime.SimProcess;
+import io.twoshape.simruntime.SimWorld;
+import io.twoshape.simulator.cluster.ClusterSettings;
+import io.twoshape.simulator.cluster.Group;
+import io.twoshape.simulator.cluster.SimCluster;
+import io.twoshape.simulator.cluster.SimNode;
+import io.twoshape.simulator.workload.AppClient;
+import io.twoshape.simulator.workload.Shipments;
+import io.twoshape.simulator.workload.Submission;
+import io.twoshape.store.shard.StoreSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The conditions that a large cluster always has somewhere (journal/large-cluster.md). Each set of
+ * three nodes holds two shards, so a third of the nodes lead none. {@code -Dtwoshape.shards=198}
+ * runs 600 nodes.
+ */
+class LargeClusterScheduleTest {
+  private static final int SHARD_COUNT = Integer.getInteger("twoshape.shards", 12);
+  private static final int CLIENT_COUNT = 20;
+  private static final Duration WRITE_INTERVAL = Duration.ofSeconds(1).dividedBy(SHARD_COUNT);
+
+  private final SimWorld world = new SimWorld(1);
+  private final Harness harness =
+      new Harness(
+          world,
+          new ClusterSettings(
+              SHARD_COUNT,
+              3,
+              SHARD_COUNT * 3 / 2,
+              3,
+              Duration.ofMillis(30),
+              Duration.ofMillis(2),
+              RaftSettings.DEFAULTS.withLogSize(32 << 10, 4).withArchiveBytesMax(1 << 20),
+              StoreSettings.DEFAULTS,
+              ControlSettings.DEFAULTS));
+  private final SimCluster cluster = harness.cluster;
+  private final List<AppClient> clients =
+      Stream.generate(() -> harness.startClient(Site.A)).limit(CLIENT_COUNT).toList();
+  private boolean writing = true;
+
+  @Test
+  void clusterBootstrapsAlthoughANodeCannotReachTheFirstFounder() {
+    cutLinks(
+        cluster.getNodes().getFirst().getProcess(),
+        Stream.of(cluster.getNodes().getLast().getProcess()));
+    reachReadFlip();
+    runCutoverAndRollback(() -> {});
+  }
+
+  @Test
+  void machinesLoseAFifthOfTheirLinksAtTheSeal() {
+    reachReadFlip();
+    runCutover(this::cutLinksOfFourMachines);
+    assertWritesCompleteWithinOneSecond();
+  }
+
+  @Test
+  void machinesLackAFifthOfTheirLinksThroughout() {
+    startLoad();
+    cutLinksOfFourMachines();
+    migrateToReadFlip();
+    runCutoverAndRollback(() -> {});
+  }
+
+  @ParameterizedTest
+  @EnumSource(Site.class)
+  void leaderLosesAFifthOfTheAppServersAtTheSeal(Site site) {
+    reachReadFlip();
+    runCutover(
+        () ->
+            cutLinks(
+                findLeader(site, 0).getProcess(),
+                clients.stream().limit(CLIENT_COUNT / 5).map(AppClient::getProcess)));
+    assertWritesCompleteWithinOneSecond();
+  }
+
+  @ParameterizedTest
+  @EnumSource(Site.class)
+  void restartedLeaderRejoinsBetweenCutovers(Site site) {
+    reachReadFlip();
+    SimNode leader = findLeader(site, 1);
+    leader.losePower();
+    world.runFor(Duration.ofSeconds(1));
+    runCutoverAndRollback(() -> cluster.restartNode(leader));
+    harness.waitUntil(() -> leader.equals(findLeader(site, 1)), () -> leader + " does not lead");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {33, 200})
+  void leadersLoseAThirdOfTheirCpuTime(int stallMillis) {
+    reachReadFlip();
+    Duration stall = Duration.ofMillis(stallMillis);
+    stallRepeatedly(findLeader(Site.A, 0).getProcess(), stall);
+    stallRepeatedly(findLeader(Site.B, 3).getProcess(), stall);
+    runCutoverAndRollback(() -> {});
+  }
+
+  @Test
+  void slowAppServersConnectToTheStandby() {
+    startLoad();
+    // Without pacing, the handshakes with the standby's leaders would take over a second in a row.
+    Duration handshake = Duration.ofMillis(Math.max(20, 1500 / SHARD_COUNT));
+    clients.forEach(client -> client.getProcess().setHandshakeDuration(handshake));
+    migrateToReadFlip();
+    runCutoverAndRollback(() -> {});
+  }
+
+  /** The successor's handshakes take as long in total as 400 of 3 ms. */
+  @Test
+  void nodeThatHasServedNoAppServerSucceedsALeader() {
+    reachReadFlip();
+    world.runFor(Duration.ofSeconds(6).plusMillis(250L * SHARD_COUNT));
+    SimNode successor = cluster.getNodes(NodeInfo.Role.STORE, Site.A).get(2);
+    successor.getProcess().setHandshakeDuration(Duration.ofMillis(400 * 3 / CLIENT_COUNT));
+    findLeader(Site.A, 1).losePower();
+    String key =
+        Stream.iterate("k", previous -> previous + "k")
+            .filter(candidate -> ClusterMap.computeShard(candidate, SHARD_COUNT) == 1)
+            .findFirst()
+            .orElseThrow();
+    clients.forEach(
+        client -> client.write("v1", ScriptedCluster.createPut(key, "status", "new"), _ -> {}));
+    assertWritesCompleteWithinOneSecond();
+    assertThat(findLeader(Site.A, 1)).isEqualTo(successor);
+  }
+
+  private void reachReadFlip() {
+    startLoad();
+    migrateToReadFlip();
+  }
+
+  private void startLoad() {
+    harness.loadRows(List.of());
+    for (AppClient client : clients) {
+      client.getProcess().getLoop().scheduleRepeating(WRITE_INTERVAL, () -> sendWrite(client));
+      world.runFor(WRITE_INTERVAL.dividedBy(CLIENT_COUNT));
+    }
+    world.runFor(Duration.ofSeconds(3));
+  }
+
+  private void sendWrite(AppClient client) {
+    if (writing) {
+      String key = "k" + world.getRandom().nextInt(100 * SHARD_COUNT);
+      client.write("v1", ScriptedCluster.createPut(key, "status", "new"), _ -> {});
+    }
+  }
+
+  private void migrateToReadFlip() {
+    harness.runCommand(Shipments.createStart(0));
+    harness.runCommand(new Command.Advance(Phase.READ_FLIP, false));
+  }
+
+  private void runCutover(Runnable onSeal) {
+    Submission cutover = harness.submitCommand(new Command.Advance(Phase.SITE_CUTOVER, false));
+    harness.waitUntil(() -> harness.epochs.getLatest().sealed(), cutover::toString);
+    onSeal.run();
+    harness.awaitSuccess(cutover);
+  }
+
+  private void runCutoverAndRollback(Runnable onFirstSeal) {
+    runCutover(onFirstSeal);
+    harness.runCommand(new Command.Rollback(Phase.READ_FLIP, false));
+    assertWritesCompleteWithinOneSecond();
+  }
+
+  private SimNode findLeader(Site site, int shard) {
+    return cluster.findLeader(new Group(site, shard));
+  }
+
+  private void cutLinksOfFourMachines() {
+    Stream.of(
+            findLeader(Site.A, 0).getProcess(),
+            findLeader(Site.B, 3).getProcess(),
+            cluster.findLeader(Group.CONTROL).getProcess(),
+            clients.getFirst().getProcess())
+        .forEach(this::cutRandomLinks);
+  }
+
+  private void cutRandomLinks(SimProcess process) {
+    cutLinks(
+        process,
+        Stream.concat(
+                cluster.getNodes().stream().map(SimNode::getProcess),
+                clients.stream().map(AppClient::getProcess))
+            .filter(_ -> world.getRandom().nextInt(5) == 0));
+  }
+
+  private void cutLinks(SimProcess process, Stream<SimProcess> peers) {
+    world.getNetwork().partition(List.of(process.getId()), peers.map(SimProcess::getId).toList());
+  }
+
+  private void stallRepeatedly(SimProcess process, Duration stall) {
+    process.pause();
+    world.schedule(stall, process::resume);
+    world.schedule(stall.multipliedBy(3), () -> stallRepeatedly(process, stall));
+  }
+
+  private void assertWritesCompleteWithinOneSecond() {
+    world.runFor(Duration.ofSeconds(2));
+    writing = false;
+    world.runFor(Duration.ofSeconds(2));
+    List<Event.Write> writes =
+        harness.history.getEvents().stream()
+            .filter(Event.Write.class::isInstance)
+            .map(Event.Write.class::cast)
+            .toList();
+    assertThat(writes).allMatch(write -> write.outcome() instanceof Outcome.Acknowledged);
+    long worstMicros =
+        writes.stream()
+            .mapToLong(write -> write.completedMicros() - write.sentMicros())
+            .max()
+            .orElseThrow();
+    assertThat(worstMicros).as("simulated microseconds").isLessThan(1_000_000);
+    harness.scanTable("v1");
+    harness.history.requireValid();
+  }
+}
