@@ -103,6 +103,13 @@ What failed on the way:
 Per-column fingerprints in reads were considered and not built: the recorded workload needs at most two writes per half of
 the digest. A wrong value on such a key stays "undecided", because refuting it means excluding every combination of writes.
 
+## The pause of a write that timed out
+
+One run reported 64 P5 violations for writes that had timed out in its cold start. The guess was that such a write spans every cutover, since it is resolved after the load stops.
+That was wrong, and a test already covered it. The defect was narrower: a history did not store when the pause ended, and the checker added the pause to the *actual* send time.
+The interval was therefore late by the generator's backlog. It included cutovers after the timeout, and missed those before the send. `PlantedViolationTest` shows both.
+A resolved write now stores the end of its pause. That run's history was not kept, so it is not proven that this explains all 64.
+
 ## What it cannot see
 
 - A wrong translator: the model calls the same `up` and `down`.

@@ -31,7 +31,6 @@ final class PartitionPass {
   private final Timeline timeline;
   private final Findings findings;
   private final long pauseLimitMicros;
-  private final long clockErrorMicros;
   private final FenceChecker fenceChecker;
   private final RowChecker rowChecker;
   private final Evidence evidence = new Evidence();
@@ -41,7 +40,6 @@ final class PartitionPass {
     this.timeline = timeline;
     this.findings = findings;
     pauseLimitMicros = TimeUnit.MICROSECONDS.convert(options.pauseLimit());
-    clockErrorMicros = history.computeClockErrorMicrosMax();
     fenceChecker = new FenceChecker(timeline, findings);
     rowChecker = new RowChecker(timeline, findings, options.searchStateCountMax());
   }
@@ -167,13 +165,8 @@ final class PartitionPass {
   }
 
   private void checkPause(String key, Entry.Write write) {
-    long intendedMicros =
-        Math.min(write.sentMicros(), write.completedMicros() - write.pauseMicros());
-    // A write that timed out can be resolved long after its pause has ended.
-    long pauseEndMicros =
-        Math.min(
-            write.completedMicros(),
-            write.sentMicros() + write.pauseMicros() + 2 * clockErrorMicros);
+    long pauseEndMicros = write.completedMicros() - write.resolutionDelayMicros();
+    long intendedMicros = Math.min(write.sentMicros(), pauseEndMicros - write.pauseMicros());
     if (write.pauseMicros() == Entry.Write.FROZEN
         || !timeline.getSwitches().overlapsInterval(intendedMicros, pauseEndMicros)) {
       return;

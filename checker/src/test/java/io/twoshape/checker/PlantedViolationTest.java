@@ -272,25 +272,26 @@ class PlantedViolationTest {
 
   @Test
   void judgesThePauseOfAResolvedWriteOnlyUntilItsTimeout() {
-    script.addEvent(
-        new Event.Write(
-            1,
-            100,
-            100,
-            9_000_000,
-            "people",
-            "v1",
-            createPatch("score", 1),
-            script.createAcknowledgement(5),
-            false,
-            null,
-            3_000_000));
-    EpochSummary epoch = new EpochSummary(3, Phase.DUAL_SHAPE, Site.A, false);
-    script.addEvent(
-        new Event.Step(Event.Step.Kind.OTHER, 5_000_000, 6_000_000, true, epoch, epoch));
+    addResolvedWrite(100, 3_000_000);
+    addSwitch(5_000_000, 6_000_000);
     script.assertPassed();
-    script.addEvent(
-        new Event.Step(Event.Step.Kind.OTHER, 2_000_000, 4_000_000, true, epoch, epoch));
+    addSwitch(2_000_000, 4_000_000);
+    script.assertViolation(Promise.P5, Kind.LONG_PAUSE);
+  }
+
+  @Test
+  void acceptsASwitchAfterTheTimeoutOfAWriteThatWasSentLate() {
+    addResolvedWrite(10_000_000, 13_000_000);
+    addSwitch(13_000_101, 14_000_000);
+    script.assertPassed();
+    addSwitch(13_000_100, 14_000_000);
+    script.assertViolation(Promise.P5, Kind.LONG_PAUSE);
+  }
+
+  @Test
+  void rejectsAResolvedWriteWhoseSendDelayOverlapsASwitch() {
+    addResolvedWrite(10_000_000, 13_000_000);
+    addSwitch(5_000_000, 6_000_000);
     script.assertViolation(Promise.P5, Kind.LONG_PAUSE);
   }
 
@@ -307,6 +308,18 @@ class PlantedViolationTest {
     script.addStep(Event.Step.Kind.ROLLBACK, Phase.READ_FLIP);
     script.addAudit("v1", new VersionedRow("k", 1, createSource("new")));
     script.assertViolation(Promise.P6, Kind.LOST_WRITE);
+  }
+
+  /** Adds a write that was due at 100 us, timed out, and was resolved at 90 s. */
+  private void addResolvedWrite(long sentMicros, long pauseMicros) {
+    script.addEvent(
+        new Event.Write(1, 100, sentMicros, 90_000_000, "people", "v1", createPatch("score", 1), script.createAcknowledgement(5), false, null, pauseMicros));
+  }
+
+  private void addSwitch(long sentMicros, long completedMicros) {
+    EpochSummary epoch = new EpochSummary(3, Phase.DUAL_SHAPE, Site.A, false);
+    script.addEvent(
+        new Event.Step(Event.Step.Kind.OTHER, sentMicros, completedMicros, true, epoch, epoch));
   }
 
   private void addWriteAcrossSwitch(long pauseMicros, boolean frozen) {

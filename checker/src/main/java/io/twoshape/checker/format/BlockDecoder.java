@@ -55,7 +55,7 @@ final class BlockDecoder {
               input.readFixedLong());
       case EntryEncoder.REFUSED_READ ->
           new Entry.RefusedRead(shape, client, sent, completed, input.readVarLong());
-      case EntryEncoder.WRITE ->
+      case EntryEncoder.WRITE, EntryEncoder.RESOLVED_WRITE ->
           new Entry.Write(
               shape,
               client,
@@ -66,7 +66,8 @@ final class BlockDecoder {
               input.readVarLong() - 1,
               input.readBytes(),
               EntryEncoder.OUTCOME_CODEC.read(input),
-              input.readBoolean() ? EntryEncoder.PROBE_CODEC.read(input) : null);
+              input.readBoolean() ? EntryEncoder.PROBE_CODEC.read(input) : null,
+ type == EntryEncoder.RESOLVED_WRITE ? input.readVarLong() : 0);
       default -> throw new MalformedDataException("unknown entry type " + type);
     };
   }

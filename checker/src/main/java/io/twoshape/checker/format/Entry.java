@@ -82,7 +82,8 @@ public sealed interface Entry {
   /**
    * See {@link Event.Write}.
    *
-   * @param pauseMicros the time from intended send to completion, or {@link #FROZEN}
+   * @param pauseMicros the time from intended send to the answer or the timeout, or {@link #FROZEN}
+   * @param resolutionDelayMicros the time from a timeout until the outcome was known, or 0
    */
   record Write(
       ShapeModel shape,
@@ -94,7 +95,8 @@ public sealed interface Entry {
       long expectedVersion,
       byte[] columns,
       Outcome outcome,
-      Event.@Nullable Probe probe)
+      Event.@Nullable Probe probe,
+ long resolutionDelayMicros)
       implements Timed {
     public static final long FROZEN = -1;
 

@@ -23,6 +23,7 @@ import io.twoshape.core.row.Row;
  * read         = call version:varint digest:8
  * refused read = call epoch:varint
  * write        = call pause+1:varint kind:byte expectedVersion+1:varint columns:bytes outcome probe?
+ * resolved     = write resolutionDelay:varint
  * audit row    = auditId:varint version:varint digest:8
  * </pre>
  */
@@ -35,6 +36,7 @@ final class EntryEncoder {
   static final int REFUSED_READ = 3;
   static final int WRITE = 4;
   static final int AUDIT_ROW = 5;
+  static final int RESOLVED_WRITE = 6;
   static final Codec<Mutation.Kind> KIND_CODEC = Codecs.derive(Mutation.Kind.class);
   static final Codec<Outcome> OUTCOME_CODEC = Codecs.derive(Outcome.class);
   static final Codec<Event.Probe> PROBE_CODEC = Codecs.derive(Event.Probe.class);
@@ -90,7 +92,9 @@ final class EntryEncoder {
         write.outcome() instanceof Outcome.Refused refused
             && refused.code() == ErrorCode.BAD_REQUEST;
     byte[] columns = shape.encodeColumns(malformed ? Row.EMPTY : mutation.columns());
-    encodePrefix(WRITE, shape, mutation.key());
+    long pauseEndMicros = write.intendedMicros() + write.pauseMicros();
+    boolean resolved = pauseEndMicros < write.completedMicros();
+    encodePrefix(resolved ? RESOLVED_WRITE : WRITE, shape, mutation.key());
     encodeCall(write.client(), write.sentMicros(), write.completedMicros());
     output.writeVarLong((write.frozen() ? Entry.Write.FROZEN : write.pauseMicros()) + 1);
     KIND_CODEC.write(output, mutation.kind());
@@ -100,6 +104,9 @@ final class EntryEncoder {
     output.writeBoolean(write.probe() != null);
     if (write.probe() != null) {
       PROBE_CODEC.write(output, write.probe());
+    }
+    if (resolved) {
+      output.writeVarLong(write.completedMicros() - pauseEndMicros);
     }
     finishEntry(mutation.key(), write.sentMicros());
   }

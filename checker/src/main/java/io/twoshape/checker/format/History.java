@@ -99,13 +99,6 @@ public final class History implements Closeable {
     return files.getFirst().getFooter().partitions();
   }
 
-  public long computeClockErrorMicrosMax() {
-    return files.stream()
-        .mapToLong(file -> file.getFooter().header().clockErrorMicros())
-        .max()
-        .orElse(0);
-  }
-
   public HistoryModel getModel() {
     return model;
   }
