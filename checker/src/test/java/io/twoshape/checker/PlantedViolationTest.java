@@ -313,7 +313,18 @@ class PlantedViolationTest {
   /** Adds a write that was due at 100 us, timed out, and was resolved at 90 s. */
   private void addResolvedWrite(long sentMicros, long pauseMicros) {
     script.addEvent(
-        new Event.Write(1, 100, sentMicros, 90_000_000, "people", "v1", createPatch("score", 1), script.createAcknowledgement(5), false, null, pauseMicros));
+        new Event.Write(
+            1,
+            100,
+            sentMicros,
+            90_000_000,
+            "people",
+            "v1",
+            createPatch("score", 1),
+            script.createAcknowledgement(5),
+            false,
+            null,
+            pauseMicros));
   }
 
   private void addSwitch(long sentMicros, long completedMicros) {

@@ -46,13 +46,11 @@ final class CutoverGates {
     blockingShard = NO_SHARD;
     long lagMillisMax = context.settings().cutoverLagMax().toMillis();
     boolean rollback = command instanceof Command.Rollback;
+    mirrorGate.observeSourceSaturation(
+        findSaturation(context.listStatuses(context.getEpoch().primarySite())) != null);
     // Overload also makes the source's followers and its stream fall behind. The seal ends that
     // load, and the drain timeout bounds an attempt that fails.
-    boolean leavesOverload =
-        rollback
-            && (mirrorGate.isSourceOverloaded()
-                || context.listStatuses(context.getEpoch().primarySite()).stream()
-                    .anyMatch(status -> findSaturation(List.of(status)) != null));
+    boolean leavesOverload = rollback && mirrorGate.isSourceOverloaded();
     return List.of(
         checkShards(
             "quorum",
@@ -80,13 +78,13 @@ final class CutoverGates {
             : checkShards(
                 "saturation",
                 "no shard leader "
-                    + (rollback ? "at the target " : "")
+                    + (leavesOverload ? "at the target " : "")
                     + "delays requests by more than "
                     + lagMillisMax
                     + " ms",
                 (source, target) ->
                     rollback
-                        ? findSaturation(List.of(target))
+                        ? findSaturation(leavesOverload ? List.of(target) : List.of(source, target))
                         : findWarmUpOrSaturation(List.of(source, target))),
         createIntervalGate(),
         mirrorGate.createGate(command, leavesOverload));

@@ -49,6 +49,11 @@ final class MirrorGate {
 
   private static final Duration OVERLOAD_GAP_MAX = Duration.ofMillis(700);
 
+  /**
+   * A node reports its highest delay of the last second, so a brief backlog shows for that long.
+   */
+  private static final Duration SATURATION_PERIOD = OVERLOAD_PERIOD.plusSeconds(1);
+
   private record Proof(String summary, long nanos, Duration coolDown) {}
 
   private final LeaderContext context;
@@ -57,11 +62,14 @@ final class MirrorGate {
   private long lastDueNanos;
   private long overloadStartNanos;
   private long lastOverloadNanos;
+  private boolean sourceSaturated;
+  private long lastUnsaturatedMirroringNanos;
   private @Nullable MirrorVerdict verdict;
 
   MirrorGate(LeaderContext context) {
     this.context = context;
     lastOverloadNanos = context.loop().nanoTime() - OVERLOAD_GAP_MAX.toNanos();
+    lastUnsaturatedMirroringNanos = context.loop().nanoTime() - SATURATION_PERIOD.toNanos();
   }
 
   /**
@@ -80,10 +88,21 @@ final class MirrorGate {
     }
   }
 
+  void observeSourceSaturation(boolean saturated) {
+    sourceSaturated = saturated;
+    if (!saturated && mirroring != null) {
+      lastUnsaturatedMirroringNanos = context.loop().nanoTime();
+    }
+  }
+
   /**
-   * Returns whether the app servers' real requests have exceeded the latency limit for some time.
+   * Returns whether the source's nodes or the app servers see an overload that the mirroring does
+   * not explain.
    */
   boolean isSourceOverloaded() {
+    if (sourceSaturated && hasElapsed(SATURATION_PERIOD, lastUnsaturatedMirroringNanos)) {
+      return true;
+    }
     return !hasElapsed(OVERLOAD_GAP_MAX, lastOverloadNanos)
         && lastOverloadNanos - overloadStartNanos >= OVERLOAD_PERIOD.toNanos();
   }
@@ -146,11 +165,11 @@ final class MirrorGate {
       lastOverloadNanos = nowNanos;
     }
     if (verdict != null && verdict.judgeReports(reports)) {
-      boolean anyFailing =
-          reports.stream().map(MirrorReport::statistics).anyMatch(MirrorVerdict::isFailing);
+      boolean anyOverloaded =
+          reports.stream().anyMatch(report -> !report.statistics().source().isWithinLimit());
       proof =
           new Proof(
-              summarizeReports(reports), nowNanos, anyFailing ? OVERLOAD_COOL_DOWN : COOL_DOWN);
+              summarizeReports(reports), nowNanos, anyOverloaded ? OVERLOAD_COOL_DOWN : COOL_DOWN);
       stopMirroring();
     }
   }

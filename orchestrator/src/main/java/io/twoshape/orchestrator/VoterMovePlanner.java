@@ -1,6 +1,7 @@
 package io.twoshape.orchestrator;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.DecisionSite;
 import io.twoshape.orchestrator.api.Gate;
@@ -10,6 +11,8 @@ import io.twoshape.orchestrator.placement.ControlVoters;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +42,9 @@ final class VoterMovePlanner {
   private final ControlQuorums quorums;
   private int lagSampleCount;
 
+  /** The shards whose lag was high in each sample of the current series. */
+  private Set<Integer> backloggedShards = Set.of();
+
   VoterMovePlanner(LeaderContext context, ControlVoters voters, ControlQuorums quorums) {
     this.context = context;
     this.voters = voters;
@@ -50,6 +56,7 @@ final class VoterMovePlanner {
    * backlog.
    */
   boolean tryRepeatPreflight(Goal goal) {
+    sampleLags();
     boolean repeating =
         context.getDecisionSite() == DecisionSite.SOURCE
             && findFixedSite(goal) == null
@@ -134,9 +141,18 @@ final class VoterMovePlanner {
   }
 
   private boolean hasBacklog() {
+    return !backloggedShards.isEmpty();
+  }
+
+  private void sampleLags() {
     long lagMillisMax =
         context.shards().getLinkRoundTrip().toMillis() + USUAL_LAG_MILLIS + BACKLOG_MILLIS_MAX;
-    return context.listStatuses(context.getEpoch().primarySite()).stream()
-        .anyMatch(status -> status.replication().lagMillis() > lagMillisMax);
+    Set<Integer> previous = backloggedShards;
+    backloggedShards =
+        context.listStatuses(context.getEpoch().primarySite()).stream()
+            .filter(status -> status.replication().lagMillis() > lagMillisMax)
+            .map(ShardStatus::shard)
+            .filter(shard -> lagSampleCount == 0 || previous.contains(shard))
+            .collect(Collectors.toSet());
   }
 }

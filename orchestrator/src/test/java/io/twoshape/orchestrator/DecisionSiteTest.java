@@ -78,6 +78,19 @@ class DecisionSiteTest {
   }
 
   @Test
+  void lagThatMovesFromShardToShardIsNoBacklog() {
+    cluster.world.runFor(Duration.ofSeconds(3));
+    store.getShard(Site.A, 5).lagMillis = 100;
+    CommandRequest request = cluster.startCommand(CUTOVER);
+    cluster.world.runFor(Duration.ofMillis(150));
+    store.getShard(Site.A, 5).lagMillis = 30;
+    store.getShard(Site.A, 6).lagMillis = 100;
+
+    cluster.assertDone(request);
+    assertThat(listDecisionSites()).containsExactly(DecisionSite.TARGET);
+  }
+
+  @Test
   void mirroringEndsBeforeTheMoveAndIsNotRepeatedAfterIt() {
     var latencies = new MirrorStatistics.Latencies(100, 0, 0, null, 0);
     store.mirrorReports =
@@ -218,6 +231,25 @@ class DecisionSiteTest {
     store.getShard(Site.B, 2).lagMillis = 900;
     List.of(22, 23).forEach(nodeId -> store.deathNanosByNode.put(nodeId, cluster.world.nanoTime()));
 
+    cluster.assertDone(request);
+  }
+
+  @Test
+  void rollbackWaitsForABriefBacklogThatBeganWithTheMirroring() {
+    cluster.runCommand(CUTOVER);
+    cluster.world.runFor(Duration.ofSeconds(3));
+    long epochNumber = cluster.getEpoch().number();
+    store.mirrorReports = null;
+    CommandRequest request = cluster.startCommand(ROLLBACK);
+    cluster.world.runFor(Duration.ofMillis(500));
+    store.saturatedSites = Set.of(Site.B);
+    store.requestDelay = Duration.ofMillis(400);
+
+    cluster.world.runFor(Duration.ofMillis(1500));
+    assertThat(cluster.getEpoch().number()).isEqualTo(epochNumber);
+
+    cluster.world.runFor(Duration.ofMillis(1500));
+    assertThat(cluster.getEpoch().primarySite()).as("once the backlog lasts").isEqualTo(Site.A);
     cluster.assertDone(request);
   }
 

@@ -6,6 +6,7 @@ import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.MirrorStatistics;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.rpc.message.ClientMessage;
@@ -30,6 +31,8 @@ import org.junit.jupiter.api.Test;
 /** Clients mirror their requests to a cutover's target, and its gate judges what they see. */
 class MirrorScheduleTest extends ScriptedCluster {
   private static final String KEY = findKey(0);
+
+  private boolean reading = true;
 
   @BeforeEach
   void reachReadFlip() {
@@ -89,7 +92,7 @@ class MirrorScheduleTest extends ScriptedCluster {
             client.getProcess().getId(),
             ClientMessage.PROTOCOL,
             new ClientMessage.MirroredReply(
-                callId, new Result.Written(1, getEpoch().number(), Site.B), false));
+                callId, new Result.Written(1, getEpoch().number(), Site.B), false, false));
     runMillis(100);
 
     assertThat(result).isNotDone();
@@ -149,13 +152,7 @@ class MirrorScheduleTest extends ScriptedCluster {
   void clientThatMirroringDelaysLowersItsRateAndPassesTheGate() {
     load.addClient(client, Duration.ofMillis(1));
     List<MirrorStatistics> reports = new ArrayList<>();
-    MessageFilter observer =
-        network.observe(
-            message -> {
-              if (matchType(ClientMessage.MirrorFeedback.class).test(message)) {
-                reports.add(((ClientMessage.MirrorFeedback) message.decodeMessage()).statistics());
-              }
-            });
+    MessageFilter observer = collectReports(reports);
     Submission cutover = submitAdvance(Phase.SITE_CUTOVER);
     waitUntil(() -> !reports.isEmpty() && reports.getLast().target().requestCount() > 40);
 
@@ -171,6 +168,54 @@ class MirrorScheduleTest extends ScriptedCluster {
     observer.remove();
     backlog.release();
     load.stop();
+  }
+
+  @Test
+  void targetThatHasJustServedTheLoadGetsOnlyASample() {
+    cutOverUnderLoad();
+
+    assertThat(measureMirroredShareOfRollback()).isBetween(0.01, 0.2);
+  }
+
+  @Test
+  void targetThatHasBeenIdleGetsTheWholeLoad() {
+    cutOverUnderLoad();
+    runMillis(30_000);
+
+    assertThat(measureMirroredShareOfRollback()).isEqualTo(1);
+  }
+
+  @Test
+  void targetWithARestartedLeaderGetsTheWholeLoad() {
+    cutOverUnderLoad();
+    SimNode leader = waitForLeader(Site.A, 0);
+    leader.losePower();
+    cluster.restartNode(leader);
+    runMillis(3000);
+
+    assertThat(measureMirroredShareOfRollback()).isEqualTo(1);
+  }
+
+  @Test
+  void clientAtTheTargetLearnsOfTheSealThere() {
+    cutOverUnderLoad();
+    List<Envelope> refusals = new ArrayList<>();
+    MessageFilter observer =
+        network.observe(
+            message -> {
+              if (message.to() == client.getProcess().getId()
+                  && message.decodeMessage() instanceof ClientMessage.Reply reply
+                  && reply.result() instanceof Result.Retry retry
+                  && retry.code() == ErrorCode.SEALED) {
+                refusals.add(message);
+              }
+            });
+
+    rollBackTo(Phase.READ_FLIP);
+
+    assertThat(refusals).as("of about 15 in a link round trip").hasSizeLessThan(4);
+    observer.remove();
+    reading = false;
   }
 
   @Test
@@ -270,6 +315,46 @@ class MirrorScheduleTest extends ScriptedCluster {
     copies.remove();
     runMillis(2500);
     assertThat(waitForLeader(Site.A, 0)).isEqualTo(preferred);
+  }
+
+  private void cutOverUnderLoad() {
+    client
+        .getProcess()
+        .getLoop()
+        .scheduleRepeating(
+            Duration.ofMillis(2),
+            () -> {
+              if (reading) {
+                client.read("v1", KEY, _ -> {});
+              }
+            });
+    runMillis(200);
+    advanceTo(Phase.SITE_CUTOVER);
+  }
+
+  /** Rolls back, stops the load, and returns the highest share that a report had mirrored. */
+  private double measureMirroredShareOfRollback() {
+    List<MirrorStatistics> reports = new ArrayList<>();
+    MessageFilter observer = collectReports(reports);
+    rollBackTo(Phase.READ_FLIP);
+    observer.remove();
+    reading = false;
+    // The last reports have only the few copies that were still in flight.
+    return reports.stream()
+        .filter(report -> report.source().requestCount() > 80)
+        .mapToDouble(
+            report -> (double) report.target().requestCount() / report.source().requestCount())
+        .max()
+        .orElseThrow();
+  }
+
+  private MessageFilter collectReports(List<MirrorStatistics> reports) {
+    return network.observe(
+        message -> {
+          if (matchType(ClientMessage.MirrorFeedback.class).test(message)) {
+            reports.add(((ClientMessage.MirrorFeedback) message.decodeMessage()).statistics());
+          }
+        });
   }
 
   private void assertBlockedBy(String reason) {

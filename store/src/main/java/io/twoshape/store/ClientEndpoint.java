@@ -3,6 +3,7 @@ package io.twoshape.store;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.driver.MirrorReport;
+import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
@@ -13,6 +14,7 @@ import io.twoshape.rpc.message.Operation;
 import io.twoshape.rpc.message.Result;
 import io.twoshape.store.mirror.MirrorLease;
 import io.twoshape.store.mirror.MirrorMessage;
+import io.twoshape.store.mirror.SealNotifier;
 import io.twoshape.store.serving.BatchPreparer;
 import io.twoshape.store.serving.Call;
 import io.twoshape.store.serving.RowPrefetcher;
@@ -37,6 +39,7 @@ final class ClientEndpoint {
   private final TrafficMeter traffic;
   private final MirrorLease mirrorLease;
   private final WriteScheduler writes;
+  private final SealNotifier sealNotifier;
   private final BatchPreparer preparer = new BatchPreparer();
 
   private final RowPrefetcher prefetcher = new RowPrefetcher();
@@ -76,6 +79,7 @@ final class ClientEndpoint {
     this.traffic = traffic;
     writes =
         new WriteScheduler(node.loop(), node.settings().shardRowsPerMilli(), this::prepareWrite);
+    sealNotifier = new SealNotifier(node.network());
     mirrorLease = new MirrorLease(node.loop(), node.network());
   }
 
@@ -86,6 +90,8 @@ final class ClientEndpoint {
       routeMirroredCall(new Call(client, mirrored.request(), node.loop().nanoTime(), mirrorOrigin));
     } else if (message instanceof ClientMessage.MirrorFeedback feedback) {
       mirrorLease.addReport(new MirrorReport(client.name(), feedback.statistics()));
+    } else if (message instanceof ClientMessage.SubscribeToSeal) {
+      sealNotifier.addSubscriber(client.id());
     } else if (message instanceof ClientMessage.DescribeCluster describe) {
       node.network()
           .send(
@@ -104,6 +110,10 @@ final class ClientEndpoint {
               RelayMessage.PROTOCOL,
               new RelayMessage.Request(client.id(), client.name(), relay.request()));
     }
+  }
+
+  void onEpoch(Epoch committed) {
+    sealNotifier.onEpoch(committed);
   }
 
   void onRelayMessage(Peer sender, RelayMessage message) {
@@ -234,11 +244,16 @@ final class ClientEndpoint {
   }
 
   private void sendMirroredReply(Call call, Result result) {
+    ShardLeader leader = replicas.findLeader(call.request().shard());
     node.network()
         .send(
             call.client().id(),
             ClientMessage.PROTOCOL,
-            new ClientMessage.MirroredReply(call.request().callId(), result, call.prefetched()));
+            new ClientMessage.MirroredReply(
+                call.request().callId(),
+                result,
+                call.prefetched(),
+                leader != null && leader.wasRecentlyPrimary()));
   }
 
   private boolean hasOnlyKeysOfShard(ClientMessage.Request request) {

@@ -23,6 +23,7 @@ import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
 import io.twoshape.store.state.Change;
 import io.twoshape.store.state.ShardState;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +31,11 @@ import org.slf4j.LoggerFactory;
 /** What a replica does while it leads its shard, as primary or as standby, for one term. */
 final class ShardLeader {
   private static final Logger LOG = LoggerFactory.getLogger(ShardLeader.class);
+
+  /** For this long after a cutover, the hot keys and the compiled code are taken to be the same. */
+  private static final Duration WARM_PERIOD = Duration.ofSeconds(30);
+
+  private static final Duration WARM_UP_PERIOD = Duration.ofSeconds(2);
 
   private final ShardContext shard;
   private final RetainedChanges retained;
@@ -46,6 +52,10 @@ final class ShardLeader {
   private int peerId = NodeInfo.NO_NODE;
 
   private RequestRateMeter requestRate;
+  private long roleStartNanos;
+
+  /** Whether this leader's previous role lasted long enough to show that it holds the load. */
+  private boolean previousRoleLasted;
 
   ShardLeader(
       ShardContext shard,
@@ -65,6 +75,7 @@ final class ShardLeader {
     this.recreator = new StandbyRecreator(shard, log, replication.channel());
     this.stream = createStreamEnd();
     this.requestRate = new RequestRateMeter(shard.node().loop().nanoTime());
+    this.roleStartNanos = shard.node().loop().nanoTime();
     LOG.info("leading shard {} in term {}", shard.index(), shard.group().getTerm());
   }
 
@@ -80,6 +91,13 @@ final class ShardLeader {
 
   SuccessorWarmer getSuccessorWarmer() {
     return successorWarmer;
+  }
+
+  /**
+   * Call it on a standby. A restart or an election creates a new leader, for which this is false.
+   */
+  boolean wasRecentlyPrimary() {
+    return previousRoleLasted && !shard.node().hasElapsed(WARM_PERIOD, roleStartNanos);
   }
 
   void releaseHeldCalls() {
@@ -131,6 +149,8 @@ final class ShardLeader {
     if (isCommittedPrimary() != (stream instanceof StreamSender)) {
       stream.close();
       stream = createStreamEnd();
+      previousRoleLasted = shard.node().hasElapsed(WARM_UP_PERIOD, roleStartNanos);
+      roleStartNanos = shard.node().loop().nanoTime();
       // The rate of a standby says nothing about its load as primary.
       requestRate = new RequestRateMeter(shard.node().loop().nanoTime());
     }

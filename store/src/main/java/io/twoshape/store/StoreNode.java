@@ -132,6 +132,7 @@ public final class StoreNode implements ControlLink.Node, NodeContext.Control {
     boolean firstEpoch = epoch.number() == 0;
     epoch = committed;
     replicas.listLeaders().forEach(ShardLeader::followControlEpoch);
+    clients.onEpoch(committed);
     if (firstEpoch) {
       replicas.listLeaders().forEach(ShardLeader::releaseHeldCalls);
     }

@@ -67,7 +67,7 @@ final class BlockDecoder {
               input.readBytes(),
               EntryEncoder.OUTCOME_CODEC.read(input),
               input.readBoolean() ? EntryEncoder.PROBE_CODEC.read(input) : null,
- type == EntryEncoder.RESOLVED_WRITE ? input.readVarLong() : 0);
+              type == EntryEncoder.RESOLVED_WRITE ? input.readVarLong() : 0);
       default -> throw new MalformedDataException("unknown entry type " + type);
     };
   }

@@ -96,7 +96,7 @@ public sealed interface Entry {
       byte[] columns,
       Outcome outcome,
       Event.@Nullable Probe probe,
- long resolutionDelayMicros)
+      long resolutionDelayMicros)
       implements Timed {
     public static final long FROZEN = -1;
 

@@ -46,7 +46,8 @@ final class Call extends IntrusiveList.Element<Call> implements CallHandle {
   /** The abandoned writes that {@link WriteFence} must abort before this call is sent. */
   int blockingWriteCount;
 
-  RequestMirror.@Nullable Sample mirrorSample;
+  /** The first attempt, while {@link RequestMirror} times this call. */
+  @Nullable Attempt timedAttempt;
 
   private final BiConsumer<Call, Outcome> onOutcome;
   private long deadlineNanos;

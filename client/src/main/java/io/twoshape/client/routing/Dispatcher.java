@@ -91,6 +91,8 @@ final class Dispatcher {
       cluster.onDescription(description);
     } else if (message instanceof ClientMessage.MirroredReply reply) {
       mirror.onReply(reply);
+    } else if (message instanceof ClientMessage.SealNotification notification) {
+      cluster.observeEpoch(notification.epoch());
     }
   }
 

@@ -2,60 +2,46 @@ package io.twoshape.client.routing;
 
 import io.twoshape.core.driver.MirrorStatistics;
 import io.twoshape.core.row.ErrorCode;
+import io.twoshape.core.row.Mutation;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
 import io.twoshape.rpc.message.ClientMessage;
+import io.twoshape.rpc.message.Operation;
 import io.twoshape.rpc.message.Result;
-import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Before a cutover, sends copies of requests to the standby, and reports the latency at both sites.
- * The rate of copies rises while both are within the limit and the real requests are not delayed. A
- * reply to a copy is only timed.
+ * A reply to a copy is only timed.
  */
 final class RequestMirror {
-  private static final Duration INTERVAL = Duration.ofMillis(200);
-  private static final int COPY_COUNT_INITIAL = 8;
-  private static final int COPY_COUNT_MIN = 2;
-
   /** After this time without a request to mirror, the target may be cold. */
   private static final long IDLE_NANOS_MAX = 10_000_000_000L;
 
-  /** By this much, and a tenth, the real requests' mean latency may exceed its baseline. */
-  private static final long DELAY_TOLERANCE_NANOS = 4_000_000;
+  /** A mirrored request. Its call is reported with it, so that the two sites' counts compare. */
+  private static final class Copy {
+    final ClientMessage.Request request;
+    final NodeState source;
+    final NodeState target;
+    final long sourceLatencyNanos;
+    long sentNanos;
 
-  private static final long THROTTLE_NANOS = 2_000_000_000;
-
-  private static final long UNANSWERED = -1;
-
-  /** The latencies of one call and of its copy. */
-  static final class Sample {
-    private final Attempt firstAttempt;
-    private final long latencyMaxNanos;
-    private @Nullable NodeState target;
-
-    /** Of the copy, once there is one. */
-    private long sentNanos;
-
-    private long sourceNanos = UNANSWERED;
-    private long targetNanos = UNANSWERED;
-    private @Nullable ErrorCode targetRefusal;
-    private boolean readDisk;
-
-    private Sample(Attempt attempt) {
-      firstAttempt = attempt;
-      sentNanos = attempt.sentNanos;
-      latencyMaxNanos = TimeUnit.MILLISECONDS.toNanos(attempt.node.mirrorLatencyMaxMillis);
-    }
-
-    private boolean hasEnded(long nowNanos) {
-      return nowNanos - sentNanos > latencyMaxNanos
-          || (sourceNanos != UNANSWERED && (target == null || targetNanos != UNANSWERED));
+    Copy(
+        ClientMessage.Request request,
+        NodeState source,
+        NodeState target,
+        long sourceLatencyNanos) {
+      this.request = request;
+      this.source = source;
+      this.target = target;
+      this.sourceLatencyNanos = sourceLatencyNanos;
     }
   }
 
@@ -68,7 +54,7 @@ final class RequestMirror {
     private long minNanos = Long.MAX_VALUE;
 
     void addLatency(NodeState node, long nanos, long latencyMaxNanos, @Nullable ErrorCode code) {
-      if (code != null || nanos == UNANSWERED || nanos > latencyMaxNanos) {
+      if (code != null || nanos > latencyMaxNanos) {
         failedCount++;
         failedNodeId = node.id;
         refusal = code;
@@ -79,12 +65,8 @@ final class RequestMirror {
       }
     }
 
-    long computeMeanNanos() {
-      return sumNanos / Math.max(1, servedCount);
-    }
-
     MirrorStatistics.Latencies summarizeLatencies() {
-      long meanDelayNanos = servedCount == 0 ? 0 : computeMeanNanos() - minNanos;
+      long meanDelayNanos = servedCount == 0 ? 0 : sumNanos / servedCount - minNanos;
       return new MirrorStatistics.Latencies(
           servedCount + failedCount,
           failedCount,
@@ -97,142 +79,174 @@ final class RequestMirror {
   private final EventLoop loop;
   private final Network network;
   private final long clientId;
-  private final Map<Long, Sample> samplesByCallId = new LinkedHashMap<>();
+  private final MirrorBatcher<Copy> batcher;
 
-  // A token bucket, which gains and holds copiesPerInterval.
-  private int copiesPerInterval;
-  private double tokenCount;
-  private long refillNanos;
+  /** The calls being timed, oldest first. One that has ended stays until it reaches the head. */
+  private final Queue<Call> timedCalls = new ArrayDeque<>();
 
+  private final Map<Long, Copy> sentCopiesByCallId = new LinkedHashMap<>();
+  private LatencyAccumulator sourceLatencies = new LatencyAccumulator();
+  private LatencyAccumulator targetLatencies = new LatencyAccumulator();
+  private int diskReadCount;
+  private @Nullable NodeState reportRecipient;
+  private boolean intervalRunning;
+
+  private MirrorRateLimiter limiter;
   private long epoch;
-
-  /** The lowest mean latency of the real requests in an interval of {@link #epoch}. */
-  private long baselineNanos;
-
-  private long throttleEndNanos;
+  private long lastRequestNanos;
+  private long latencyMaxNanos;
+  private boolean targetAnswered;
 
   RequestMirror(EventLoop loop, Network network) {
     this.loop = loop;
     this.network = network;
+    batcher = new MirrorBatcher<>(loop, this::sendCopy);
     clientId = loop.getRandom().nextLong();
-    refillNanos = loop.nanoTime() - IDLE_NANOS_MAX;
+    limiter = new MirrorRateLimiter(null, loop.nanoTime());
   }
 
   /** Starts to time the call of {@code firstAttempt}. */
-  Sample startSample(Attempt firstAttempt) {
-    if (samplesByCallId.isEmpty()) {
-      loop.schedule(INTERVAL, this::endInterval);
-    }
-    if (firstAttempt.epoch > epoch || firstAttempt.sentNanos - refillNanos >= IDLE_NANOS_MAX) {
+  void startSample(Attempt firstAttempt) {
+    long nowNanos = firstAttempt.sentNanos;
+    if (firstAttempt.epoch > epoch || nowNanos - lastRequestNanos >= IDLE_NANOS_MAX) {
+      limiter =
+          new MirrorRateLimiter(epoch > 0 && firstAttempt.epoch > epoch ? limiter : null, nowNanos);
       epoch = Math.max(epoch, firstAttempt.epoch);
-      copiesPerInterval = COPY_COUNT_INITIAL;
-      baselineNanos = Long.MAX_VALUE;
-      throttleEndNanos = firstAttempt.sentNanos;
+      targetAnswered = false;
     }
-    Sample sample = new Sample(firstAttempt);
-    samplesByCallId.put(firstAttempt.callId(), sample);
-    return sample;
+    lastRequestNanos = nowNanos;
+    latencyMaxNanos = TimeUnit.MILLISECONDS.toNanos(firstAttempt.node.mirrorLatencyMaxMillis);
+    firstAttempt.call.timedAttempt = firstAttempt;
+    timedCalls.add(firstAttempt.call);
+    startInterval();
   }
 
   /**
-   * Copies the request to {@code target} if the rate allows. This waits for the end of the call,
+   * Copies a timed call to {@code target} if the rate allows. This waits for the end of the call,
    * because its reply names the standby's current leader.
+   *
+   * @param result null if the call was abandoned
    */
-  void onCallEnded(Sample sample, @Nullable NodeState target) {
-    Call call = sample.firstAttempt.call;
+  void onCallEnded(Attempt firstAttempt, @Nullable Result result, @Nullable NodeState target) {
+    Call call = firstAttempt.call;
+    call.timedAttempt = null;
     long nowNanos = loop.nanoTime();
-    sample.sourceNanos = nowNanos - call.startNanos;
-    if (target != null
-        && sample.sourceNanos <= sample.latencyMaxNanos
-        && tryAcquireToken(nowNanos)) {
-      sample.target = target;
-      sample.sentNanos = nowNanos;
-      network.send(
-          target.id,
-          ClientMessage.PROTOCOL,
-          new ClientMessage.MirroredRequest(call.createRequest(sample.firstAttempt)));
+    expireCalls(nowNanos);
+    long latencyNanos = nowNanos - call.startNanos;
+    limiter.recordRequest(latencyNanos);
+    reportRecipient = firstAttempt.node;
+    if (target == null || latencyNanos > latencyMaxNanos || !limiter.tryAcquireToken(nowNanos)) {
+      sourceLatencies.addLatency(firstAttempt.node, latencyNanos, latencyMaxNanos, null);
+      return;
     }
+    ClientMessage.Request request = call.createRequest(firstAttempt);
+    int replyBytes =
+        result instanceof Result.Found found ? found.columns().measureEncodedBytes() : 0;
+    batcher.addCopy(
+        target.id,
+        new Copy(request, firstAttempt.node, target, latencyNanos),
+        measureRowBytes(request.operation()) + replyBytes);
   }
 
   void onReply(ClientMessage.MirroredReply reply) {
-    Sample sample = samplesByCallId.get(reply.callId());
-    if (sample != null && sample.targetNanos == UNANSWERED) {
-      sample.targetNanos = loop.nanoTime() - sample.sentNanos;
-      sample.readDisk = reply.readDisk();
-      sample.targetRefusal = reply.result() instanceof Result.Retry retry ? retry.code() : null;
+    Copy copy = sentCopiesByCallId.remove(reply.callId());
+    if (copy == null) {
+      return;
+    }
+    ErrorCode refusal = reply.result() instanceof Result.Retry retry ? retry.code() : null;
+    recordCopy(copy, loop.nanoTime(), refusal);
+    diskReadCount += reply.readDisk() ? 1 : 0;
+    if (!reply.recentlyPrimary()) {
+      limiter.markTargetCold();
+    }
+    if (!targetAnswered && refusal == null) {
+      // This node leads a shard at the target, so the control leader will send it the seal.
+      targetAnswered = true;
+      network.send(copy.target.id, ClientMessage.PROTOCOL, new ClientMessage.SubscribeToSeal());
     }
   }
 
-  private boolean tryAcquireToken(long nowNanos) {
+  private static int measureRowBytes(Operation operation) {
+    int bytes = 0;
+    if (operation instanceof Operation.Write write) {
+      for (Mutation mutation : write.mutations()) {
+        bytes += mutation.columns().measureEncodedBytes();
+      }
+    }
+    return bytes;
+  }
 
-    double intervalCount = (double) (nowNanos - refillNanos) / INTERVAL.toNanos();
-    tokenCount = Math.min(copiesPerInterval, tokenCount + intervalCount * copiesPerInterval);
-    refillNanos = nowNanos;
-    boolean acquired = tokenCount >= 1;
-    tokenCount -= acquired ? 1 : 0;
-    return acquired;
+  private void sendCopy(Copy copy) {
+    copy.sentNanos = loop.nanoTime();
+    sentCopiesByCallId.put(copy.request.callId(), copy);
+    network.send(
+        copy.target.id, ClientMessage.PROTOCOL, new ClientMessage.MirroredRequest(copy.request));
+  }
+
+  private void recordCopy(Copy copy, long nowNanos, @Nullable ErrorCode refusal) {
+    sourceLatencies.addLatency(copy.source, copy.sourceLatencyNanos, latencyMaxNanos, null);
+    targetLatencies.addLatency(copy.target, nowNanos - copy.sentNanos, latencyMaxNanos, refusal);
+  }
+
+  /** Removes the oldest calls that have ended or are overdue, and counts the latter as failed. */
+  private void expireCalls(long nowNanos) {
+    for (; !timedCalls.isEmpty(); timedCalls.remove()) {
+      Call call = timedCalls.element();
+      if (call.timedAttempt != null) {
+        long ageNanos = nowNanos - call.timedAttempt.sentNanos;
+        if (ageNanos <= latencyMaxNanos) {
+          return;
+        }
+        sourceLatencies.addLatency(call.timedAttempt.node, ageNanos, latencyMaxNanos, null);
+        reportRecipient = Objects.requireNonNullElse(reportRecipient, call.timedAttempt.node);
+        call.timedAttempt = null;
+      }
+    }
+  }
+
+  private void expireCopies(long nowNanos) {
+    for (Iterator<Copy> copies = sentCopiesByCallId.values().iterator(); copies.hasNext(); ) {
+      Copy copy = copies.next();
+      if (nowNanos - copy.sentNanos <= latencyMaxNanos) {
+        return;
+      }
+      copies.remove();
+      recordCopy(copy, nowNanos, null);
+    }
+  }
+
+  private void startInterval() {
+    if (!intervalRunning) {
+      intervalRunning = true;
+      loop.schedule(MirrorRateLimiter.INTERVAL, this::endInterval);
+    }
   }
 
   private void endInterval() {
-    LatencyAccumulator source = new LatencyAccumulator();
-    LatencyAccumulator target = new LatencyAccumulator();
-    NodeState recipient = null;
-    int diskReadCount = 0;
-    long nowNanos = loop.nanoTime();
-    for (Iterator<Sample> samples = samplesByCallId.values().iterator(); samples.hasNext(); ) {
-      Sample sample = samples.next();
-      if (sample.hasEnded(nowNanos)) {
-        samples.remove();
-        diskReadCount += sample.readDisk ? 1 : 0;
-        NodeState sourceNode = sample.firstAttempt.node;
-        source.addLatency(sourceNode, sample.sourceNanos, sample.latencyMaxNanos, null);
-        if (sample.target != null) {
-          target.addLatency(
-              sample.target, sample.targetNanos, sample.latencyMaxNanos, sample.targetRefusal);
-        }
-        recipient = recipient == null || sample.sourceNanos != UNANSWERED ? sourceNode : recipient;
-      }
-    }
-    if (recipient != null) {
+    expireCalls(loop.nanoTime());
+    expireCopies(loop.nanoTime());
+    MirrorStatistics.Latencies source = sourceLatencies.summarizeLatencies();
+    MirrorStatistics.Latencies target = targetLatencies.summarizeLatencies();
+    limiter.endInterval(source, target, diskReadCount);
+    if (source.requestCount() > 0) {
       var statistics =
           new MirrorStatistics(
               clientId,
-              source.summarizeLatencies(),
-              target.summarizeLatencies(),
+              source,
+              target,
               diskReadCount,
-              nowNanos - throttleEndNanos < 0);
-      adjustRate(statistics, source.computeMeanNanos());
+              targetAnswered && limiter.acceptsPartialRate());
       network.send(
-          recipient.getNextHop().id,
+          Objects.requireNonNull(reportRecipient).getNextHop().id,
           ClientMessage.PROTOCOL,
           new ClientMessage.MirrorFeedback(statistics));
     }
-    if (!samplesByCallId.isEmpty()) {
-      loop.schedule(INTERVAL, this::endInterval);
-    }
-  }
-
-  private void adjustRate(MirrorStatistics statistics, long meanNanos) {
-    long nowNanos = loop.nanoTime();
-    if (!statistics.source().isWithinLimit()) {
-      copiesPerInterval = COPY_COUNT_MIN;
-      throttleEndNanos = nowNanos;
-      return;
-    }
-    baselineNanos = Math.min(baselineNanos, meanNanos);
-    if (!statistics.target().isWithinLimit()) {
-      // A rate that the target has limited proves nothing.
-      throttleEndNanos = nowNanos;
-      copiesPerInterval = Math.max(COPY_COUNT_MIN, copiesPerInterval / 2);
-    } else if (meanNanos > baselineNanos + baselineNanos / 10 + DELAY_TOLERANCE_NANOS) {
-      throttleEndNanos = nowNanos + THROTTLE_NANOS;
-      copiesPerInterval = Math.max(COPY_COUNT_INITIAL, copiesPerInterval / 2);
-    } else if (!statistics.isFullyMirrored() && statistics.target().requestCount() > 0) {
-      // A step of a quarter of the load builds little backlog before it is measured.
-      copiesPerInterval +=
-          Math.min(
-              copiesPerInterval,
-              Math.max(COPY_COUNT_INITIAL, statistics.source().requestCount() / 4));
+    sourceLatencies = new LatencyAccumulator();
+    targetLatencies = new LatencyAccumulator();
+    diskReadCount = 0;
+    intervalRunning = false;
+    if (!timedCalls.isEmpty() || !batcher.isEmpty() || !sentCopiesByCallId.isEmpty()) {
+      startInterval();
     }
   }
 }

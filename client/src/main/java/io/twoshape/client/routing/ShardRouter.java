@@ -95,7 +95,7 @@ final class ShardRouter {
   }
 
   void abandonCall(Call call, ErrorCode code, String reason) {
-    removeCall(call);
+    removeCall(call, null);
     if (call.payload instanceof Payload.Write write) {
       sessions.abandonWrite(write, call.getLatestAttempt() != null);
     }
@@ -182,16 +182,16 @@ final class ShardRouter {
   /** A scan's latency depends on its page, so it says little about a site. */
   private void startMirrorSample(Attempt attempt) {
     if (attempt.earlier == null && !(attempt.call.payload instanceof Payload.Scan)) {
-      attempt.call.mirrorSample = mirror.startSample(attempt);
+      mirror.startSample(attempt);
     }
   }
 
   void onReply(Attempt attempt, Reply reply) {
     Call call = attempt.call;
+    view.observeVersions(attempt.node, reply);
     // Outdated hints would move the leader back and forth, and each move resends every call.
     boolean outdated = reply.result() instanceof Result.Retry && attempt.isSuperseded();
     boolean leaderChanged = !outdated && view.observeLeaders(attempt.node, reply);
-    view.observeVersions(attempt.node, reply);
     Result result = reply.result();
     if (result instanceof Result.Retry retry) {
       result = call.onRetry(retry.code(), reply.epoch().number());
@@ -238,18 +238,20 @@ final class ShardRouter {
   }
 
   private void completeCall(Call call, Result result, EpochSummary epoch) {
-    removeCall(call);
+    removeCall(call, result);
     if (call.payload instanceof Payload.Write write) {
       sessions.completeWrite(write, result);
     }
     call.reportOutcome(result, epoch);
   }
 
-  private void removeCall(Call call) {
+  private void removeCall(Call call, @Nullable Result result) {
     calls.remove(call);
-    if (call.mirrorSample != null) {
+    if (call.timedAttempt != null) {
       mirror.onCallEnded(
-          call.mirrorSample, view.getLocator(view.getEpoch().primarySite().getOther()).getLeader());
+          call.timedAttempt,
+          result,
+          view.getLocator(view.getEpoch().primarySite().getOther()).getLeader());
     }
     if (calls.isEmpty()) {
       activeShards.clear(shard);

@@ -10,11 +10,15 @@ import org.jspecify.annotations.Nullable;
  * @param source its real requests
  * @param target the copies of them that it sent to the standby
  * @param diskReadCount the copies whose rows were not in memory
- * @param throttled whether the client holds its rate down, because the copies delayed its real
- *     requests
+ * @param partialRateAccepted whether the client keeps its rate low, because the target has just
+ *     served its load or because the copies delayed its real requests
  */
 public record MirrorStatistics(
-    long clientId, Latencies source, Latencies target, int diskReadCount, boolean throttled) {
+    long clientId,
+    Latencies source,
+    Latencies target,
+    int diskReadCount,
+    boolean partialRateAccepted) {
   /**
    * The requests to one site.
    *
@@ -35,8 +39,8 @@ public record MirrorStatistics(
     }
   }
 
-  /** Returns whether the client mirrors all that it can without delaying its real requests. */
+  /** Returns whether the client has reached the rate that it needs to. */
   public boolean isFullyMirrored() {
-    return throttled || target.requestCount >= source.requestCount;
+    return partialRateAccepted || target.requestCount >= source.requestCount;
   }
 }

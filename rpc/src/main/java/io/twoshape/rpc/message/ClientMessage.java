@@ -83,11 +83,24 @@ public sealed interface ClientMessage {
   @Tag(6)
   record MirroredRequest(Request request) implements ClientMessage {}
 
-  /** What the answer to a {@link MirroredRequest} would be. It must not reach an application. */
+  /**
+   * What the answer to a {@link MirroredRequest} would be. It must not reach an application.
+   *
+   * @param recentlyPrimary whether this leader served the shard's real requests seconds ago
+   */
   @Tag(7)
-  record MirroredReply(long callId, Result result, boolean readDisk) implements ClientMessage {}
+  record MirroredReply(long callId, Result result, boolean readDisk, boolean recentlyPrimary)
+      implements ClientMessage {}
 
   /** A client's measurement, which the store node passes on to the cutover's gate. */
   @Tag(8)
   record MirrorFeedback(MirrorStatistics statistics) implements ClientMessage {}
+
+  /** Asks a store node for a {@link SealNotification}, if its next epoch is a seal. */
+  @Tag(9)
+  record SubscribeToSeal() implements ClientMessage {}
+
+  /** A seal that the control log has committed. It is a hint: replies carry the epoch too. */
+  @Tag(10)
+  record SealNotification(EpochSummary epoch) implements ClientMessage {}
 }

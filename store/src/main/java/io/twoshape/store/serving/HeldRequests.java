@@ -10,25 +10,33 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node's budget for the requests that its shards hold, and their release. A cutover releases
- * thousands at once, so they resume in batches that double, the oldest writes first, and the loop
- * polls its sockets in between (journal/switch-under-load.md).
+ * thousands at once, so they resume in batches, the oldest writes first, and the loop polls its
+ * sockets in between (journal/switch-under-load.md).
  */
 public final class HeldRequests {
   /** A call that is charged to the budget. */
   record Entry(Call call, int bytes) {}
 
-  private record Release(Entry entry, Consumer<Call> handler, long rank, long sequence) {}
+  private record Release(
+      Entry entry, Consumer<Call> handler, long rank, int clientId, long sequence) {}
 
   static final long BYTES_MAX = 32 << 20;
 
   /** About a millisecond of work, so that one batch commits while the next is evaluated. */
   static final int BATCH_CALL_COUNT = 64;
 
-  /** New requests run between batches, so with small batches they would overtake for long. */
+  /** Batches of reads double, or the new requests between them would overtake for long. */
   private static final int BATCH_CALL_COUNT_MAX = 1024;
 
+  /**
+   * Reads of about one age are grouped by client, so that a system call carries several replies.
+   */
+  private static final long READ_GROUP_NANOS = 20_000_000;
+
   private static final Comparator<Release> RELEASE_ORDER =
-      Comparator.comparingLong(Release::rank).thenComparingLong(Release::sequence);
+      Comparator.comparingLong(Release::rank)
+          .thenComparingInt(Release::clientId)
+          .thenComparingLong(Release::sequence);
 
   private final EventLoop loop;
   private final Queue<Release> releasedWrites = new PriorityQueue<>(RELEASE_ORDER);
@@ -62,9 +70,18 @@ public final class HeldRequests {
     if (!hasReleasedCalls()) {
       loop.execute(this::runBatch);
     }
-    // Reads are grouped by client, so that one system call carries several replies.
-    long rank = write ? entry.call.estimateFirstArrivalNanos() : entry.call.client().id();
-    (write ? releasedWrites : releasedReads).add(new Release(entry, handler, rank, releaseCount++));
+    long arrivalNanos = entry.call.estimateFirstArrivalNanos();
+    if (write) {
+      releasedWrites.add(new Release(entry, handler, arrivalNanos, 0, releaseCount++));
+    } else {
+      releasedReads.add(
+          new Release(
+              entry,
+              handler,
+              arrivalNanos / READ_GROUP_NANOS,
+              entry.call.client().id(),
+              releaseCount++));
+    }
   }
 
   private boolean hasReleasedCalls() {
@@ -79,7 +96,9 @@ public final class HeldRequests {
       release.handler.accept(release.entry.call);
     }
     batchCallCount =
-        hasReleasedCalls() ? Math.min(2 * batchCallCount, BATCH_CALL_COUNT_MAX) : BATCH_CALL_COUNT;
+        !releasedReads.isEmpty() && !isResumingWrites()
+            ? Math.min(2 * batchCallCount, BATCH_CALL_COUNT_MAX)
+            : BATCH_CALL_COUNT;
     if (hasReleasedCalls()) {
       // Unlike a queued task, a timer runs after the sockets have been polled again.
       loop.schedule(Duration.ZERO, this::runBatch);

@@ -60,6 +60,20 @@ class HeldRequestsTest {
   }
 
   @Test
+  void muchOlderReadResumesFirst() {
+    List<Long> resumedArrivalMillis = new ArrayList<>();
+    for (long arrivalMillis : List.of(50L, 10L, 30L)) {
+      requests.releaseCall(
+          requests.tryReserve(createCall(0, new Operation.Get("key"), arrivalMillis, 0)),
+          _ -> resumedArrivalMillis.add(arrivalMillis));
+    }
+
+    world.runFor(Duration.ofMillis(1));
+
+    assertThat(resumedArrivalMillis).containsExactly(10L, 30L, 50L);
+  }
+
+  @Test
   void budgetIsExhaustedUntilACallHasResumed() {
     Call call = createWrite((int) HeldRequests.BYTES_MAX / 2);
     HeldRequests.Entry first = requests.tryReserve(call);

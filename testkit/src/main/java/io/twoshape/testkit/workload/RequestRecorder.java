@@ -182,10 +182,12 @@ final class RequestRecorder {
       Request request,
       long completedMicros,
       Outcome outcome) {
-    boolean local = outcome.epoch().primarySite() == clients.getSite(request.clientIndex);
+    // A branch that is first taken at the cutover would deoptimize every client's reply path then.
+    int crossingCount =
+        Math.abs(outcome.epoch().primarySite().compareTo(clients.getSite(request.clientIndex)));
     long elapsedMicros = request.intendedMicros - originMicros;
     long latencyMicros = completedMicros - request.intendedMicros;
-    series.recordLatency(elapsedMicros, latencyMicros - (local ? 0 : roundTripMicros));
+    series.recordLatency(elapsedMicros, latencyMicros - crossingCount * roundTripMicros);
     slowest.recordLatency(elapsedMicros, latencyMicros);
   }
 }

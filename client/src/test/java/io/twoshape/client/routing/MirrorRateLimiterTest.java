@@ -1,0 +1,85 @@
+package io.twoshape.client.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.driver.MirrorStatistics.Latencies;
+import org.junit.jupiter.api.Test;
+
+class MirrorRateLimiterTest {
+  private MirrorRateLimiter limiter = new MirrorRateLimiter(null, 0);
+  private long nowNanos;
+  private int requestCount = 160;
+  private long latencyMillis = 5;
+  private int diskReadCount;
+
+  @Test
+  void coldTargetGetsEveryRequestAfterARamp() {
+    assertThat(runIntervals(5)).isLessThan(requestCount / 2);
+    assertThat(runIntervals(15)).isEqualTo(requestCount);
+    assertThat(limiter.acceptsPartialRate()).isFalse();
+  }
+
+  @Test
+  void throttledClientWarmsTheTargetBeforeItAcceptsAPartialRate() {
+    runIntervals(5);
+    latencyMillis = 20;
+
+    assertThat(runIntervals(10)).isLessThanOrEqualTo(MirrorRateLimiter.COPY_COUNT_INITIAL);
+    assertThat(limiter.acceptsPartialRate()).isFalse();
+    runIntervals(25);
+    assertThat(limiter.acceptsPartialRate()).isTrue();
+  }
+
+  @Test
+  void oneColdReplyStartsTheRamp() {
+    startMirroringToThePreviousSource();
+
+    limiter.markTargetCold();
+
+    assertThat(limiter.acceptsPartialRate()).isFalse();
+    assertThat(runIntervals(20)).isEqualTo(requestCount);
+  }
+
+  @Test
+  void evictedPageCacheStartsTheRamp() {
+    startMirroringToThePreviousSource();
+
+    diskReadCount = MirrorRateLimiter.COPY_COUNT_INITIAL;
+
+    assertThat(runIntervals(20)).isEqualTo(requestCount);
+  }
+
+  @Test
+  void loadThatTheTargetHasNotServedStartsTheRamp() {
+    startMirroringToThePreviousSource();
+
+    requestCount *= 2;
+
+    assertThat(runIntervals(30)).isEqualTo(requestCount);
+  }
+
+  private void startMirroringToThePreviousSource() {
+    runIntervals(20);
+    limiter = new MirrorRateLimiter(limiter, nowNanos);
+    assertThat(runIntervals(5)).isLessThan(2 * MirrorRateLimiter.COPY_COUNT_INITIAL);
+    assertThat(limiter.acceptsPartialRate()).isTrue();
+  }
+
+  /** Returns the number of copies in the last interval. */
+  private int runIntervals(int intervalCount) {
+    int copyCount = 0;
+    for (int interval = 0; interval < intervalCount; interval++) {
+      copyCount = 0;
+      for (int request = 0; request < requestCount; request++) {
+        nowNanos += MirrorRateLimiter.INTERVAL.toNanos() / requestCount;
+        limiter.recordRequest(latencyMillis * 1_000_000);
+        copyCount += limiter.tryAcquireToken(nowNanos) ? 1 : 0;
+      }
+      limiter.endInterval(
+          new Latencies(requestCount, 0, 0, null, 0),
+          new Latencies(copyCount, 0, 0, null, 0),
+          diskReadCount);
+    }
+    return copyCount;
+  }
+}
