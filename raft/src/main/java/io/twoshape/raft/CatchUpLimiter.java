@@ -18,13 +18,14 @@ public final class CatchUpLimiter {
 
   private final LongSupplier clock;
   private DoubleSupplier sharedBytesPerSecond = () -> Double.MAX_VALUE;
-  private double sharedBytes;
-  private long refillNanos;
+  private double totalRequestedBytes;
+  private double totalGrantedBytes;
+  private long grantNanos;
 
   /** Sets no limit until {@link #setSharedRate}. */
   public CatchUpLimiter(LongSupplier nanoClock) {
     clock = nanoClock;
-    refillNanos = clock.getAsLong();
+    grantNanos = clock.getAsLong();
   }
 
   /** {@code bytesPerSecond} is called only while a reader has used up its own credit. */
@@ -36,20 +37,23 @@ public final class CatchUpLimiter {
     return new Quota();
   }
 
-  private double takeSharedBytes(double bytesMax) {
+  private void grantSharedBytes() {
     long nowNanos = clock.getAsLong();
     double rate = sharedBytesPerSecond.getAsDouble();
-    double elapsedSeconds = (nowNanos - refillNanos) / 1e9;
-    refillNanos = nowNanos;
-    sharedBytes = Math.min(rate * BURST_SECONDS, sharedBytes + rate * elapsedSeconds);
-    double takenBytes = Math.min(bytesMax, sharedBytes);
-    sharedBytes -= takenBytes;
-    return takenBytes;
+    double elapsedSeconds = (nowNanos - grantNanos) / 1e9;
+    grantNanos = nowNanos;
+    totalGrantedBytes =
+        Math.min(
+            totalRequestedBytes + rate * BURST_SECONDS, totalGrantedBytes + rate * elapsedSeconds);
   }
 
   /** One reader's credit. A batch of any size may make it negative. */
   public final class Quota {
     private double creditBytes;
+    private double requestedBytes;
+
+    /** The request is served once the granted total reaches this, so readers take turns. */
+    private double requestEndBytes;
 
     private Quota() {}
 
@@ -60,8 +64,18 @@ public final class CatchUpLimiter {
 
     /** Returns whether the next batch may be sent now. */
     public boolean tryAcquireBatch() {
-      if (creditBytes < 0) {
-        creditBytes += takeSharedBytes(-creditBytes);
+      if (creditBytes >= 0) {
+        return true;
+      }
+      if (requestedBytes == 0) {
+        requestedBytes = -creditBytes;
+        totalRequestedBytes += requestedBytes;
+        requestEndBytes = totalRequestedBytes;
+      }
+      grantSharedBytes();
+      if (totalGrantedBytes >= requestEndBytes) {
+        creditBytes += requestedBytes;
+        requestedBytes = 0;
       }
       return creditBytes >= 0;
     }

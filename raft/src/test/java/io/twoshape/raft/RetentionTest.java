@@ -136,6 +136,22 @@ class RetentionTest {
   }
 
   @Test
+  void activeReaderOutlastsAnAbsentOneWithASmallerArchive() {
+    cluster = new TestCluster(1, SETTINGS, 1, 2);
+    cluster.retainedAfterIndex = 1;
+    cluster.bootstrap(1);
+    CommittedLog activeLog = cluster.awaitLeader().group.getCommittedLog();
+    activeLog.setReaderActive(true);
+    HashStateMachine absent = cluster.findLeader(1).orElseThrow();
+    absent.propose(BUDGET_BYTES / 3);
+
+    commitCommands(700);
+
+    assertThat(absent.group.getCommittedLog().isLost(2)).isTrue();
+    assertThat(activeLog.isLost(2)).isFalse();
+  }
+
+  @Test
   void startUpReadsNoArchiveAndDamageCostsOnlyASnapshot() {
     runOutage(500);
     for (TestNode node : cluster.nodes.subList(0, 2)) {
