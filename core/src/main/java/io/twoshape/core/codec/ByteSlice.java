@@ -1,5 +1,8 @@
 package io.twoshape.core.codec;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +14,9 @@ public final class ByteSlice {
       Codec.of(ByteWriter::writeSlice, ByteReader::readSlice);
 
   private static final byte[] EMPTY = new byte[0];
+  private static final int SHORT_LENGTH = 2 * Long.BYTES;
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private byte[] array = EMPTY;
   private int offset;
@@ -32,8 +38,12 @@ public final class ByteSlice {
   }
 
   /** Points this view at another range. */
+  @SuppressWarnings("ReferenceEquality")
   public void wrap(byte[] array, int offset, int length) {
-    this.array = array;
+    // Storing a reference in a long-lived object costs a memory fence in G1's write barrier.
+    if (this.array != array) {
+      this.array = array;
+    }
     this.offset = offset;
     this.length = length;
   }
@@ -56,8 +66,24 @@ public final class ByteSlice {
   }
 
   public boolean contentEquals(ByteSlice other) {
-    return Arrays.equals(
-        array, offset, offset + length, other.array, other.offset, other.offset + other.length);
+    return length == other.length && matchesAt(other.array, other.offset);
+  }
+
+  /**
+   * Returns whether the bytes of {@code other} from {@code otherOffset} start with this content.
+   */
+  public boolean matchesAt(byte[] other, int otherOffset) {
+    if (length >= SHORT_LENGTH
+        || offset > array.length - SHORT_LENGTH
+        || otherOffset > other.length - SHORT_LENGTH) {
+      return length <= other.length - otherOffset
+          && Arrays.equals(
+              array, offset, offset + length, other, otherOffset, otherOffset + length);
+    }
+    // Arrays.equals branches on the length, which costs several times as much for short fields.
+    int equalBits = countEqualBits(array, offset, other, otherOffset);
+    int laterBits = countEqualBits(array, offset + Long.BYTES, other, otherOffset + Long.BYTES);
+    return equalBits + equalBits / Long.SIZE * laterBits >= length * Byte.SIZE;
   }
 
   public ByteReader createReader() {
@@ -75,5 +101,11 @@ public final class ByteSlice {
 
   public byte[] toByteArray() {
     return Arrays.copyOfRange(array, offset, offset + length);
+  }
+
+  private static int countEqualBits(
+      byte[] first, int firstOffset, byte[] second, int secondOffset) {
+    return Long.numberOfTrailingZeros(
+        (long) LONGS.get(first, firstOffset) ^ (long) LONGS.get(second, secondOffset));
   }
 }

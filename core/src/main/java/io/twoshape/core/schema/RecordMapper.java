@@ -28,6 +28,9 @@ public interface RecordMapper {
     SHAPES_DISAGREE
   }
 
+  /** The result of {@link #inspect}, and whether {@link #findLoss} finds a loss. */
+  record Inspection(Finding finding, boolean lossy) {}
+
   static long readVersion(byte[] record) {
     return new ByteReader(record).readVarLong();
   }
@@ -93,7 +96,12 @@ public interface RecordMapper {
     return inspect(ByteSlice.of(record));
   }
 
-  Finding inspect(ByteSlice record);
+  default Finding inspect(ByteSlice record) {
+    return inspect(record, false).finding();
+  }
+
+  /** With {@code checksLoss}, also does the work of {@link #findLoss} on the decoded record. */
+  Inspection inspect(ByteSlice record, boolean checksLoss);
 
   /**
    * Describes the first source value that cannot be recovered from the target shape. Returns null

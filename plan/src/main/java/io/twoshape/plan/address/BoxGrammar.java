@@ -3,16 +3,23 @@ package io.twoshape.plan.address;
 import static io.twoshape.plan.address.TokenClass.BOX;
 import static io.twoshape.plan.address.TokenClass.DELIMITED;
 import static io.twoshape.plan.address.TokenClass.GENERAL_DELIVERY;
+import static io.twoshape.plan.address.TokenClass.PHRASE_START;
 import static io.twoshape.plan.address.TokenClass.RURAL_ROUTE;
 import static io.twoshape.plan.address.TokenClass.STATION;
 import static io.twoshape.plan.address.TokenClass.UNIT;
 
 /** Recognizes delivery lines without a street: "PO Box 7", "RR 2 Box 15", "General Delivery". */
 final class BoxGrammar {
+  private static final long FIRST_TOKEN_CLASSES =
+      TokenClass.combineMasks(RURAL_ROUTE, UNIT, BOX, GENERAL_DELIVERY, PHRASE_START);
+
   private BoxGrammar() {}
 
   /** Returns the end of such a line at the start of the text, or 0. */
   static int skipBox(Tokens tokens) {
+    if (tokens.countLeadingDigits(0) > 0 && !tokens.hasAnyClass(0, FIRST_TOKEN_CLASSES)) {
+      return 0; // Most texts start with a house number.
+    }
     int routeEnd = skipRuralRoute(tokens, 0);
     // Military mail has the form "Unit 2050 Box 4190".
     int boxStart = routeEnd > 0 ? routeEnd : skipNumbered(tokens, 0, UNIT);

@@ -8,8 +8,8 @@ import static io.twoshape.plan.address.TokenClass.WORD;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
+import com.google.common.collect.ObjectArrays;
 import com.google.common.primitives.Longs;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -34,7 +34,7 @@ final class Gazetteer {
   private static final Map<Long, Region> REGIONS_BY_NAME = new HashMap<>();
   private static final Map<Integer, Region> STATES_BY_ZIP = new HashMap<>();
   private static final Region[] STATES_BY_ZIP_PREFIX = new Region[1000];
-  private static final Map<Character, List<Region>> PROVINCES_BY_LETTER = new HashMap<>();
+  private static final Region[][] PROVINCES_BY_LETTER = new Region[Ascii.MAX + 1][0];
 
   static {
     Arrays.fill(STATES_BY_ZIP_PREFIX, UNKNOWN);
@@ -46,8 +46,7 @@ final class Gazetteer {
   }
 
   private static final class Region {
-    /** Sorted phrase hashes. */
-    long[] cities = {};
+    HashIndex cities = HashIndex.create();
 
     private final long[] nameHashes;
 
@@ -72,10 +71,10 @@ final class Gazetteer {
    * there is none.
    */
   static int findCityStart(Tokens tokens, int startMin, int regionStart) {
-    long[] cities = findRegion(tokens, regionStart).cities;
+    HashIndex cities = findRegion(tokens, regionStart).cities;
     int longest = regionStart;
     for (int start = regionStart - 1; start >= startMin && tokens.hasClass(start, WORD); start--) {
-      if (Arrays.binarySearch(cities, tokens.hashPhrase(start, regionStart)) >= 0) {
+      if (cities.findEntry(tokens.hashPhrase(start, regionStart)) != 0) {
         longest = start;
       }
       if (tokens.hasClass(start, DELIMITED)) {
@@ -103,8 +102,10 @@ final class Gazetteer {
 
   /** As {@link #containsPostalCode}, for four digits that may have lost a leading zero. */
   static boolean containsShortZip(Tokens tokens, int regionStart, int regionEnd, int postalStart) {
-    return findRegionByName(tokens, regionStart, regionEnd)
-        == STATES_BY_ZIP_PREFIX[tokens.parseDigits(postalStart, ZIP_PREFIX_LENGTH - 1)];
+    int prefix = tokens.parseDigits(postalStart, ZIP_PREFIX_LENGTH - 1);
+    // Digits of other scripts give a larger value.
+    return prefix < STATES_BY_ZIP_PREFIX.length
+        && findRegionByName(tokens, regionStart, regionEnd) == STATES_BY_ZIP_PREFIX[prefix];
   }
 
   private static Region findRegion(Tokens tokens, int start) {
@@ -116,7 +117,7 @@ final class Gazetteer {
       return findState(tokens, start);
     }
     return tokens.hasClass(start, NUMERIC)
-        ? findProvinces(tokens, start).stream().findFirst().orElse(UNKNOWN)
+        ? Arrays.stream(findProvinces(tokens, start)).findFirst().orElse(UNKNOWN)
         : findRegionByName(tokens, start, tokens.skipPhrase(start, CANADIAN_REGION));
   }
 
@@ -132,9 +133,9 @@ final class Gazetteer {
         STATES_BY_ZIP_PREFIX[tokens.parseDigits(postalStart, ZIP_PREFIX_LENGTH)]);
   }
 
-  private static List<Region> findProvinces(Tokens tokens, int postalStart) {
-    return PROVINCES_BY_LETTER.getOrDefault(
-        Ascii.toLowerCase(tokens.getCharacter(postalStart, 0)), List.of());
+  private static Region[] findProvinces(Tokens tokens, int postalStart) {
+    return PROVINCES_BY_LETTER[
+        Math.min(Ascii.MAX, Ascii.toLowerCase(tokens.getCharacter(postalStart, 0)))];
   }
 
   private static void loadCities(String resourceName) {
@@ -143,7 +144,7 @@ final class Gazetteer {
             (names, cities) -> {
               LongStream.Builder hashes = LongStream.builder();
               cities.forEach(city -> addSpellings(city, hashes));
-              addRegion(names).cities = hashes.build().sorted().toArray();
+              addRegion(names).cities = HashIndex.create(hashes.build().distinct().toArray());
             });
   }
 
@@ -152,7 +153,7 @@ final class Gazetteer {
    * absent.
    */
   private static Region addRegion(String names) {
-    List<Long> hashes = Splitter.on(' ').splitToStream(names).map(Lexicon::hashPhrase).toList();
+    List<Long> hashes = Splitter.on(' ').splitToStream(names).map(WordHash::hashPhrase).toList();
     Region region = REGIONS_BY_NAME.computeIfAbsent(hashes.getFirst(), _ -> new Region(hashes));
     hashes.forEach(hash -> REGIONS_BY_NAME.put(hash, region));
     return region;
@@ -161,7 +162,8 @@ final class Gazetteer {
   private static void addPrefix(String prefix, Region region) {
     List<String> bounds = Splitter.on('-').splitToList(prefix);
     if (Character.isLetter(prefix.charAt(0))) {
-      PROVINCES_BY_LETTER.computeIfAbsent(prefix.charAt(0), _ -> new ArrayList<>()).add(region);
+      char letter = prefix.charAt(0);
+      PROVINCES_BY_LETTER[letter] = ObjectArrays.concat(PROVINCES_BY_LETTER[letter], region);
     } else if (bounds.getFirst().length() == ZIP_LENGTH) {
       STATES_BY_ZIP.put(Integer.parseInt(prefix), region);
     } else {
@@ -174,14 +176,14 @@ final class Gazetteer {
   }
 
   private static void addSpellings(String city, LongStream.Builder hashes) {
-    hashes.add(Lexicon.hashPhrase(city));
+    hashes.add(WordHash.hashPhrase(city));
     if (city.contains("-")) {
-      hashes.add(Lexicon.hashPhrase(city.replace('-', '_')));
+      hashes.add(WordHash.hashPhrase(city.replace('-', '_')));
     }
     for (String word : Splitter.on('_').split(city)) {
       for (String alternative : ALTERNATIVE_WORDS.getOrDefault(word, List.of())) {
         String padded = ("_" + city + "_").replace("_" + word + "_", "_" + alternative + "_");
-        hashes.add(Lexicon.hashPhrase(padded.substring(1, padded.length() - 1)));
+        hashes.add(WordHash.hashPhrase(padded.substring(1, padded.length() - 1)));
       }
     }
   }

@@ -2,7 +2,6 @@ package io.twoshape.plan.address;
 
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.plan.spi.TextFields;
-import java.util.Arrays;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -51,14 +50,7 @@ final class TextEquivalence {
       return start;
     }
     int fieldEnd = start + field.getLength();
-    if (fieldEnd > end
-        || !Arrays.equals(
-            bytes,
-            start,
-            fieldEnd,
-            field.getArray(),
-            field.getOffset(),
-            field.getOffset() + field.getLength())) {
+    if (fieldEnd > end || !field.matchesAt(bytes, start)) {
       return NO_MATCH;
     }
     int offset = skipSeparators(bytes, fieldEnd, end);

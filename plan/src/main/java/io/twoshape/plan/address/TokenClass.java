@@ -1,5 +1,7 @@
 package io.twoshape.plan.address;
 
+import java.util.Arrays;
+
 /** What a token or phrase can be. One token may belong to several classes. */
 enum TokenClass {
   // Classes that the tokenizer derives from the characters.
@@ -92,6 +94,10 @@ enum TokenClass {
   CITY,
   /** A city whose leading direction is abbreviated, and so may belong to the street instead. */
   ABBREVIATED_CITY;
+
+  static long combineMasks(TokenClass... classes) {
+    return Arrays.stream(classes).distinct().mapToLong(TokenClass::getMask).sum();
+  }
 
   @SuppressWarnings("EnumOrdinal") // Masks exist only in memory.
   long getMask() {

@@ -1,5 +1,6 @@
 package io.twoshape.plan.address;
 
+import static io.twoshape.plan.address.DecodedText.SIGN_BITS;
 import static io.twoshape.plan.address.TokenClass.DELIMITED;
 import static io.twoshape.plan.address.TokenClass.NUMERIC;
 import static io.twoshape.plan.address.TokenClass.PARENTHESIZED;
@@ -24,6 +25,15 @@ final class Tokenizer {
   private static final int[] ASCII_KINDS =
       IntStream.range(0, 128).map(character -> classifyCharacter((char) character)).toArray();
 
+  /** By unsigned byte: SPACE, DELIMITER unless it is a parenthesis, or 0. */
+  private static final int[] SEPARATOR_KINDS =
+      IntStream.range(0, 256).map(Tokenizer::classifySeparator).toArray();
+
+  private static final long LOW_BITS = 0x0101010101010101L;
+
+  /** Setting them makes a block's letters lower-case, and changes no digit. */
+  private static final long CASE_BITS = ('a' - 'A') * LOW_BITS;
+
   private Tokenizer() {}
 
   /**
@@ -33,50 +43,125 @@ final class Tokenizer {
   static @Nullable Tokens tokenize(ByteSlice utf8, int translatorVersion) {
     Tokens tokens = TOKENS.get();
     DecodedText text = tokens.clear(translatorVersion);
-    if (!text.decode(utf8) || !addTokens(text.getCharacters(), text.getLength(), tokens)) {
+    if (!text.decode(utf8) || !addTokens(text, tokens)) {
       return null;
     }
-    tokens.lookUpWords();
+    tokens.finishTokens();
     return tokens;
   }
 
-  private static boolean addTokens(char[] text, int length, Tokens tokens) {
+  private static boolean addTokens(DecodedText text, Tokens tokens) {
     long delimited = 0;
     boolean parenthesized = false;
     int offset = 0;
-    while (offset < length) {
-      if (text[offset] == ' ') {
+    while (offset < text.length() && !tokens.isOverfull()) {
+      char first = text.charAt(offset);
+      int kind = getKind(first);
+      if (kind >= SPACE) {
+        delimited |= kind == SPACE ? 0 : DELIMITED.getMask();
+        parenthesized = first == '(' || (parenthesized && first != ')');
         offset++;
         continue;
       }
-      int start = offset;
-      int kinds = 0;
-      long hash = 0;
-      for (; ; offset++) {
-        char character = text[offset];
-        int kind = getKind(character);
-        if (kind >= SPACE || (character == '#' && offset > start)) {
-          break;
-        }
-        kinds |= kind;
-        hash = Lexicon.appendCharacter(hash, character);
-      }
-      char first = text[start];
-      if (offset == start || (offset == start + 1 && isDelimiterWhenAlone(first))) {
-        delimited |= getKind(first) == SPACE ? 0 : DELIMITED.getMask();
-        parenthesized = first == '(' || (parenthesized && first != ')');
-        offset = start + 1;
-      } else if (tokens.add(
-          start,
-          offset,
-          hash,
-          delimited | (parenthesized ? PARENTHESIZED.getMask() : classifyToken(kinds)))) {
+      int end = parenthesized ? offset : addAlphanumericTokens(text, offset, delimited, tokens);
+      if (end > offset) {
         delimited = 0;
+      } else if (isDelimiterWhenAlone(first) && endsToken(text.charAt(offset + 1))) {
+        delimited = DELIMITED.getMask();
+        end++;
       } else {
-        return false;
+        end = addToken(text, offset, delimited, parenthesized, tokens);
+        delimited = 0;
       }
+      offset = end;
     }
-    return true;
+    return !tokens.isOverfull();
+  }
+
+  /** Adds the token at {@code start}, and returns its end. */
+  private static int addToken(
+      DecodedText text, int start, long delimited, boolean parenthesized, Tokens tokens) {
+    int kinds = 0;
+    int digitCount = 0;
+    int end = start;
+    do {
+      kinds |= getKind(text.charAt(end++));
+      digitCount += kinds == DIGIT ? 1 : 0;
+    } while (!endsToken(text.charAt(end)));
+    long classMask = parenthesized ? PARENTHESIZED.getMask() : classifyToken(kinds);
+    tokens.add(
+        start,
+        end,
+        WordHash.hashWord(text, start, end),
+        delimited | classMask,
+        classMask == NUMERIC.getMask() ? digitCount : 0);
+    return end;
+  }
+
+  /**
+   * As {@link #addToken}, for consecutive tokens of ASCII letters and digits. It classifies eight
+   * characters at once, so no branch depends on a short token's length. Returns the end of the last
+   * token added, or {@code offset} if there is none.
+   */
+  private static int addAlphanumericTokens(
+      DecodedText text, int offset, long firstDelimited, Tokens tokens) {
+    long delimited = firstDelimited;
+    int lastEnd = offset;
+    int start = offset;
+    while (start < text.length() && !tokens.isOverfull()) {
+      long block = text.getBlock(start);
+      long digits = findInRange(block, '0', '9');
+      int digitCount = countLeadingMatches(digits);
+      int blockLength = countLeadingMatches(digits | findInRange(block | CASE_BITS, 'a', 'z'));
+      int end = start + blockLength;
+      long hash = 0;
+      while (blockLength == Long.BYTES) {
+        hash = WordHash.extendHash(hash, block | CASE_BITS);
+        block = text.getBlock(end);
+        long blockDigits = findInRange(block, '0', '9');
+        digitCount += start + digitCount == end ? countLeadingMatches(blockDigits) : 0;
+        blockLength = countLeadingMatches(blockDigits | findInRange(block | CASE_BITS, 'a', 'z'));
+        // Bit 0 stands for the digits of the earlier blocks.
+        digits = blockDigits | (digits == 0 ? 0 : 1);
+        end += blockLength;
+      }
+      int separators = SEPARATOR_KINDS[text.getAscii(end) & 0xff];
+      if (end == start || separators == 0) {
+        break;
+      }
+      long tokenBits = (1L << (blockLength * Byte.SIZE)) - 1;
+      tokens.add(
+          start,
+          end,
+          WordHash.extendHash(hash, (block | CASE_BITS) & tokenBits),
+          delimited | ((digits & (tokenBits | 1)) == 0 ? WORD.getMask() : NUMERIC.getMask()),
+          digitCount);
+      int secondSeparator = SEPARATOR_KINDS[text.getAscii(end + 1) & 0xff];
+      delimited = ((separators | secondSeparator) & DELIMITER) == 0 ? 0 : DELIMITED.getMask();
+      start = end + 1 + Integer.signum(secondSeparator);
+      lastEnd = end;
+    }
+    return lastEnd;
+  }
+
+  /** Returns the sign bit of each byte of {@code block} from {@code first} to {@code last}. */
+  private static long findInRange(long block, char first, char last) {
+    // A byte is at most 0xa0, and at most 0x80 for digits, so no sum carries.
+    return (block + (0x80 - first) * LOW_BITS) & ~(block + (0x7f - last) * LOW_BITS) & SIGN_BITS;
+  }
+
+  private static int countLeadingMatches(long signBits) {
+    return Long.numberOfTrailingZeros(signBits ^ SIGN_BITS) >>> 3;
+  }
+
+  private static boolean endsToken(char character) {
+    return getKind(character) >= SPACE || character == '#';
+  }
+
+  private static int classifySeparator(int character) {
+    return character >= ASCII_KINDS.length || character == '(' || character == ')'
+        ? 0
+        : ASCII_KINDS[character] & (SPACE | DELIMITER);
   }
 
   private static boolean isWhitespace(char character) {

@@ -23,12 +23,16 @@ final class Tokens {
   private static final int INDEX_MASK = 31;
 
   private final DecodedText text = new DecodedText();
-  private final char[] characters = text.getCharacters();
-  private final int[] starts = new int[COUNT_MAX];
-  private final int[] ends = new int[COUNT_MAX];
-  private final long[] hashes = new long[COUNT_MAX];
+  private final int[] starts = new int[INDEX_MASK + 1];
+  private final int[] ends = new int[INDEX_MASK + 1];
+  private final int[] digitCounts = new int[INDEX_MASK + 1];
+  private final long[] hashes = new long[INDEX_MASK + 1];
   private final int[] lengths = new int[INDEX_MASK + 1];
   private final long[] masks = new long[INDEX_MASK + 1];
+
+  /** Bit i is set if one space, and nothing else, is between the tokens i and i + 1. */
+  private int singleSpaceBits;
+
   private int count;
   private boolean version2;
 
@@ -41,24 +45,31 @@ final class Tokens {
     return text;
   }
 
-  /** Appends a token, or returns false if the text has too many to be one address. */
-  boolean add(int start, int end, long hash, long classMask) {
-    if (count == COUNT_MAX) {
-      return false;
-    }
-    starts[count] = start;
-    ends[count] = end;
-    lengths[count] = end - start - (characters[end - 1] == '.' ? 1 : 0);
-    hashes[count] = hash;
-    masks[count++] = classMask;
-    return true;
+  /** Appends a token. {@code leadingDigitCount} is 0 unless it is NUMERIC. */
+  void add(int start, int end, long hash, long classMask, int leadingDigitCount) {
+    int index = count++;
+    starts[index] = start;
+    ends[index] = end;
+    lengths[index] = end - start - (text.getAscii(end - 1) == '.' ? 1 : 0);
+    digitCounts[index] = leadingDigitCount;
+    hashes[index] = hash;
+    masks[index] = classMask;
   }
 
   /** Adds the classes that the lexicon lists. In a pass of their own, the cache misses overlap. */
-  void lookUpWords() {
+  void finishTokens() {
+    int bits = 0;
     for (int i = 0; i < count; i++) {
       masks[i] |= Lexicon.getClassMask(hashes[i], version2);
+      int difference = (starts[i + 1] ^ (ends[i] + 1)) | ((text.getAscii(ends[i]) & 0xff) ^ ' ');
+      bits |= (1 - Integer.signum(difference)) << i;
     }
+    singleSpaceBits = bits;
+  }
+
+  /** Returns whether the text has too many tokens to be one address. */
+  boolean isOverfull() {
+    return count > COUNT_MAX;
   }
 
   /** Returns whether the grammars must reproduce {@link PostalAddressTranslator.Version2}. */
@@ -72,6 +83,11 @@ final class Tokens {
 
   boolean hasClass(int index, TokenClass tokenClass) {
     return (masks[index & INDEX_MASK] & tokenClass.getMask()) != 0;
+  }
+
+  /** {@code classMask} is a result of {@link TokenClass#combineMasks}. */
+  boolean hasAnyClass(int index, long classMask) {
+    return (masks[index & INDEX_MASK] & classMask) != 0;
   }
 
   boolean containsClass(int start, int end, TokenClass tokenClass) {
@@ -140,7 +156,7 @@ final class Tokens {
   long hashPhrase(int start, int end) {
     long hash = hashes[start];
     for (int i = start + 1; i < end; i++) {
-      hash = Lexicon.appendWord(hash, hashes[i]);
+      hash = WordHash.extendHash(hash, hashes[i]);
     }
     return hash;
   }
@@ -149,17 +165,18 @@ final class Tokens {
    * Returns whether the token's characters from {@code from} to {@code to} are a word of the class.
    */
   boolean hasPart(int index, int from, int to, TokenClass tokenClass) {
-    long hash = Lexicon.hashWord(characters, starts[index] + from, starts[index] + to);
+    long hash = WordHash.hashWord(text, starts[index] + from, starts[index] + to);
     return (Lexicon.getClassMask(hash, version2) & tokenClass.getMask()) != 0;
   }
 
   /** Returns whether the token is a word of the class joined to a number, such as "Apt.4". */
   boolean isJoinedToNumber(int index, TokenClass tokenClass) {
-    if (!hasClass(index, NUMERIC)) {
-      return false;
-    }
+    return hasClass(index, NUMERIC) && digitCounts[index] == 0 && hasPrefix(index, tokenClass);
+  }
+
+  private boolean hasPrefix(int index, TokenClass tokenClass) {
     int length = 0;
-    while (Character.isLetter(getCharacter(index, length)) || getCharacter(index, length) == '.') {
+    while (text.isLetter(starts[index] + length) || getCharacter(index, length) == '.') {
       length++;
     }
     return length > 0 && hasPart(index, 0, length, tokenClass);
@@ -167,16 +184,17 @@ final class Tokens {
 
   /** Matches the token against a pattern in which '9' is a digit and 'A' is a letter. */
   boolean matchesPattern(int index, String pattern) {
-    if (getLength(index) != pattern.length()) {
-      return false;
-    }
+    return getLength(index) == pattern.length() && matchesCharacters(starts[index], pattern);
+  }
+
+  private boolean matchesCharacters(int offset, String pattern) {
     for (int i = 0; i < pattern.length(); i++) {
-      char actual = getCharacter(index, i);
+      char expected = pattern.charAt(i);
       boolean matches =
-          switch (pattern.charAt(i)) {
-            case '9' -> Character.isDigit(actual);
-            case 'A' -> Character.isLetter(actual);
-            default -> actual == pattern.charAt(i);
+          switch (expected) {
+            case '9' -> text.isDigit(offset + i);
+            case 'A' -> text.isLetter(offset + i);
+            default -> text.getAscii(offset + i) == expected;
           };
       if (!matches) {
         return false;
@@ -191,16 +209,11 @@ final class Tokens {
   }
 
   char getCharacter(int index, int offset) {
-    return characters[starts[index] + offset];
+    return text.charAt(starts[index] + offset);
   }
 
   int countLeadingDigits(int index) {
-    int length = hasClass(index, NUMERIC) ? getLength(index) : 0;
-    int digitCount = 0;
-    while (digitCount < length && Character.isDigit(getCharacter(index, digitCount))) {
-      digitCount++;
-    }
-    return digitCount;
+    return hasClass(index, NUMERIC) ? digitCounts[index] : 0;
   }
 
   boolean isInteger(int index) {
@@ -224,7 +237,7 @@ final class Tokens {
   /** As {@link #addField}, for a range whose last token has a letter or a digit. */
   void addFieldWithoutFinalPeriod(int start, int end, TextFields fields) {
     int periodCount = 0;
-    while (start < end && characters[ends[end - 1] - 1 - periodCount] == '.') {
+    while (start < end && text.getAscii(ends[end - 1] - 1 - periodCount) == '.') {
       periodCount++;
     }
     addShortenedField(start, end, version2 ? Math.min(1, periodCount) : periodCount, fields);
@@ -243,19 +256,13 @@ final class Tokens {
 
   /** Returns the end of the range's first tokens that single spaces separate. */
   private int findVerbatimEnd(int start, int end) {
-    int verbatimEnd = start + 1;
-    while (verbatimEnd < end
-        && starts[verbatimEnd] == ends[verbatimEnd - 1] + 1
-        && characters[ends[verbatimEnd - 1]] == ' ') {
-      verbatimEnd++;
-    }
-    return verbatimEnd;
+    return Math.min(end, start + 1 + Integer.numberOfTrailingZeros(~singleSpaceBits >>> start));
   }
 
   /** Returns a non-empty range as typed, with single spaces and ", " for a delimiter. */
   String getText(int start, int end) {
     int verbatimEnd = findVerbatimEnd(start, end);
-    String head = text.getSubstring(starts[start], ends[verbatimEnd - 1]);
+    String head = text.subSequence(starts[start], ends[verbatimEnd - 1]);
     return verbatimEnd == end
         ? head
         : head + getSeparatorBefore(verbatimEnd) + getText(verbatimEnd, end);
@@ -275,7 +282,7 @@ final class Tokens {
   boolean followsHyphen(int index) {
     return index > 0
         && hasClass(index, DELIMITED)
-        && text.getSubstring(ends[index - 1], starts[index]).contains("-");
+        && text.subSequence(ends[index - 1], starts[index]).contains("-");
   }
 
   private String getSeparatorBefore(int index) {

@@ -8,10 +8,12 @@ import static io.twoshape.plan.address.TokenClass.FREIGHT_UNIT;
 import static io.twoshape.plan.address.TokenClass.NUMBER_SIGN;
 import static io.twoshape.plan.address.TokenClass.NUMERIC;
 import static io.twoshape.plan.address.TokenClass.ORDINAL;
+import static io.twoshape.plan.address.TokenClass.PHRASE_START;
 import static io.twoshape.plan.address.TokenClass.STANDALONE_UNIT;
 import static io.twoshape.plan.address.TokenClass.UNIT;
 import static io.twoshape.plan.address.TokenClass.US_REGION;
 import static io.twoshape.plan.address.TokenClass.WEAK_TYPE;
+import static io.twoshape.plan.address.TokenClass.WORD;
 
 /** Recognizes units such as "Apt 4B", "#12", "3rd Floor" and "Bldg 2, Suite 100". */
 final class UnitGrammar {
@@ -21,12 +23,18 @@ final class UnitGrammar {
   /** A longer number after "Gate" or "Door" is more often an access code. */
   private static final int FREIGHT_DIGITS_MAX = 3;
 
+  /** No unit starts with a WORD that has none of these classes. */
+  private static final long FIRST_WORD_CLASSES =
+      TokenClass.combineMasks(
+          UNIT, NUMBER_SIGN, FREIGHT_UNIT, ORDINAL, DELIMITED_UNIT, STANDALONE_UNIT, PHRASE_START);
+
   private UnitGrammar() {}
 
   /** Returns the end of the units between {@code start} and {@code limit}, or {@code start}. */
   static int skipUnits(Tokens tokens, int start, int limit) {
     int end = start;
-    while (end < limit) {
+    while (end < limit
+        && (tokens.hasAnyClass(end, FIRST_WORD_CLASSES) || !tokens.hasClass(end, WORD))) {
       int next = skipUnit(tokens, end);
       if (next == end || next > limit) {
         break;

@@ -112,7 +112,7 @@ public final class SplitColumn extends PlanOperation {
   }
 
   private void splitText(ByteSlice text, TextFields targets) {
-    targets.clear();
+    targets.reset(text);
     translator.splitUtf8(text, targets);
     if (!targets.hasText()) {
       targets.clear();

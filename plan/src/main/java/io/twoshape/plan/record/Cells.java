@@ -6,6 +6,7 @@ import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.core.codec.MalformedDataException;
 import io.twoshape.core.row.RowEncoder;
 import io.twoshape.core.schema.ColumnType;
+import io.twoshape.plan.spi.TextFields;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -43,6 +44,7 @@ final class Cells {
 
   private final ByteWriter output = new ByteWriter();
   private final ByteSlice contentSlice = new ByteSlice();
+  private final TextFields fieldBuffer = new TextFields();
   private final BitSet tombstoneSlots = new BitSet();
   private SlotIndex index = new SlotIndex(List.of());
   private int[] offsets = new int[0];
@@ -68,10 +70,10 @@ final class Cells {
   }
 
   private Cells indexRecord(SlotIndex newIndex, byte[] array, int offset, int length) {
-    index = newIndex;
-    int offsetCount = index.getSlotCount() * OFFSETS_PER_SLOT;
-    if (offsets.length < offsetCount) {
-      offsets = new int[offsetCount];
+    int offsetCount = newIndex.getSlotCount() * OFFSETS_PER_SLOT;
+    if (!index.equals(newIndex)) {
+      index = newIndex;
+      offsets = offsets.length < offsetCount ? new int[offsetCount] : offsets;
     }
     Arrays.fill(offsets, 0, offsetCount, 0);
     hasRetiredCells = false;
@@ -82,9 +84,7 @@ final class Cells {
     ByteReader input = new ByteReader(buffer.getBuffer(), 0, length);
     version = input.readVarLong();
     attempt = readFormatAndAttempt(input);
-    while (input.hasRemaining()) {
-      indexCell(input);
-    }
+    indexCells(input.getOffset(), length);
     return this;
   }
 
@@ -97,18 +97,33 @@ final class Cells {
     return input.readVarLong();
   }
 
-  private void indexCell(ByteReader input) {
-    int start = input.getOffset();
-    int columnId = input.readVarInt() >>> 1;
-    int slot = index.findSlot(columnId);
-    int length = input.readVarInt() - 1;
-    int content = length < 0 ? 0 : input.skip(length);
-    if (slot >= 0) {
-      setOffsets(slot, start, content, input.getOffset());
-    } else if (columnId == TOMBSTONES_ID) {
-      indexTombstones(new ByteReader(buffer.getBuffer(), content, length));
-    } else {
-      hasRetiredCells = true;
+  private void indexCells(int firstStart, int recordEnd) {
+    byte[] record = buffer.getBuffer();
+    for (int start = firstStart; start < recordEnd; ) {
+      int header = record[start];
+      int lengthPlusOne = start + 1 < recordEnd ? record[start + 1] : -1;
+      int content = start + 2;
+      // Most cells have two varints of one byte each.
+      if ((header | lengthPlusOne) < 0) {
+        ByteReader input = new ByteReader(record, start, recordEnd - start);
+        header = input.readVarInt();
+        lengthPlusOne = input.readVarInt();
+        content = input.getOffset();
+      }
+      int length = Math.max(0, lengthPlusOne - 1);
+      if (length > recordEnd - content) {
+        throw new MalformedDataException("cell length " + length + " exceeds the record");
+      }
+      int columnId = header >>> 1;
+      int slot = index.findSlot(columnId);
+      if (slot >= 0) {
+        setOffsets(slot, start, lengthPlusOne > 0 ? content : 0, content + length);
+      } else if (columnId == TOMBSTONES_ID) {
+        indexTombstones(new ByteReader(record, content, length));
+      } else {
+        hasRetiredCells = true;
+      }
+      start = content + length;
     }
   }
 
@@ -121,6 +136,11 @@ final class Cells {
         tombstoneSlots.set(slot);
       }
     }
+  }
+
+  /** Returns this thread's buffer for the fields of a split text. */
+  TextFields getFieldBuffer() {
+    return fieldBuffer;
   }
 
   long getVersion() {
@@ -244,7 +264,9 @@ final class Cells {
     int runEnd = 0;
     for (int slot = 0; slot < index.getSlotCount(); slot++) {
       if (getOffset(slot, START) != runEnd) {
-        output.writeRaw(buffer.getBuffer(), runStart, runEnd - runStart);
+        if (runStart < runEnd) {
+          output.writeRaw(buffer.getBuffer(), runStart, runEnd - runStart);
+        }
         runStart = getOffset(slot, START);
       }
       runEnd = getOffset(slot, END);

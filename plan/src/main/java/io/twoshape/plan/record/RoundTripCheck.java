@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks that one operation's source values are recoverable from its derived target values. */
 final class RoundTripCheck {
-  private static final ThreadLocal<TextFields> FIELDS = ThreadLocal.withInitial(TextFields::new);
   private static final int QUOTED_CODE_POINT_COUNT_MAX = 200;
 
   private final PlanOperation operation;
@@ -53,8 +52,8 @@ final class RoundTripCheck {
     if (cells.hasValue(targetSlots[fieldCount])) {
       return true; // The unparsed column holds the whole text.
     }
-    TextFields fields = FIELDS.get();
-    fields.clear();
+    TextFields fields = cells.getFieldBuffer();
+    fields.reset(cells.getContent(sourceSlots[0]));
     for (int i = 0; i < fieldCount; i++) {
       if (cells.hasValue(targetSlots[i])) {
         ByteSlice content = cells.getContent(targetSlots[i]);

@@ -6,8 +6,6 @@ import io.twoshape.plan.spi.TextFields;
 
 /** Runs a {@link SplitColumn} on a record's bytes, with no String for the text or its fields. */
 final class SplitCells {
-  private static final ThreadLocal<TextFields> FIELDS = ThreadLocal.withInitial(TextFields::new);
-
   private final SplitColumn operation;
   private final int sourceSlot;
   private final int[] targetSlots;
@@ -41,7 +39,7 @@ final class SplitCells {
   }
 
   private TextFields splitSource(Cells cells) {
-    TextFields fields = FIELDS.get();
+    TextFields fields = cells.getFieldBuffer();
     operation.translateText(cells.getContent(sourceSlot), fields);
     return fields;
   }

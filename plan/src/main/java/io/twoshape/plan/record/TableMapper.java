@@ -152,7 +152,16 @@ public final class TableMapper implements RecordMapper {
 
   @Override
   public @Nullable String findLoss(ByteSlice record) {
+    return describeLoss(Cells.load(index, record));
+  }
+
+  @Override
+  public Inspection inspect(ByteSlice record, boolean checksLoss) {
     Cells cells = Cells.load(index, record);
+    return new Inspection(inspectCells(cells), checksLoss && describeLoss(cells) != null);
+  }
+
+  private @Nullable String describeLoss(Cells cells) {
     if (contracted || !isConverted(cells)) {
       return null;
     }
@@ -165,9 +174,7 @@ public final class TableMapper implements RecordMapper {
     return null;
   }
 
-  @Override
-  public Finding inspect(ByteSlice record) {
-    Cells cells = Cells.load(index, record);
+  private Finding inspectCells(Cells cells) {
     if (needsRewrite(cells)) {
       return Finding.NEEDS_REWRITE;
     }

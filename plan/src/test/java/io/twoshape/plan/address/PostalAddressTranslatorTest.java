@@ -211,6 +211,11 @@ class PostalAddressTranslatorTest {
         .isEqualTo(Map.entry(2, 3_464_161_554L));
   }
 
+  @Test
+  void shortZipWithADigitOfAnotherScriptIsUnparsed() {
+    assertThat(TRANSLATOR.split("655 Aultman St, Ely, NV \u0663801")).isNull();
+  }
+
   /** Covers the split of every text, and its join with each field removed in turn. */
   private static long computeDigest(Translator translator) {
     CRC32C checksum = new CRC32C();

@@ -1,5 +1,7 @@
 package io.twoshape.store.maintenance;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.driver.FailedRows;
 import io.twoshape.core.row.RowProblem;
@@ -11,8 +13,6 @@ import io.twoshape.store.storage.ScanCursor;
 import io.twoshape.store.storage.TableView;
 import java.util.ArrayList;
 import java.util.List;
-import net.jpountz.xxhash.XXHash64;
-import net.jpountz.xxhash.XXHashFactory;
 
 /**
  * Computes a replica's {@link Digest} in steps, from views opened at the verification's position.
@@ -22,7 +22,7 @@ final class DigestScan {
   private record Source(
       TableView view, RecordMapper mapper, boolean rolledBack, boolean countsLossyRows) {}
 
-  private static final XXHash64 HASH = XXHashFactory.fastestJavaInstance().hash64();
+  private static final Hasher64 HASHER = Hashing.komihash5_0();
 
   private final EventLoop loop;
   private final List<Source> sources = new ArrayList<>();
@@ -105,19 +105,20 @@ final class DigestScan {
 
   private long addRow(Source source, ByteSlice key, ByteSlice record) {
     cursor.moveTo(key);
-    hash = computeHash(record, computeHash(key, hash + sourceIndex));
+    hash = HASHER.hashLongLongLongToLong(hash + sourceIndex, computeHash(key), computeHash(record));
     if (inspecting) {
       inspectRow(source, key, record);
     }
     return ++rowCount;
   }
 
-  private static long computeHash(ByteSlice bytes, long seed) {
-    return HASH.hash(bytes.getArray(), bytes.getOffset(), bytes.getLength(), seed);
+  private static long computeHash(ByteSlice bytes) {
+    return HASHER.hashBytesToLong(bytes.getArray(), bytes.getOffset(), bytes.getLength());
   }
 
   private void inspectRow(Source source, ByteSlice key, ByteSlice record) {
-    switch (source.mapper.inspect(record)) {
+    RecordMapper.Inspection inspection = source.mapper.inspect(record, source.countsLossyRows);
+    switch (inspection.finding()) {
       case CLEAN -> {}
       case UNPARSED -> unparsedCount++;
       case SHAPES_DISAGREE ->
@@ -128,7 +129,7 @@ final class DigestScan {
         }
       }
     }
-    if (source.countsLossyRows && source.mapper.findLoss(record) != null) {
+    if (inspection.lossy()) {
       lossyCount++;
     }
   }
