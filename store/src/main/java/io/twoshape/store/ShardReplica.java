@@ -311,7 +311,7 @@ public final class ShardReplica implements StateMachine {
     } else {
       retained.reset(state.getPosition());
     }
-    worker.onChangeApplied(change, primary && leader != null);
+    worker.onChangeApplied(change);
   }
 
   private void activateCopy(ShardImage image) {

@@ -72,17 +72,15 @@ public final class ReplicaWorker {
     dropDigest();
   }
 
-  /**
-   * Reacts to a change that was just applied. {@code coordinating} is true on the primary's leader.
-   */
-  public void onChangeApplied(Change change, boolean coordinating) {
+  /** Reacts to a change that was just applied. */
+  public void onChangeApplied(Change change) {
     switch (change) {
-      case Change.BeginVerification _ -> {
+      case Change.BeginVerification mark -> {
         dropDigest();
         // Before that position, some copied rows are from after this mark.
         if (shard.state().getPosition()
             >= shard.state().getStorage().getCopies().getConsistentPosition()) {
-          digestScan = new DigestScan(shard.state(), node.loop(), coordinating);
+          digestScan = new DigestScan(shard.state(), node.loop(), mark.inspectorId() == node.self().id());
         }
         digestNeededNanos = node.loop().nanoTime();
       }

@@ -26,6 +26,7 @@ final class VerificationRound {
   private final long id;
   private final Map<Integer, Long> suspectRestoreIds = new TreeMap<>();
   private long position;
+  private int inspectorId;
   private boolean concluded;
   private boolean committed;
 
@@ -35,14 +36,15 @@ final class VerificationRound {
       ReplicaPoller poller,
       VerificationCoverage coverage,
       long epoch,
-      long id) {
+      long id,
+      int firstInspectorId) {
     this.coverage = coverage;
     this.shard = shard;
     this.log = log;
     this.poller = poller;
     this.epoch = epoch;
     this.id = id;
-    appendMark();
+    appendMark(firstInspectorId);
   }
 
   boolean isRunning(long expectedEpoch, long expectedId) {
@@ -52,7 +54,7 @@ final class VerificationRound {
   /** Logs the result once every answering replica has its digest. {@code own} is the leader's. */
   void concludeIfComplete(@Nullable Digest own) {
     if (!concluded && own == null && shard.state().getPosition() >= position) {
-      appendMark(); // The leader's own digest has timed out.
+      repeatMark(); // The leader's own digest has timed out.
     }
     if (concluded || own == null || own.position() != position || !own.complete()) {
       return;
@@ -64,6 +66,7 @@ final class VerificationRound {
     Map<Integer, Long> differingRestoreIds = new TreeMap<>();
     Set<Integer> answeringNodeIds = new TreeSet<>();
     Set<Integer> skippedNodeIds = new TreeSet<>(shard.group().getStatus().membership().learners());
+    Digest inspected = inspectorId == shard.node().self().id() ? own : null;
     for (List<Integer> nodeIds : sites) {
       Map<Integer, MaintenanceMessage.Progress> answers =
           poller.collectAnswers(nodeIds, this::isFinished);
@@ -73,8 +76,11 @@ final class VerificationRound {
       answeringNodeIds.addAll(answers.keySet());
       answers.values().removeIf(progress -> findDigest(progress) == null);
       if (2 * answers.size() <= nodeIds.size()) {
-        appendMark();
+        repeatMark();
         return;
+      }
+      if (answers.containsKey(inspectorId)) {
+        inspected = answers.get(inspectorId).digest();
       }
       skippedNodeIds.addAll(nodeIds);
       skippedNodeIds.removeAll(answers.keySet());
@@ -92,14 +98,17 @@ final class VerificationRound {
             .filter(suspectRestoreIds.entrySet()::contains)
             .map(Map.Entry::getKey)
             .toList();
-    if (differingNodeIds.isEmpty() && !differingRestoreIds.isEmpty()) {
+    // An inspection covers the leader's rows only if the two digests are equal.
+    if (inspected == null
+        || !inspected.matches(own)
+        || (differingNodeIds.isEmpty() && !differingRestoreIds.isEmpty())) {
       suspectRestoreIds.putAll(differingRestoreIds);
-      appendMark();
+      repeatMark();
       return;
     }
     String mismatch =
         differingNodeIds.isEmpty()
-            ? describeInconsistentRows(own)
+            ? describeInconsistentRows(inspected)
             : "the rows on nodes "
                 + differingNodeIds
                 + " differ from those on node "
@@ -109,7 +118,7 @@ final class VerificationRound {
     LOG.info(
         "the verification of shard {} {}",
         shard.index(),
-        mismatch.isEmpty() && own.untranslatable().count() == 0 ? "is clean" : "failed");
+        mismatch.isEmpty() && inspected.untranslatable().count() == 0 ? "is clean" : "failed");
     concluded = true;
     log.append(
         new Change.FinishVerification(
@@ -117,12 +126,12 @@ final class VerificationRound {
                 id,
                 true,
                 own.rowCount(),
-                own.unparsedCount(),
+                inspected.unparsedCount(),
                 mismatch,
-                own.untranslatable(),
+                inspected.untranslatable(),
                 List.copyOf(skippedNodeIds),
                 sites.size() == 1),
-            own.lossyCount()),
+            inspected.lossyCount()),
         () -> {
           committed = true;
           // No gate may open before that replica's own notice arrives.
@@ -137,8 +146,14 @@ final class VerificationRound {
     return digest.inconsistent().count() == 0 ? "" : digest.inconsistent().formatSummary();
   }
 
-  private void appendMark() {
-    log.append(new Change.BeginVerification());
+  /** After a fault the leader inspects, so that no other single replica can prevent a result. */
+  private void repeatMark() {
+    appendMark(shard.node().self().id());
+  }
+
+  private void appendMark(int newInspectorId) {
+    inspectorId = newInspectorId;
+    log.append(new Change.BeginVerification(inspectorId));
     position = log.getPosition();
   }
 

@@ -69,7 +69,7 @@ public final class WorkCoordinator {
     if (rewriting) {
       advanceRewrite(order);
     } else {
-      advanceVerification(order, stream.getStatus().state());
+      advanceVerification(order, stream);
     }
   }
 
@@ -136,14 +136,18 @@ public final class WorkCoordinator {
     }
   }
 
-  private void advanceVerification(WorkOrder order, Replication.State streamState) {
+  private void advanceVerification(WorkOrder order, StreamSender stream) {
+    Replication.State streamState = stream.getStatus().state();
     long id = findDueVerificationId(order);
     if (verification != null && verification.isRunning(order.epoch(), id)) {
       verification.concludeIfComplete(worker.getDigest());
     } else if (throttleReason.isEmpty()
         && (streamState == Replication.State.OFF || streamState == Replication.State.STREAMING)) {
+      // The standby serves no requests, and has no backfill of its own.
+      int inspectorId =
+          streamState == Replication.State.OFF ? shard.node().self().id() : stream.getPeerId();
       verification =
-          new VerificationRound(shard, log, poller, worker.getCoverage(), order.epoch(), id);
+          new VerificationRound(shard, log, poller, worker.getCoverage(), order.epoch(), id, inspectorId);
     }
   }
 

@@ -61,9 +61,12 @@ public sealed interface Change {
   @Tag(5)
   record FinishRewrite(ShardStatus.Rewrite result) implements Change {}
 
-  /** Makes every replica compute a digest of its rows at this position. */
+  /**
+   * Makes every replica compute a digest of its rows at this position, and the one on node {@code
+   * inspectorId} also inspect them.
+   */
   @Tag(6)
-  record BeginVerification() implements Change {}
+  record BeginVerification(@Since(2) int inspectorId) implements Change {}
 
   /** {@code lossyCount} is that of the last mark, or null if format version 1 counted none. */
   @Tag(7)
