@@ -1,5 +1,7 @@
 package io.twoshape.store;
 
+import java.util.concurrent.Semaphore;
+import io.twoshape.store.maintenance.PatchExchange;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.raft.FileTransfer;
 import io.twoshape.raft.Membership;
@@ -39,6 +41,7 @@ final class LocalReplicas {
   private final ReplicationServices replication;
   private final LostGroupReporter lostGroups;
   private final HeldRequests heldRequests;
+  private final Semaphore freePatchBytes;
   private final SortedMap<Integer, ShardReplica> replicas = new TreeMap<>();
 
   /** The same replicas, since each request looks one up several times. */
@@ -50,6 +53,7 @@ final class LocalReplicas {
     this.node = node;
     this.disk = disk;
     this.heldRequests = new HeldRequests(node.loop());
+    this.freePatchBytes = new Semaphore(node.settings().getPatchBytesMax());
     this.replication = new ReplicationServices(node, this::onStreamMessage);
     this.lostGroups = new LostGroupReporter(replication.channel());
     node.loop().scheduleRepeating(LostGroupReporter.CHECK_INTERVAL, this::replaceLostReplicas);
@@ -57,6 +61,7 @@ final class LocalReplicas {
         .register(
             MaintenanceMessage.PROTOCOL,
             (sender, message) -> onMaintenanceMessage(sender.id(), message));
+    node.network().register(PatchExchange.PROTOCOL, (_, message) -> onPatch(message));
     node.raft().getFileTransfer().register(CopyHeader.TRANSFER_KIND, this::acceptCopy);
   }
 
@@ -161,7 +166,7 @@ final class LocalReplicas {
 
   private void open(int shard, boolean bootstrap) {
     Membership founders = bootstrap ? new Membership(getPlacement(shard), List.of()) : null;
-    replicas.put(shard, new ShardReplica(shard, node, disk, replication, heldRequests, founders));
+    replicas.put(shard, new ShardReplica(shard, node, disk, replication, heldRequests, freePatchBytes, founders));
     indexReplicas();
   }
 
@@ -196,6 +201,13 @@ final class LocalReplicas {
       replica.getWorker().getCoverage().onNotice(senderId, notice);
     } else if (leader != null && message instanceof MaintenanceMessage.Progress progress) {
       leader.getWork().onProgress(senderId, progress);
+    }
+  }
+
+  private void onPatch(PatchExchange.Message message) {
+    ShardReplica replica = find(message.shard());
+    if (replica != null) {
+      replica.getWorker().getPatches().onPatch(message.patch());
     }
   }
 

@@ -1,5 +1,6 @@
 package io.twoshape.store;
 
+import java.util.concurrent.Semaphore;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.codec.ByteSlice;
@@ -68,6 +69,7 @@ public final class ShardReplica implements StateMachine {
       Disk disk,
       ReplicationServices replication,
       HeldRequests heldRequests,
+      Semaphore freePatchBytes,
       @Nullable Membership bootstrap) {
     this.heldRequests = heldRequests;
     this.replication = replication;
@@ -84,7 +86,7 @@ public final class ShardReplica implements StateMachine {
         state.getPosition());
     this.receivedCopy = new ReceivedCopy(shard);
     this.electionHold = new ElectionHold(shard, heldRequests);
-    this.worker = new ReplicaWorker(shard);
+    this.worker = new ReplicaWorker(shard, freePatchBytes);
     this.mirrorHandler = new MirrorHandler(shard);
   }
 
@@ -272,7 +274,7 @@ public final class ShardReplica implements StateMachine {
   void destroy(Runnable onDestroyed) {
     onLeadershipLost();
     electionHold.releaseCalls();
-    worker.dropDigest();
+    worker.close();
     retained.reset(0);
     eraseLogIfPurged(state.getEpoch(), shard.node().control().getEpoch());
     shard.node().raft().deleteGroup(shard.index(), () -> storage.destroy(onDestroyed));

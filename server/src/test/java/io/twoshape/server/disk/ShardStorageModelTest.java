@@ -3,6 +3,7 @@ package io.twoshape.server.disk;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twoshape.store.storage.StepPatches;
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.row.Bytes;
@@ -190,7 +191,7 @@ final class ShardStorageModelTest {
       case 5, 6 -> {
         if (table.hasPendingRewrite()) {
           startTask(
-              Task.REWRITE_STEP, onDone -> table.runRewriteStep(40, () -> {}, _ -> onDone.run()));
+              Task.REWRITE_STEP, onDone -> table.runRewriteStep(40, StepPatches.NONE, () -> {}, _ -> onDone.run()));
         }
       }
       default -> writeRow(key, random.nextInt(100) < deletePercent ? null : drawRecord());

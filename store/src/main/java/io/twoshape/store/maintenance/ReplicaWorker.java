@@ -1,5 +1,6 @@
 package io.twoshape.store.maintenance;
 
+import java.util.concurrent.Semaphore;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.store.pacing.DutyCycle;
 import io.twoshape.store.shard.NodeContext;
@@ -15,6 +16,8 @@ public final class ReplicaWorker {
   enum Priority {
     /** Its views keep memtables and replaced files. */
     VERIFICATION,
+    /** Its patches take memory, and it needs no translation. */
+    PATCHED_REWRITE,
     /**
      * The site copy waits for it, and until it ends the event loop translates each row that is read
      * in the new shape.
@@ -45,6 +48,7 @@ public final class ReplicaWorker {
   private final ShardContext shard;
   private final NodeContext node;
   private final VerificationCoverage coverage;
+  private final PatchExchange patches;
   private int coordinatorId = NodeInfo.NO_NODE;
   private long pollSentNanos;
   private long restoreId;
@@ -57,10 +61,11 @@ public final class ReplicaWorker {
   private @Nullable DigestScan digestScan;
   private boolean running;
 
-  public ReplicaWorker(ShardContext shard) {
+  public ReplicaWorker(ShardContext shard, Semaphore freePatchBytes) {
     this.shard = shard;
     this.node = shard.node();
     this.coverage = new VerificationCoverage(shard);
+    this.patches = new PatchExchange(shard, freePatchBytes);
     this.permitEndNanos = node.loop().nanoTime();
     this.restoreId = node.loop().getRandom().nextLong();
   }
@@ -69,6 +74,7 @@ public final class ReplicaWorker {
   public void onRestored() {
     restoreId++;
     coverage.onRestored();
+    patches.clear();
     dropDigest();
   }
 
@@ -125,8 +131,17 @@ public final class ReplicaWorker {
     return coverage;
   }
 
+  public PatchExchange getPatches() {
+    return patches;
+  }
+
+  public void close() {
+    dropDigest();
+    patches.clear();
+  }
+
   /** Releases the views of an unfinished verification. */
-  public void dropDigest() {
+  private void dropDigest() {
     if (digestScan != null) {
       digestScan.close();
       digestScan = null;
@@ -140,6 +155,9 @@ public final class ReplicaWorker {
   Priority getPriority() {
     if (digestScan != null) {
       return Priority.VERIFICATION;
+    }
+    if (patches.hasCompleteStep()) {
+      return Priority.PATCHED_REWRITE;
     }
     return shard.group().getLeaderId() == node.self().id()
         ? Priority.LEADER_REWRITE
@@ -162,7 +180,7 @@ public final class ReplicaWorker {
         };
     for (TableStorage table : shard.state().getStorage().getTables()) {
       if (needsRewriteStep(table, permitted)) {
-        running = startRewriteStep(table, dutyCycle, finishStep);
+        running = !patches.isAwaitingPeer() && startRewriteStep(table, dutyCycle, finishStep);
         return running;
       }
     }
@@ -215,9 +233,11 @@ public final class ReplicaWorker {
     int chargedRowCountMax = rowsPerSecondMax > 0 ? rowLimit : 0;
     table.runRewriteStep(
         rowLimit,
+        patches.beginStep(table),
         dutyCycle.createRowCallback(),
         stepCounts -> {
           lastStepRowCount = Math.min(stepCounts.scannedCount(), chargedRowCountMax);
+          patches.removeObsoletePatches();
           checkpointIfDue(!table.hasPendingRewrite());
           onDone.run();
         });

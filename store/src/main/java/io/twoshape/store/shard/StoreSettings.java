@@ -28,4 +28,9 @@ public record StoreSettings(
     double speedShare = Math.clamp(ownCoreCount / 2, 0.5, taskCount);
     return new StoreSettings(heapBytes / 4, 4 << 20, 256 << 10, 32, 25_000, taskCount, speedShare);
   }
+
+  /** Returns the memory for other replicas' translations that no backfill step has applied yet. */
+  public int getPatchBytesMax() {
+    return Math.clamp(sendWindowBytesMax / 8, 0, Integer.MAX_VALUE);
+  }
 }

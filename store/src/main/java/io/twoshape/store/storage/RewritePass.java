@@ -1,5 +1,6 @@
 package io.twoshape.store.storage;
 
+import org.jspecify.annotations.Nullable;
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.row.RefusalException;
 import java.util.List;
@@ -9,6 +10,8 @@ final class RewritePass {
   private final List<RecordRewriter> supersededRewriters;
   private final RecordRewriter rewriter;
   private final ByteSlice rewritten = new ByteSlice();
+  private @Nullable PatchReader patchReader;
+  private @Nullable PatchWriter patchWriter;
   private long scannedCount;
   private long coveredCount;
   private long rewrittenCount;
@@ -17,6 +20,25 @@ final class RewritePass {
   RewritePass(List<RecordRewriter> rewriters) {
     supersededRewriters = rewriters.subList(0, rewriters.size() - 1);
     rewriter = rewriters.getLast();
+  }
+
+  /** Shares the translations of the last rewrite with other replicas. */
+  void usePatches(StepPatches patches) {
+    if (patches.received().isEmpty()) {
+      patchWriter = new PatchWriter(rewriter.position(), patches.onCreated());
+    } else {
+      patchReader =
+          new PatchReader(
+              patches.received().stream()
+                  .filter(patch -> patch.rewritePosition() == rewriter.position())
+                  .toList());
+    }
+  }
+
+  void finishPatch(byte[] lastKey, RewritePatch.Boundary boundary) {
+    if (patchWriter != null) {
+      patchWriter.finishPatch(lastKey, boundary);
+    }
   }
 
   /** Returns a slice that is valid until this thread next uses a mapper. */
@@ -28,7 +50,8 @@ final class RewritePass {
     coveredCount++;
     ByteSlice record = RecordRewriter.applyAll(supersededRewriters, stored);
     try {
-      if (rewriter.mapper().rewrite(record, rewritten)) {
+      if ((patchReader != null && patchReader.tryRewrite(key, record, rewritten))
+          || translateRecord(key, record)) {
         rewrittenCount++;
         return rewritten;
       }
@@ -51,5 +74,13 @@ final class RewritePass {
 
   RewriteCounts getCounts(long lostRaceCount) {
     return new RewriteCounts(scannedCount, rewrittenCount, lostRaceCount, failure);
+  }
+
+  private boolean translateRecord(ByteSlice key, ByteSlice record) {
+    boolean changed = rewriter.mapper().rewrite(record, rewritten);
+    if (changed && patchWriter != null) {
+      patchWriter.addRecord(key, record, rewritten);
+    }
+    return changed;
   }
 }

@@ -1,5 +1,6 @@
 package io.twoshape.store.storage;
 
+import com.google.common.collect.Iterables;
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.plan.record.RecordSplitter;
 import java.util.Arrays;
@@ -23,6 +24,7 @@ final class RewriteStep {
   private final RewritePass pass;
   private final @Nullable RecordSplitter splitter;
   private final int rowLimit;
+  private final byte @Nullable [] lastPatchedKey;
 
   // Used on the event loop only. An empty value is a delete.
   private final NavigableMap<byte[], Optional<byte[]>> concurrentWrites =
@@ -38,13 +40,18 @@ final class RewriteStep {
       List<RecordRewriter> rewriters,
       @Nullable RecordSplitter splitter,
       byte[] cursor,
-      int rowLimit) {
+      int rowLimit,
+      StepPatches patches) {
     this.source = source;
     this.target = target;
     this.pass = new RewritePass(rewriters);
     this.splitter = splitter;
     this.cursor = new ScanCursor(cursor);
     this.rowLimit = rowLimit;
+    RewritePatch last = Iterables.getLast(patches.received(), null);
+    lastPatchedKey =
+        last == null || last.boundary() == RewritePatch.Boundary.TABLE ? null : last.lastKey();
+    pass.usePatches(patches);
   }
 
   /** Records a write to the source generation that the snapshot does not hold. */
@@ -69,6 +76,8 @@ final class RewriteStep {
                 onRow.run();
                 return moveRow(key, record, load);
               });
+      pass.finishPatch(
+          cursor.getKey(), reachedEnd ? RewritePatch.Boundary.TABLE : RewritePatch.Boundary.STEP);
       load.commit();
       return reachedEnd;
     }
@@ -100,6 +109,10 @@ final class RewriteStep {
     // Later rows are only copied. If they counted toward the limit, inserts could outrun the
     // rewrite.
     if (pass.getCoveredCount() >= rowLimit || loadedBytes >= STEP_BYTES_MAX) {
+      return false;
+    }
+    // Every step moves a row, even if the patched ones have been deleted.
+    if (lastPatchedKey != null && loadedBytes > 0 && key.compareUnsigned(lastPatchedKey) > 0) {
       return false;
     }
     load.add(key, pass.rewriteRecord(key, record));

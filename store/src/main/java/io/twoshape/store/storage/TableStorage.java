@@ -139,17 +139,24 @@ public final class TableStorage {
     return layout.nextGeneration() != null;
   }
 
+  /** Returns whether a later step can apply {@code patch}. */
+  public boolean needsPatch(RewritePatch patch) {
+    return hasPendingRewrite()
+        && rewriters.get(layout.countRewritesInPass() - 1).position() == patch.rewritePosition()
+        && patch.extendsPast(layout.cursor());
+  }
+
   /**
    * Moves up to {@code rowLimit} rows for the pending rewrites, or finishes the oldest at once if
    * that takes only the deletion of files. One step runs at a time. {@code onRow} runs off the
    * event loop, and may block.
    */
-  public void runRewriteStep(int rowLimit, Runnable onRow, Consumer<RewriteCounts> onDone) {
+  public void runRewriteStep(int rowLimit, StepPatches patches, Runnable onRow, Consumer<RewriteCounts> onDone) {
     if (layout.nextGeneration() == null
         && layout.rewrites().getFirst().removesCompanionParts(getStore(false).getSplitter())) {
-      dropCompanions(onDone, () -> moveRows(rowLimit, onRow, onDone));
+      dropCompanions(onDone, () -> moveRows(rowLimit, patches, onRow, onDone));
     } else {
-      moveRows(rowLimit, onRow, onDone);
+      moveRows(rowLimit, patches, onRow, onDone);
     }
   }
 
@@ -175,7 +182,7 @@ public final class TableStorage {
         });
   }
 
-  private void moveRows(int rowLimit, Runnable onRow, Consumer<RewriteCounts> onDone) {
+  private void moveRows(int rowLimit, StepPatches patches, Runnable onRow, Consumer<RewriteCounts> onDone) {
     String target = Objects.requireNonNullElseGet(layout.nextGeneration(), registry::createName);
     List<String> used = List.of(layout.generation(), target);
     registry.retain(used);
@@ -187,7 +194,8 @@ public final class TableStorage {
             rewriters.subList(0, rewriteCount),
             layout.rewrites().get(rewriteCount - 1).createSplitter(),
             layout.cursor(),
-            rowLimit);
+            rowLimit,
+            patches);
     runningStep = step;
     loop.offload(
         EventLoop.Pool.BACKGROUND,

@@ -109,7 +109,7 @@ final class ShardStorageTest {
     RewriteCounts counts =
         awaitResult(
             onDone -> {
-              getTable().runRewriteStep(10, () -> {}, onDone);
+              getTable().runRewriteStep(10, StepPatches.NONE, () -> {}, onDone);
               putRow(DUAL, "a", "new");
               getTable().write("b", null);
               putRow(DUAL, "d", "inserted");
@@ -362,7 +362,7 @@ final class ShardStorageTest {
   }
 
   private RewriteCounts runStep(int rowLimit) {
-    return awaitResult(onDone -> getTable().runRewriteStep(rowLimit, () -> {}, onDone));
+    return awaitResult(onDone -> getTable().runRewriteStep(rowLimit, StepPatches.NONE, () -> {}, onDone));
   }
 
   private RewriteCounts finishRewrite() {
