@@ -165,10 +165,4 @@ class CopyResumeScheduleTest extends LargeShardCluster {
       linkBytes += message.bytes().length;
     }
   }
-
-  private boolean isLinkTransfer(Envelope message) {
-    return message.protocol().id() == FILE_TRANSFER_PROTOCOL_ID
-        && getStoreNodes(Site.A).stream().anyMatch(node -> node.getId() == message.from())
-        && getStoreNodes(Site.B).stream().anyMatch(node -> node.getId() == message.to());
-  }
 }

@@ -1,5 +1,6 @@
 package io.twoshape.simulator;
 
+import io.twoshape.simruntime.Envelope;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.row.Bytes;
@@ -55,6 +56,12 @@ abstract class LargeShardCluster extends ScriptedCluster {
     }
     changedKeyCount += 2;
     runMillis(millis);
+  }
+
+  boolean isLinkTransfer(Envelope message) {
+    return message.protocol().id() == FILE_TRANSFER_PROTOCOL_ID
+        && getStoreNodes(Site.A).stream().anyMatch(node -> node.getId() == message.from())
+        && getStoreNodes(Site.B).stream().anyMatch(node -> node.getId() == message.to());
   }
 
   // Random bytes do not compress.

@@ -185,6 +185,8 @@ final class LocalReplicas {
       replica.getContext().group().observeIncarnation(batch.incarnation());
     } else if (replica != null && message instanceof StreamMessage.BootstrapPermit permit) {
       lostGroups.onPermit(replica.getContext(), permit);
+    } else if (replica != null) {
+      replica.getUploader().onMessage(senderId, message);
     }
     ShardLeader leader = findLeader(message.shard());
     if (leader != null) {

@@ -1,5 +1,6 @@
 package io.twoshape.store;
 
+import io.twoshape.store.replication.FollowerUploader;
 import java.util.concurrent.Semaphore;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
@@ -59,6 +60,7 @@ public final class ShardReplica implements StateMachine {
   private final ReplicaWorker worker;
   private final MirrorHandler mirrorHandler;
   private final ReceivedCopy receivedCopy;
+  private final FollowerUploader uploader;
   private @Nullable ShardLeader leader;
   private int preferredLeaderId = NodeInfo.NO_NODE;
   private boolean rebalanceDeferred;
@@ -86,6 +88,7 @@ public final class ShardReplica implements StateMachine {
         state.getPosition());
     this.receivedCopy = new ReceivedCopy(shard);
     this.electionHold = new ElectionHold(shard, heldRequests);
+    this.uploader = new FollowerUploader(shard, replication);
     this.worker = new ReplicaWorker(shard, freePatchBytes);
     this.mirrorHandler = new MirrorHandler(shard);
   }
@@ -212,6 +215,7 @@ public final class ShardReplica implements StateMachine {
         .getCopies()
         .deleteObsoleteImports(state.getPosition(), shard.node().control().getEpoch());
     receivedCopy.deleteIfObsolete();
+    uploader.cancelIfExpired();
     if (leader != null) {
       leader.tick();
       leader.getSuccessorWarmer().updateSuccessor(preferredLeaderId);
@@ -257,6 +261,10 @@ public final class ShardReplica implements StateMachine {
     return mirrorHandler;
   }
 
+  FollowerUploader getUploader() {
+    return uploader;
+  }
+
   ReplicaWorker getWorker() {
     return worker;
   }
@@ -275,6 +283,7 @@ public final class ShardReplica implements StateMachine {
     onLeadershipLost();
     electionHold.releaseCalls();
     worker.close();
+    uploader.cancel();
     retained.reset(0);
     eraseLogIfPurged(state.getEpoch(), shard.node().control().getEpoch());
     shard.node().raft().deleteGroup(shard.index(), () -> storage.destroy(onDestroyed));

@@ -1,5 +1,6 @@
 package io.twoshape.store.replication;
 
+import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.core.driver.WorkOrder;
 import io.twoshape.core.runtime.ChunkSource;
 import io.twoshape.raft.FileTransfer;
@@ -15,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends a primary shard's files to the standby's leader, and waits for that leader to install them.
+ * Sends a primary shard's files to the standby's leader, from this replica or a follower, and waits for that leader to install them.
  * It completes an interrupted copy, also another leader's (journal/durable-transfer.md).
  */
 final class OutboundCopy {
@@ -46,11 +47,18 @@ final class OutboundCopy {
   private final RetainedChanges retained;
   private final ReplicationServices services;
   private final Runnable onSent;
+  private final UploadDelegator delegator;
   private Stage stage = Stage.UNNEEDED;
   private long waitingSinceNanos;
   private long transferStartNanos;
   private Duration delay = START_DELAY;
-  private FileTransfer.@Nullable Handle transfer;
+  private @Nullable LocalUpload upload;
+
+  /** The follower may be cut off from the standby, so the leader makes the next attempt. */
+  private boolean delegationFailed;
+
+  private long uploadStartNanos;
+  private long earlierBytes;
   private long position;
   private long catchUpPosition;
   private long copiedBytes;
@@ -58,13 +66,14 @@ final class OutboundCopy {
   private CopyStatus standby = CopyStatus.NONE;
 
   OutboundCopy(
-      ShardContext shard, RetainedChanges retained, ReplicationServices services, Runnable onSent) {
+      ShardContext shard, LeaderLog log, RetainedChanges retained, ReplicationServices services, Runnable onSent) {
     this.shard = shard;
     this.node = shard.node();
     this.retained = retained;
     this.services = services;
     this.transferStartNanos = node.loop().nanoTime();
     this.onSent = onSent;
+    this.delegator = new UploadDelegator(shard, log, services.channel(), this::onUploadProgress);
   }
 
   void startIfPossible(int standbyLeaderId, boolean reachable) {
@@ -75,14 +84,22 @@ final class OutboundCopy {
       cancelTransfer();
       startWaiting(RETRY_DELAY);
     }
-    if (stage == Stage.WAITING
-        && reachable
-        && !standby.running()
-        && node.hasElapsed(delay, waitingSinceNanos)
-        && !isDeferred()
-        && services.copyPermits().tryAcquire()) {
-      startTransfer(standbyLeaderId);
+    delegator.repeatOrderIfDue();
+    if (stage != Stage.WAITING || !reachable || standby.running()) {
+      return;
     }
+    if (node.hasElapsed(delay, waitingSinceNanos) && tryStartUpload(standbyLeaderId)) {
+      stage = Stage.SENDING;
+      receiverId = standbyLeaderId;
+      uploadStartNanos = node.loop().nanoTime();
+      earlierBytes = copiedBytes;
+    } else if (!delegationFailed) {
+      delegator.queryFollowersIfDue();
+    }
+  }
+
+  UploadDelegator getDelegator() {
+    return delegator;
   }
 
   /** Returns the position up to which no change will be streamed after this copy. */
@@ -146,41 +163,29 @@ final class OutboundCopy {
     standby = CopyStatus.NONE;
   }
 
-  private void startTransfer(int standbyLeaderId) {
-    ShardState state = shard.state();
-    ChunkSource source =
-        state
-            .getStorage()
-            .getCopies()
-            .exportTables(CopyKind.SITE_COPY, state::getPosition, this::selectCompression);
-    stage = Stage.SENDING;
-    receiverId = standbyLeaderId;
-    position = isStandbyCopyUsable() ? standby.position() : state.getPosition();
-    transfer =
-        node.raft()
-            .getFileTransfer()
-            .send(
-                standbyLeaderId,
-                CopyHeader.TRANSFER_KIND,
-                CopyHeader.CODEC.encode(
-                    new CopyHeader(shard.index(), state.createImage(), position, null)),
-                new DelayedChunkSource(source, node.loop(), this::reserveChunk),
-                reply -> onAccepted(CopyHeader.Reply.CODEC.decode(reply), source),
-                this::onTransferDone);
+  private boolean tryStartUpload(int standbyLeaderId) {
+    position = isStandbyCopyUsable() ? standby.position() : shard.state().getPosition();
+    boolean leaderCanStart = LocalUpload.canStart(shard, services);
+    if (!delegationFailed && delegator.tryDelegate(leaderCanStart, standbyLeaderId, position)) {
+      return true;
+    }
+    if (leaderCanStart) {
+      upload = new LocalUpload(shard, services, standbyLeaderId, position, this::onUploadProgress);
+    }
+    return leaderCanStart;
   }
 
-  private void onAccepted(CopyHeader.Reply reply, ChunkSource source) {
-    boolean resumed = CopyCursor.START.isBefore(CopyCursor.CODEC.decode(reply.cursor()));
-    LOG.info(
-        "{} shard {} to node {}",
-        resumed ? "resuming the copy of" : "copying",
-        shard.index(),
-        receiverId);
-    position = reply.basePosition();
-    source.seek(reply.cursor());
-    if (!resumed) {
-      transferStartNanos = node.loop().nanoTime();
-      copiedBytes = 0;
+  private void onUploadProgress(UploadProgress progress) {
+    if (progress.basePosition() != 0) {
+      // A follower can apply an entry before its leader does.
+      position = Math.min(progress.basePosition(), shard.state().getPosition());
+      copiedBytes = progress.sentBytes() + (progress.resumed() ? earlierBytes : 0);
+      transferStartNanos = progress.resumed() ? transferStartNanos : uploadStartNanos;
+    }
+    if (progress.state() != UploadProgress.State.RUNNING) {
+      delegationFailed = upload == null && progress.state() == UploadProgress.State.FAILED;
+      upload = null;
+      onTransferDone(progress.state() == UploadProgress.State.SUCCEEDED);
     }
   }
 
@@ -193,19 +198,11 @@ final class OutboundCopy {
   }
 
   private void cancelTransfer() {
-    if (transfer != null) {
-      transfer.cancel();
-      releaseTransfer();
+    delegator.cancel();
+    if (upload != null) {
+      upload.cancel();
+      upload = null;
     }
-  }
-
-  // Copying a rewritten shard saves the standby's replicas their own rewrite.
-  private boolean isDeferred() {
-    WorkOrder order = node.control().getWorkOrder();
-    boolean rewritten =
-        shard.state().getRewrite().id() == order.rewriteId()
-            && !shard.state().getStorage().hasPendingRewrite();
-    return order.paused() || (order.rewriteId() != 0 && !rewritten);
   }
 
   private void onTransferDone(boolean succeeded) {
@@ -214,7 +211,6 @@ final class OutboundCopy {
         shard.index(),
         succeeded ? "finished" : "failed",
         copiedBytes);
-    releaseTransfer();
     if (succeeded) {
       stage = Stage.INSTALLING;
       // Waiting for longer than the transfer took would cost more than repeating it.
@@ -229,26 +225,9 @@ final class OutboundCopy {
     }
   }
 
-  private void releaseTransfer() {
-    transfer = null;
-    services.copyPermits().release();
-  }
-
   private void startWaiting(Duration newDelay) {
     stage = Stage.WAITING;
     delay = newDelay;
     waitingSinceNanos = node.loop().nanoTime();
-  }
-
-  private CopyCompression selectCompression() {
-    return services.copyRate().isBottleneck() ? CopyCompression.FAST : CopyCompression.COMPACT;
-  }
-
-  private Duration reserveChunk(int byteCount) {
-    copiedBytes += byteCount;
-    // A copy that outlasts the retained changes would have to be repeated.
-    return node.raft().getDiskStatus().isLogHalfFull()
-        ? Duration.ZERO
-        : services.copyRate().reserveChunk(byteCount);
   }
 }

@@ -66,4 +66,35 @@ public sealed interface StreamMessage {
   @Tag(6)
   record BootstrapPermit(int shard, long requestId, long incarnation, List<Integer> voterIds)
       implements StreamMessage {}
+
+  /** The primary's leader asks whether a follower can send the site copy. */
+  @Tag(7)
+  record UploadQuery(int shard) implements StreamMessage {}
+
+  /**
+   * The answer of a follower that can.
+   *
+   * @param offerId random, and valid for one upload by one process
+   * @param threadShare the follower's share of background work
+   */
+  @Tag(8)
+  record UploadOffer(int shard, long offerId, double threadShare) implements StreamMessage {}
+
+  /**
+   * Accepts an offer. The leader of {@code term} repeats it for as long as the upload is to run.
+   *
+   * @param positionMin the end of the leader's log after the offer arrived
+   */
+  @Tag(9)
+  record UploadOrder(
+      int shard, long offerId, long term, int receiverId, long positionMin, long basePositionMin)
+      implements StreamMessage {}
+
+  /** A follower's answer to an {@link UploadOrder}. */
+  @Tag(10)
+  record UploadReport(int shard, long offerId, UploadProgress progress) implements StreamMessage {}
+
+  /** Ends an upload before its order expires. */
+  @Tag(11)
+  record UploadCancellation(int shard, long offerId) implements StreamMessage {}
 }

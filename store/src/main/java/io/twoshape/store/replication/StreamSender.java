@@ -65,7 +65,7 @@ public final class StreamSender implements StreamEnd {
     this.retained = retained;
     this.channel = services.channel();
     this.peerId = peerId;
-    this.copy = new OutboundCopy(shard, retained, services, () -> round++);
+    this.copy = new OutboundCopy(shard, log, retained, services, () -> round++);
     this.quota = node.raft().getCatchUpLimiter().createQuota();
     this.nextPosition = shard.state().getPosition() + 1;
     this.nextHeartbeatNanos = node.loop().nanoTime();
@@ -109,6 +109,10 @@ public final class StreamSender implements StreamEnd {
       onAck(senderId, ack);
     } else if (message instanceof StreamMessage.ProbeReply reply) {
       onProbeReply(reply);
+    } else if (message instanceof StreamMessage.UploadOffer offer) {
+      copy.getDelegator().onOffer(senderId, offer);
+    } else if (message instanceof StreamMessage.UploadReport report) {
+      copy.getDelegator().onReport(report);
     }
   }
 

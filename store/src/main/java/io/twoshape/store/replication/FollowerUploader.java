@@ -1,0 +1,91 @@
+package io.twoshape.store.replication;
+
+import io.twoshape.store.shard.ShardContext;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** Sends a site copy from a follower, on the order of its leader's {@link UploadDelegator}. */
+public final class FollowerUploader {
+  /** Ends the upload of a leader that has stopped or is cut off. */
+  private static final Duration ORDER_TIMEOUT = Duration.ofSeconds(1);
+
+  private final ShardContext shard;
+  private final ReplicationServices services;
+  private @Nullable LocalUpload upload;
+  private long offerId;
+  private long orderNanos;
+
+  public FollowerUploader(ShardContext shard, ReplicationServices services) {
+    this.shard = shard;
+    this.services = services;
+  }
+
+  /** Handles the leader's messages about uploads, and ignores all others. */
+  public void onMessage(int senderId, StreamMessage message) {
+    switch (message) {
+      case StreamMessage.UploadQuery _ -> onQuery(senderId);
+      case StreamMessage.UploadOrder order -> onOrder(senderId, order);
+      case StreamMessage.UploadCancellation cancellation when cancellation.offerId() == offerId -> cancel();
+      default -> {}
+    }
+  }
+
+  private void onQuery(int leaderId) {
+    if (upload == null && canStart()) {
+      offerId = offerId != 0 ? offerId : shard.node().loop().getRandom().nextLong(1, Long.MAX_VALUE);
+      double threadShare = shard.node().governor().getThreadShare();
+      services.channel().send(leaderId, new StreamMessage.UploadOffer(shard.index(), offerId, threadShare));
+    }
+  }
+
+  private void onOrder(int leaderId, StreamMessage.UploadOrder order) {
+    if (order.offerId() != offerId || order.term() != shard.group().getTerm()) {
+      return;
+    }
+    orderNanos = shard.node().loop().nanoTime();
+    // After a crash the files may be ahead of the replica's position, but not of positionMin.
+    if (upload == null && shard.state().getPosition() >= order.positionMin() && canStart()) {
+      upload =
+          new LocalUpload(
+              shard,
+              services,
+              order.receiverId(),
+              order.basePositionMin(),
+              progress -> {
+                if (progress.state() != UploadProgress.State.RUNNING) {
+                  sendReport(leaderId, progress);
+                }
+              });
+    }
+    if (upload != null) {
+      sendReport(leaderId, upload.getProgress());
+    } else if (!canStart()) {
+      sendReport(leaderId, UploadProgress.STARTED.withState(UploadProgress.State.FAILED));
+      offerId = 0;
+    }
+  }
+
+  public void cancelIfExpired() {
+    if (upload != null && shard.node().hasElapsed(ORDER_TIMEOUT, orderNanos)) {
+      cancel();
+    }
+  }
+
+  public void cancel() {
+    if (upload != null) {
+      upload.cancel();
+      upload = null;
+    }
+    offerId = 0;
+  }
+
+  private void sendReport(int leaderId, UploadProgress progress) {
+    services.channel().send(leaderId, new StreamMessage.UploadReport(shard.index(), offerId, progress));
+  }
+
+  private boolean canStart() {
+    return !shard.group().getStatus().recovering()
+        && shard.state().getPosition() >= shard.state().getStorage().getCopies().getConsistentPosition()
+        && LocalUpload.canStart(shard, services);
+  }
+}

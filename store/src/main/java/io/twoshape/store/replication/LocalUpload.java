@@ -1,0 +1,117 @@
+package io.twoshape.store.replication;
+
+import io.twoshape.core.driver.WorkOrder;
+import io.twoshape.core.runtime.ChunkSource;
+import io.twoshape.raft.FileTransfer;
+import io.twoshape.store.shard.NodeContext;
+import io.twoshape.store.shard.ShardContext;
+import io.twoshape.store.state.ShardState;
+import io.twoshape.store.storage.CopyCompression;
+import io.twoshape.store.storage.CopyCursor;
+import io.twoshape.store.storage.CopyKind;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One transfer of this replica's rows to the standby's leader. It holds one of the node's copy permits. */
+final class LocalUpload {
+  private static final Logger LOG = LoggerFactory.getLogger(LocalUpload.class);
+
+  private final ShardContext shard;
+  private final NodeContext node;
+  private final ReplicationServices services;
+  private final Consumer<UploadProgress> onProgress;
+  private final FileTransfer.Handle transfer;
+  private UploadProgress progress = UploadProgress.STARTED;
+
+  /** Starts the transfer, which requires {@link #canStart}. See {@link CopyHeader} for {@code basePositionMin}. */
+  LocalUpload(
+      ShardContext shard,
+      ReplicationServices services,
+      int receiverId,
+      long basePositionMin,
+      Consumer<UploadProgress> onProgress) {
+    this.shard = shard;
+    this.node = shard.node();
+    this.services = services;
+    this.onProgress = onProgress;
+    if (!services.copyPermits().tryAcquire()) {
+      throw new IllegalStateException("no copy permit is free for shard " + shard.index());
+    }
+    ShardState state = shard.state();
+    ChunkSource source =
+        state
+            .getStorage()
+            .getCopies()
+            .exportTables(CopyKind.SITE_COPY, state::getPosition, this::selectCompression);
+    transfer =
+        node.raft()
+            .getFileTransfer()
+            .send(
+                receiverId,
+                CopyHeader.TRANSFER_KIND,
+                CopyHeader.CODEC.encode(
+                    new CopyHeader(shard.index(), state.createImage(), basePositionMin, null)),
+                new DelayedChunkSource(source, node.loop(), this::reserveChunk),
+                reply -> onAccepted(CopyHeader.Reply.CODEC.decode(reply), source, receiverId),
+                this::onTransferDone);
+  }
+
+  /** Waits for a due rewrite, because copying a rewritten shard saves the standby's replicas their own. */
+  static boolean canStart(ShardContext shard, ReplicationServices services) {
+    WorkOrder order = shard.node().control().getWorkOrder();
+    boolean rewritten =
+        shard.state().getRewrite().id() == order.rewriteId()
+            && !shard.state().getStorage().hasPendingRewrite();
+    return !order.paused()
+        && (order.rewriteId() == 0 || rewritten)
+        && services.copyPermits().availablePermits() > 0;
+  }
+
+  UploadProgress getProgress() {
+    return progress;
+  }
+
+  void cancel() {
+    if (progress.state() == UploadProgress.State.RUNNING) {
+      progress = progress.withState(UploadProgress.State.FAILED);
+      transfer.cancel();
+      services.copyPermits().release();
+    }
+  }
+
+  private void onAccepted(CopyHeader.Reply reply, ChunkSource source, int receiverId) {
+    boolean resumed = CopyCursor.START.isBefore(CopyCursor.CODEC.decode(reply.cursor()));
+    LOG.info(
+        "{} shard {} to node {}",
+        resumed ? "resuming the copy of" : "copying",
+        shard.index(),
+        receiverId);
+    source.seek(reply.cursor());
+    reportProgress(new UploadProgress(UploadProgress.State.RUNNING, reply.basePosition(), resumed, 0));
+  }
+
+  private void onTransferDone(boolean succeeded) {
+    services.copyPermits().release();
+    reportProgress(
+        progress.withState(succeeded ? UploadProgress.State.SUCCEEDED : UploadProgress.State.FAILED));
+  }
+
+  private void reportProgress(UploadProgress newProgress) {
+    progress = newProgress;
+    onProgress.accept(progress);
+  }
+
+  private CopyCompression selectCompression() {
+    return services.copyRate().isBottleneck() ? CopyCompression.FAST : CopyCompression.COMPACT;
+  }
+
+  private Duration reserveChunk(int byteCount) {
+    reportProgress(progress.addBytes(byteCount));
+    // A copy that outlasts the retained changes would have to be repeated.
+    return node.raft().getDiskStatus().isLogHalfFull()
+        ? Duration.ZERO
+        : services.copyRate().reserveChunk(byteCount);
+  }
+}

@@ -1,0 +1,113 @@
+package io.twoshape.store.replication;
+
+import io.twoshape.store.shard.ShardContext;
+import io.twoshape.store.shard.NodeContext;
+import io.twoshape.store.shard.LeaderLog;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a follower send the leader's site copy, so that a busy leader does not delay the migration
+ * (journal/work-on-followers.md).
+ */
+final class UploadDelegator {
+  private static final Duration MESSAGE_INTERVAL = Duration.ofMillis(100);
+  private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(1);
+
+  /** Equally loaded nodes often differ by less. */
+  private static final double SHARE_RATIO_MIN = 2;
+
+  private final ShardContext shard;
+  private final NodeContext node;
+  private final LeaderLog log;
+  private final StreamChannel channel;
+  private final Consumer<UploadProgress> onProgress;
+  private StreamMessage.@Nullable UploadOffer offer;
+  private StreamMessage.@Nullable UploadOrder order;
+  private UploadProgress progress = UploadProgress.STARTED;
+  private int followerId;
+  private long sentNanos;
+  private long reportNanos;
+
+  UploadDelegator(
+      ShardContext shard, LeaderLog log, StreamChannel channel, Consumer<UploadProgress> onProgress) {
+    this.shard = shard;
+    this.node = shard.node();
+    this.log = log;
+    this.channel = channel;
+    this.onProgress = onProgress;
+    this.sentNanos = node.loop().nanoTime();
+  }
+
+  void queryFollowersIfDue() {
+    if (node.hasElapsed(MESSAGE_INTERVAL, sentNanos)) {
+      sentNanos = node.loop().nanoTime();
+      offer = null;
+      shard.group().getStatus().healthyMembers().stream()
+          .filter(nodeId -> nodeId != node.self().id())
+          .forEach(nodeId -> channel.send(nodeId, new StreamMessage.UploadQuery(shard.index())));
+    }
+  }
+
+  void onOffer(int senderId, StreamMessage.UploadOffer received) {
+    if (order == null && (offer == null || received.threadShare() > offer.threadShare())) {
+      offer = received;
+      followerId = senderId;
+    }
+  }
+
+  /** Orders an upload if a follower can start sooner than the leader, or is much less busy. */
+  boolean tryDelegate(boolean leaderCanStart, int receiverId, long basePositionMin) {
+    double shareRatioMin = leaderCanStart ? SHARE_RATIO_MIN : 1;
+    if (offer == null || offer.threadShare() < shareRatioMin * node.governor().getThreadShare()) {
+      return false;
+    }
+    order =
+        new StreamMessage.UploadOrder(
+            shard.index(), offer.offerId(), shard.group().getTerm(), receiverId, log.getPosition(), basePositionMin);
+    offer = null;
+    progress = UploadProgress.STARTED;
+    reportNanos = node.loop().nanoTime();
+    sendOrder(order);
+    return true;
+  }
+
+  void repeatOrderIfDue() {
+    if (order != null && node.hasElapsed(REPORT_TIMEOUT, reportNanos)) {
+      updateProgress(progress.withState(UploadProgress.State.FAILED));
+    } else if (order != null && node.hasElapsed(MESSAGE_INTERVAL, sentNanos)) {
+      sendOrder(order);
+    }
+  }
+
+  void onReport(StreamMessage.UploadReport report) {
+    if (order != null
+        && report.offerId() == order.offerId()
+        && report.progress().sentBytes() >= progress.sentBytes()) {
+      reportNanos = node.loop().nanoTime();
+      updateProgress(report.progress());
+    }
+  }
+
+  void cancel() {
+    if (order != null) {
+      channel.send(followerId, new StreamMessage.UploadCancellation(shard.index(), order.offerId()));
+    }
+    offer = null;
+    order = null;
+  }
+
+  private void updateProgress(UploadProgress newProgress) {
+    progress = newProgress;
+    if (progress.state() != UploadProgress.State.RUNNING) {
+      cancel();
+    }
+    onProgress.accept(progress);
+  }
+
+  private void sendOrder(StreamMessage.UploadOrder message) {
+    sentNanos = node.loop().nanoTime();
+    channel.send(followerId, message);
+  }
+}
