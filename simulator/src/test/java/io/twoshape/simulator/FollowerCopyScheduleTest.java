@@ -90,7 +90,7 @@ class FollowerCopyScheduleTest extends LargeShardCluster {
         && message.protocol().equals(StreamChannel.PROTOCOL)
         && ((StreamChannel.Frame) message.decodeMessage())
             .messages().stream().anyMatch(StreamMessage.UploadOrder.class::isInstance)) {
-      sender = cluster.getNode(message.to());
+      sender = getStoreNodes(Site.A).stream().filter(node -> node.getId() == message.to()).findFirst().orElseThrow();
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.twoshape.simulator;
 
+import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.store.state.Change;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
@@ -42,6 +44,25 @@ class VerificationScheduleTest extends ScriptedCluster {
     harness.runCommand(new Command.Detach());
 
     assertThat(runVerification()).endsWith("it skipped site a (not attached)");
+  }
+
+  @Test
+  void leaderInspectsTheRowsOnceTheStandbysInspectorHasStopped() {
+    advanceTo(Phase.READ_FLIP);
+    SimNode inspector = waitForLeader(Site.B, 0);
+    inspector.getProcess().getLoop().holdPool(EventLoop.Pool.BACKGROUND);
+    Submission verify = harness.submitCommand(new Command.Verify());
+    runMillis(2000);
+    assertThat(getInspectorId()).isEqualTo(inspector.getId());
+
+    inspector.losePower();
+    harness.awaitSuccess(verify);
+
+    assertThat(getInspectorId()).isEqualTo(waitForLeader(Site.A, 0).getId());
+  }
+
+  private int getInspectorId() {
+    return listChanges(0, Change.BeginVerification.class).getLast().inspectorId();
   }
 
   private String runVerification() {
