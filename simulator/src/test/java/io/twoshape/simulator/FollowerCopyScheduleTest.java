@@ -1,18 +1,19 @@
 package io.twoshape.simulator;
 
-import io.twoshape.store.replication.StreamChannel;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.BeforeEach;
+
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.simruntime.Envelope;
 import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simulator.cluster.SimNode;
+import io.twoshape.store.replication.StreamChannel;
 import io.twoshape.store.replication.StreamMessage;
 import java.util.Map;
 import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** Delays the backfill on the leader of shard 0, so that a follower sends the site copy. */
 class FollowerCopyScheduleTest extends LargeShardCluster {
@@ -90,7 +91,11 @@ class FollowerCopyScheduleTest extends LargeShardCluster {
         && message.protocol().equals(StreamChannel.PROTOCOL)
         && ((StreamChannel.Frame) message.decodeMessage())
             .messages().stream().anyMatch(StreamMessage.UploadOrder.class::isInstance)) {
-      sender = getStoreNodes(Site.A).stream().filter(node -> node.getId() == message.to()).findFirst().orElseThrow();
+      sender =
+          getStoreNodes(Site.A).stream()
+              .filter(node -> node.getId() == message.to())
+              .findFirst()
+              .orElseThrow();
     }
   }
 }

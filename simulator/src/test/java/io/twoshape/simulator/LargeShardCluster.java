@@ -1,11 +1,11 @@
 package io.twoshape.simulator;
 
-import io.twoshape.simruntime.Envelope;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.row.Bytes;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.rpc.message.Result;
+import io.twoshape.simruntime.Envelope;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.workload.AppClient;
 import java.util.List;

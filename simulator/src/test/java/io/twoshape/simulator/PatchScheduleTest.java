@@ -1,13 +1,14 @@
 package io.twoshape.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.store.maintenance.PatchExchange;
+import org.junit.jupiter.api.Test;
 
 /** Lets one replica reach its rows only after the others have translated them. */
 class PatchScheduleTest extends ScriptedCluster {
@@ -18,7 +19,10 @@ class PatchScheduleTest extends ScriptedCluster {
 
   @Test
   void replicaWithoutPatchesTranslatesEveryRow() {
-    network.drop(message -> message.to() == getLateNode().getId() && message.protocol().equals(PatchExchange.PROTOCOL));
+    network.drop(
+        message ->
+            message.to() == getLateNode().getId()
+                && message.protocol().equals(PatchExchange.PROTOCOL));
 
     assertThat(countLateTranslations()).isEqualTo(ROW_COUNT);
   }

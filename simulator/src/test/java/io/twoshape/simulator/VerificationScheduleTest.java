@@ -1,15 +1,15 @@
 package io.twoshape.simulator;
 
-import io.twoshape.core.runtime.EventLoop;
-import io.twoshape.store.state.Change;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandResult;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.workload.Submission;
+import io.twoshape.store.state.Change;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 

@@ -1,11 +1,10 @@
 package io.twoshape.store;
 
-import java.util.concurrent.Semaphore;
-import io.twoshape.store.maintenance.PatchExchange;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.raft.FileTransfer;
 import io.twoshape.raft.Membership;
 import io.twoshape.store.maintenance.MaintenanceMessage;
+import io.twoshape.store.maintenance.PatchExchange;
 import io.twoshape.store.replication.CopyHeader;
 import io.twoshape.store.replication.LostGroupReporter;
 import io.twoshape.store.replication.ReplicationServices;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -166,7 +166,9 @@ final class LocalReplicas {
 
   private void open(int shard, boolean bootstrap) {
     Membership founders = bootstrap ? new Membership(getPlacement(shard), List.of()) : null;
-    replicas.put(shard, new ShardReplica(shard, node, disk, replication, heldRequests, freePatchBytes, founders));
+    replicas.put(
+        shard,
+        new ShardReplica(shard, node, disk, replication, heldRequests, freePatchBytes, founders));
     indexReplicas();
   }
 

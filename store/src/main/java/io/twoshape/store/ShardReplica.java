@@ -1,7 +1,5 @@
 package io.twoshape.store;
 
-import io.twoshape.store.replication.FollowerUploader;
-import java.util.concurrent.Semaphore;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.codec.ByteSlice;
@@ -17,6 +15,7 @@ import io.twoshape.raft.Membership;
 import io.twoshape.raft.StateMachine;
 import io.twoshape.store.maintenance.ReplicaWorker;
 import io.twoshape.store.replication.CopyHeader;
+import io.twoshape.store.replication.FollowerUploader;
 import io.twoshape.store.replication.ReceivedCopy;
 import io.twoshape.store.replication.ReplicationServices;
 import io.twoshape.store.replication.RetainedChanges;
@@ -37,6 +36,7 @@ import io.twoshape.store.storage.CopyKind;
 import io.twoshape.store.storage.ShardStorage;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of one shard: the state machine of its Raft group. */

@@ -3,7 +3,6 @@ package io.twoshape.server.disk;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twoshape.store.storage.StepPatches;
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.row.Bytes;
@@ -28,6 +27,7 @@ import io.twoshape.store.storage.CopyKind;
 import io.twoshape.store.storage.ScanCursor;
 import io.twoshape.store.storage.ShardStorage;
 import io.twoshape.store.storage.SortedStore;
+import io.twoshape.store.storage.StepPatches;
 import io.twoshape.store.storage.TableStorage;
 import io.twoshape.store.storage.TableView;
 import java.io.IOException;
@@ -191,7 +191,8 @@ final class ShardStorageModelTest {
       case 5, 6 -> {
         if (table.hasPendingRewrite()) {
           startTask(
-              Task.REWRITE_STEP, onDone -> table.runRewriteStep(40, StepPatches.NONE, () -> {}, _ -> onDone.run()));
+              Task.REWRITE_STEP,
+              onDone -> table.runRewriteStep(40, StepPatches.NONE, () -> {}, _ -> onDone.run()));
         }
       }
       default -> writeRow(key, random.nextInt(100) < deletePercent ? null : drawRecord());

@@ -93,7 +93,8 @@ public final class PatchExchange {
   private boolean isNeeded(RewritePatch patch) {
     // A patch can overtake the log entry that begins its rewrite.
     return patch.rewritePosition() > shard.state().getPosition()
-        || shard.state().getStorage().getTables().stream().anyMatch(table -> table.needsPatch(patch));
+        || shard.state().getStorage().getTables().stream()
+            .anyMatch(table -> table.needsPatch(patch));
   }
 
   private void sendPatch(RewritePatch patch) {

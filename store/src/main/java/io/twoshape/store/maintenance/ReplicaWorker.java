@@ -1,6 +1,5 @@
 package io.twoshape.store.maintenance;
 
-import java.util.concurrent.Semaphore;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.store.pacing.DutyCycle;
 import io.twoshape.store.shard.NodeContext;
@@ -8,6 +7,7 @@ import io.twoshape.store.shard.ShardContext;
 import io.twoshape.store.state.Change;
 import io.twoshape.store.storage.TableStorage;
 import java.time.Duration;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one replica's share of a rewrite or a verification, a step at a time. */
@@ -86,7 +86,8 @@ public final class ReplicaWorker {
         // Before that position, some copied rows are from after this mark.
         if (shard.state().getPosition()
             >= shard.state().getStorage().getCopies().getConsistentPosition()) {
-          digestScan = new DigestScan(shard.state(), node.loop(), mark.inspectorId() == node.self().id());
+          digestScan =
+              new DigestScan(shard.state(), node.loop(), mark.inspectorId() == node.self().id());
         }
         digestNeededNanos = node.loop().nanoTime();
       }

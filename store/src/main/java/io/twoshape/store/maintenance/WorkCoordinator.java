@@ -147,7 +147,8 @@ public final class WorkCoordinator {
       int inspectorId =
           streamState == Replication.State.OFF ? shard.node().self().id() : stream.getPeerId();
       verification =
-          new VerificationRound(shard, log, poller, worker.getCoverage(), order.epoch(), id, inspectorId);
+          new VerificationRound(
+              shard, log, poller, worker.getCoverage(), order.epoch(), id, inspectorId);
     }
   }
 

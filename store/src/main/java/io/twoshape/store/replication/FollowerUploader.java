@@ -25,16 +25,20 @@ public final class FollowerUploader {
     switch (message) {
       case StreamMessage.UploadQuery _ -> onQuery(senderId);
       case StreamMessage.UploadOrder order -> onOrder(senderId, order);
-      case StreamMessage.UploadCancellation cancellation when cancellation.offerId() == offerId -> cancel();
+      case StreamMessage.UploadCancellation cancellation when cancellation.offerId() == offerId ->
+          cancel();
       default -> {}
     }
   }
 
   private void onQuery(int leaderId) {
     if (upload == null && canStart()) {
-      offerId = offerId != 0 ? offerId : shard.node().loop().getRandom().nextLong(1, Long.MAX_VALUE);
+      offerId =
+          offerId != 0 ? offerId : shard.node().loop().getRandom().nextLong(1, Long.MAX_VALUE);
       double threadShare = shard.node().governor().getThreadShare();
-      services.channel().send(leaderId, new StreamMessage.UploadOffer(shard.index(), offerId, threadShare));
+      services
+          .channel()
+          .send(leaderId, new StreamMessage.UploadOffer(shard.index(), offerId, threadShare));
     }
   }
 
@@ -80,12 +84,15 @@ public final class FollowerUploader {
   }
 
   private void sendReport(int leaderId, UploadProgress progress) {
-    services.channel().send(leaderId, new StreamMessage.UploadReport(shard.index(), offerId, progress));
+    services
+        .channel()
+        .send(leaderId, new StreamMessage.UploadReport(shard.index(), offerId, progress));
   }
 
   private boolean canStart() {
     return !shard.group().getStatus().recovering()
-        && shard.state().getPosition() >= shard.state().getStorage().getCopies().getConsistentPosition()
+        && shard.state().getPosition()
+            >= shard.state().getStorage().getCopies().getConsistentPosition()
         && LocalUpload.canStart(shard, services);
   }
 }

@@ -14,7 +14,10 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One transfer of this replica's rows to the standby's leader. It holds one of the node's copy permits. */
+/**
+ * One transfer of this replica's rows to the standby's leader. It holds one of the node's copy
+ * permits.
+ */
 final class LocalUpload {
   private static final Logger LOG = LoggerFactory.getLogger(LocalUpload.class);
 
@@ -25,7 +28,10 @@ final class LocalUpload {
   private final FileTransfer.Handle transfer;
   private UploadProgress progress = UploadProgress.STARTED;
 
-  /** Starts the transfer, which requires {@link #canStart}. See {@link CopyHeader} for {@code basePositionMin}. */
+  /**
+   * Starts the transfer, which requires {@link #canStart}. See {@link CopyHeader} for {@code
+   * basePositionMin}.
+   */
   LocalUpload(
       ShardContext shard,
       ReplicationServices services,
@@ -58,7 +64,10 @@ final class LocalUpload {
                 this::onTransferDone);
   }
 
-  /** Waits for a due rewrite, because copying a rewritten shard saves the standby's replicas their own. */
+  /**
+   * Waits for a due rewrite, because copying a rewritten shard saves the standby's replicas their
+   * own.
+   */
   static boolean canStart(ShardContext shard, ReplicationServices services) {
     WorkOrder order = shard.node().control().getWorkOrder();
     boolean rewritten =
@@ -89,13 +98,15 @@ final class LocalUpload {
         shard.index(),
         receiverId);
     source.seek(reply.cursor());
-    reportProgress(new UploadProgress(UploadProgress.State.RUNNING, reply.basePosition(), resumed, 0));
+    reportProgress(
+        new UploadProgress(UploadProgress.State.RUNNING, reply.basePosition(), resumed, 0));
   }
 
   private void onTransferDone(boolean succeeded) {
     services.copyPermits().release();
     reportProgress(
-        progress.withState(succeeded ? UploadProgress.State.SUCCEEDED : UploadProgress.State.FAILED));
+        progress.withState(
+            succeeded ? UploadProgress.State.SUCCEEDED : UploadProgress.State.FAILED));
   }
 
   private void reportProgress(UploadProgress newProgress) {

@@ -1,23 +1,17 @@
 package io.twoshape.store.replication;
 
 import io.twoshape.store.shard.LeaderLog;
-import io.twoshape.core.driver.WorkOrder;
-import io.twoshape.core.runtime.ChunkSource;
-import io.twoshape.raft.FileTransfer;
 import io.twoshape.store.shard.NodeContext;
 import io.twoshape.store.shard.ShardContext;
-import io.twoshape.store.state.ShardState;
-import io.twoshape.store.storage.CopyCompression;
-import io.twoshape.store.storage.CopyCursor;
-import io.twoshape.store.storage.CopyKind;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends a primary shard's files to the standby's leader, from this replica or a follower, and waits for that leader to install them.
- * It completes an interrupted copy, also another leader's (journal/durable-transfer.md).
+ * Sends a primary shard's files to the standby's leader, from this replica or a follower, and waits
+ * for that leader to install them. It completes an interrupted copy, also another leader's
+ * (journal/durable-transfer.md).
  */
 final class OutboundCopy {
   private enum Stage {
@@ -66,7 +60,11 @@ final class OutboundCopy {
   private CopyStatus standby = CopyStatus.NONE;
 
   OutboundCopy(
-      ShardContext shard, LeaderLog log, RetainedChanges retained, ReplicationServices services, Runnable onSent) {
+      ShardContext shard,
+      LeaderLog log,
+      RetainedChanges retained,
+      ReplicationServices services,
+      Runnable onSent) {
     this.shard = shard;
     this.node = shard.node();
     this.retained = retained;

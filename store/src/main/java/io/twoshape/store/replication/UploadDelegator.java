@@ -1,8 +1,8 @@
 package io.twoshape.store.replication;
 
-import io.twoshape.store.shard.ShardContext;
-import io.twoshape.store.shard.NodeContext;
 import io.twoshape.store.shard.LeaderLog;
+import io.twoshape.store.shard.NodeContext;
+import io.twoshape.store.shard.ShardContext;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +31,10 @@ final class UploadDelegator {
   private long reportNanos;
 
   UploadDelegator(
-      ShardContext shard, LeaderLog log, StreamChannel channel, Consumer<UploadProgress> onProgress) {
+      ShardContext shard,
+      LeaderLog log,
+      StreamChannel channel,
+      Consumer<UploadProgress> onProgress) {
     this.shard = shard;
     this.node = shard.node();
     this.log = log;
@@ -65,7 +68,12 @@ final class UploadDelegator {
     }
     order =
         new StreamMessage.UploadOrder(
-            shard.index(), offer.offerId(), shard.group().getTerm(), receiverId, log.getPosition(), basePositionMin);
+            shard.index(),
+            offer.offerId(),
+            shard.group().getTerm(),
+            receiverId,
+            log.getPosition(),
+            basePositionMin);
     offer = null;
     progress = UploadProgress.STARTED;
     reportNanos = node.loop().nanoTime();
@@ -92,7 +100,8 @@ final class UploadDelegator {
 
   void cancel() {
     if (order != null) {
-      channel.send(followerId, new StreamMessage.UploadCancellation(shard.index(), order.offerId()));
+      channel.send(
+          followerId, new StreamMessage.UploadCancellation(shard.index(), order.offerId()));
     }
     offer = null;
     order = null;

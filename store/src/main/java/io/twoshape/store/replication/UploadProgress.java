@@ -1,6 +1,5 @@
 package io.twoshape.store.replication;
 
-
 /**
  * How far one replica has sent a site copy.
  *

@@ -1,7 +1,7 @@
 package io.twoshape.store.storage;
 
-import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.codec.ByteReader;
+import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.core.schema.RecordMapper;
 import java.util.Arrays;
@@ -27,8 +27,8 @@ final class PatchReader {
   }
 
   /**
-   * Returns whether an entry is for exactly this record, and then points {@code result} at bytes that
-   * the next call reuses.
+   * Returns whether an entry is for exactly this record, and then points {@code result} at bytes
+   * that the next call reuses.
    */
   boolean tryRewrite(ByteSlice key, ByteSlice record, ByteSlice result) {
     while (!key.contentEquals(entryKey)) {

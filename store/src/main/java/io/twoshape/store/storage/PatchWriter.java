@@ -33,7 +33,8 @@ final class PatchWriter {
     entries.writeVarInt(changedOffset);
     entries.writeByte(rewritten.getArray()[rewritten.getOffset() + changedOffset]);
     entries.writeVarInt(suffixLength);
-    entries.writeRaw(rewritten.getArray(), rewritten.getOffset() + record.getLength(), suffixLength);
+    entries.writeRaw(
+        rewritten.getArray(), rewritten.getOffset() + record.getLength(), suffixLength);
     empty = false;
     if (entries.size() >= PATCH_BYTES) {
       finishPatch(key.toByteArray(), RewritePatch.Boundary.NONE);

@@ -1,9 +1,9 @@
 package io.twoshape.store.storage;
 
-import org.jspecify.annotations.Nullable;
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.row.RefusalException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Applies consecutive rewrites to records, and counts what the last one does. */
 final class RewritePass {

@@ -13,11 +13,13 @@ import java.util.Arrays;
  * </pre>
  *
  * The version and the checksum are those of the record before the rewrite. Converting a record
- * normally changes one byte, its attempt, and appends the derived cells. Other records have no entry.
+ * normally changes one byte, its attempt, and appends the derived cells. Other records have no
+ * entry.
  *
  * @param entries in key order, up to {@code lastKey}
  */
-public record RewritePatch(long rewritePosition, byte[] entries, byte[] lastKey, Boundary boundary) {
+public record RewritePatch(
+    long rewritePosition, byte[] entries, byte[] lastKey, Boundary boundary) {
   /** What ends with a patch. */
   public enum Boundary {
     NONE,

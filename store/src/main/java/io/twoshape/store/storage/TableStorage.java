@@ -151,7 +151,8 @@ public final class TableStorage {
    * that takes only the deletion of files. One step runs at a time. {@code onRow} runs off the
    * event loop, and may block.
    */
-  public void runRewriteStep(int rowLimit, StepPatches patches, Runnable onRow, Consumer<RewriteCounts> onDone) {
+  public void runRewriteStep(
+      int rowLimit, StepPatches patches, Runnable onRow, Consumer<RewriteCounts> onDone) {
     if (layout.nextGeneration() == null
         && layout.rewrites().getFirst().removesCompanionParts(getStore(false).getSplitter())) {
       dropCompanions(onDone, () -> moveRows(rowLimit, patches, onRow, onDone));
@@ -182,7 +183,8 @@ public final class TableStorage {
         });
   }
 
-  private void moveRows(int rowLimit, StepPatches patches, Runnable onRow, Consumer<RewriteCounts> onDone) {
+  private void moveRows(
+      int rowLimit, StepPatches patches, Runnable onRow, Consumer<RewriteCounts> onDone) {
     String target = Objects.requireNonNullElseGet(layout.nextGeneration(), registry::createName);
     List<String> used = List.of(layout.generation(), target);
     registry.retain(used);

@@ -1,7 +1,7 @@
 package io.twoshape.store.storage;
 
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.schema.RecordMapper;
@@ -9,6 +9,7 @@ import io.twoshape.plan.Plan;
 import io.twoshape.plan.RecordMappers;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import net.jqwik.api.ForAll;
@@ -45,7 +46,8 @@ final class RewritePatchTest {
     for (int index = 0; index < rowCount; index += random.nextInt(1, 3)) {
       byte[] record = createRecord(random);
       assertThat(receiver.rewriteRecord(createKey(index), ByteSlice.of(record)).toByteArray())
-          .isEqualTo(Arrays.equals(record, senderRecords[index]) ? EXPANDED.rewrite(record) : record);
+          .isEqualTo(
+              Arrays.equals(record, senderRecords[index]) ? EXPANDED.rewrite(record) : record);
     }
   }
 
@@ -56,7 +58,8 @@ final class RewritePatchTest {
   }
 
   private static byte[] createRecord(Random random) {
-    return BASELINE.put(null, "v1", Row.of("a", "value " + random.nextInt(2)), random.nextInt(1, 3));
+    return BASELINE.put(
+        null, "v1", Row.of("a", "value " + random.nextInt(2)), random.nextInt(1, 3));
   }
 
   private static ByteSlice createKey(int index) {

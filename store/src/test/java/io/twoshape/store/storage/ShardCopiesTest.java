@@ -283,7 +283,8 @@ final class ShardCopiesTest {
   private void runRewriteStep(Node sender, int rowLimit) {
     TableStorage table = sender.storage.getTable(2);
     if (table.hasPendingRewrite()) {
-      this.<RewriteCounts>awaitResult(onDone -> table.runRewriteStep(rowLimit, StepPatches.NONE, () -> {}, onDone));
+      this.<RewriteCounts>awaitResult(
+          onDone -> table.runRewriteStep(rowLimit, StepPatches.NONE, () -> {}, onDone));
     }
   }
 

@@ -362,7 +362,8 @@ final class ShardStorageTest {
   }
 
   private RewriteCounts runStep(int rowLimit) {
-    return awaitResult(onDone -> getTable().runRewriteStep(rowLimit, StepPatches.NONE, () -> {}, onDone));
+    return awaitResult(
+        onDone -> getTable().runRewriteStep(rowLimit, StepPatches.NONE, () -> {}, onDone));
   }
 
   private RewriteCounts finishRewrite() {
