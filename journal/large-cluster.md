@@ -28,6 +28,19 @@ With more nodes than shards, some nodes lead nothing, and no client was connecte
 | Run handshakes off the event loop | Not built. The election would be undisturbed, but on two cores the writes would still wait for the handshakes. |
 | **Clients connect to every replica of the shards that they use** | Chosen. It costs idle connections, as many as a cluster whose nodes all lead already has. They open after those to the leaders, at a bounded rate. |
 
+## The mirror gate and broken links
+
+In the second large run, a fifth of the app servers could not reach one leader. Mirroring, which came later, would have kept its gate closed for good if that shard was busy:
+the simulated cutover had not started after 90 s. At 198 shards and an average one, only 13 to 18 of 20 clients passed at a time.
+
+| Option | Verdict |
+| --- | --- |
+| Ignore a few silent nodes | A node whose disk reads hang is silent too, and must close the gate. |
+| Relay the copies | It needs a relayed form of two more messages, and still needs the search for a relay. |
+| **An unanswered copy starts the relay search at the standby** | Chosen. A leader that is relayed within its site gets no copies, and the other clients judge it. The cutover's slowest write is under 100 ms, against 367 ms when the search starts at the seal. |
+
+The gate also waited up to 45 s while the whole target read over 1,000 rows a second from disk, which is five per leader at 198 shards. That allowance is now per node.
+
 ## A run that explains itself
 
 The JSON report now has every violation, the slowest writes of each second with their client, shard and send delay, and the wall-clock time of its origin.

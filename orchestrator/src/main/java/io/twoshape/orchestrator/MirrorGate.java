@@ -3,6 +3,7 @@ package io.twoshape.orchestrator;
 import io.twoshape.core.driver.MirrorReport;
 import io.twoshape.core.driver.MirrorStatistics;
 import io.twoshape.core.driver.ShardDriver;
+import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.DecisionSite;
@@ -150,11 +151,18 @@ final class MirrorGate {
         mirroring = context.shards().startMirroring(context.settings().cutoverLagMax());
       }
       if (verdict == null) {
-        verdict = new MirrorVerdict(context.loop());
+        verdict = new MirrorVerdict(context.loop(), countTargetLeaderNodes());
       }
     } else if (hasElapsed(BLOCKED_TIMEOUT, lastDueNanos)) {
       stopMirroring();
     }
+  }
+
+  private long countTargetLeaderNodes() {
+    return context.listStatuses(context.getEpoch().primarySite().getOther()).stream()
+        .map(ShardStatus::leaderId)
+        .distinct()
+        .count();
   }
 
   private void judgeReports(List<MirrorReport> reports) {

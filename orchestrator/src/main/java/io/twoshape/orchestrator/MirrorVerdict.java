@@ -24,7 +24,7 @@ final class MirrorVerdict {
 
   private static final int DISK_READ_PERCENT_MAX = 10;
 
-  /** In one report of each client. Any disk has that much to spare. */
+  /** Per node, in one report of each client. Any disk has that much to spare. */
   private static final int NEGLIGIBLE_DISK_READ_COUNT = 200;
 
   private static final long DELAY_TOLERANCE_MICROS = 5_000;
@@ -32,11 +32,13 @@ final class MirrorVerdict {
 
   private final EventLoop loop;
   private final long startNanos;
+  private final long negligibleDiskReadCount;
   private final Map<Long, Long> passingSinceNanosByClient = new HashMap<>();
   private final Map<Long, Long> proofNanosByClient = new HashMap<>();
   private long lastColdNanos;
 
-  MirrorVerdict(EventLoop loop) {
+  MirrorVerdict(EventLoop loop, long targetNodeCount) {
+    negligibleDiskReadCount = targetNodeCount * NEGLIGIBLE_DISK_READ_COUNT;
     this.loop = loop;
     startNanos = loop.nanoTime();
     lastColdNanos = startNanos;
@@ -100,11 +102,11 @@ final class MirrorVerdict {
    * Such a target may answer in time, and still have no disk capacity for the release of held
    * requests.
    */
-  private static boolean isFillingCache(List<MirrorReport> reports) {
+  private boolean isFillingCache(List<MirrorReport> reports) {
     long requestCount =
         reports.stream().mapToLong(report -> report.statistics().target().requestCount()).sum();
     return reports.stream().mapToLong(report -> report.statistics().diskReadCount()).sum()
-        > Math.max(NEGLIGIBLE_DISK_READ_COUNT, requestCount * DISK_READ_PERCENT_MAX / 100);
+        > Math.max(negligibleDiskReadCount, requestCount * DISK_READ_PERCENT_MAX / 100);
   }
 
   private static boolean isTargetSlower(List<MirrorReport> reports) {

@@ -23,7 +23,7 @@ class MirrorVerdictTest {
   private static final int CLIENT_COUNT = 4;
 
   private final SimWorld world = new SimWorld(1);
-  private final MirrorVerdict verdict = new MirrorVerdict(world.startNode(1, Site.A).getLoop());
+  private int targetNodeCount = 1;
 
   private int cacheFillMillis;
 
@@ -33,6 +33,13 @@ class MirrorVerdictTest {
     cacheFillMillis = fillMillis;
 
     assertThat(findProofMillis((_, _) -> HEALTHY)).hasValue(expectedMillis);
+  }
+
+  @Test
+  void diskReadsThatAreNegligiblePerNodeDoNotDelayTheProof() {
+    cacheFillMillis = 90_000;
+    targetNodeCount = 2;
+    assertThat(findProofMillis((_, _) -> HEALTHY)).hasValue(1000);
   }
 
   @Test
@@ -65,6 +72,8 @@ class MirrorVerdictTest {
 
   /** Reports for a minute what {@code selectTarget} returns for each client and time. */
   private OptionalInt findProofMillis(BiFunction<Integer, Integer, Latencies> selectTarget) {
+    MirrorVerdict verdict =
+        new MirrorVerdict(world.startNode(1, Site.A).getLoop(), targetNodeCount);
     for (int millis = 0; millis < 60_000; millis += 200) {
       int nowMillis = millis;
       if (verdict.judgeReports(

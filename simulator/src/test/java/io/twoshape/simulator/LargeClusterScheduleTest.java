@@ -71,7 +71,7 @@ class LargeClusterScheduleTest {
   void machinesLoseAFifthOfTheirLinksAtTheSeal() {
     reachReadFlip();
     runCutover(this::cutLinksOfFourMachines);
-    assertWritesCompleteWithinOneSecond();
+    assertWritesCompleteWithin(1000);
   }
 
   @Test
@@ -91,7 +91,24 @@ class LargeClusterScheduleTest {
             cutLinks(
                 findLeader(site, 0).getProcess(),
                 clients.stream().limit(CLIENT_COUNT / 5).map(AppClient::getProcess)));
-    assertWritesCompleteWithinOneSecond();
+    assertWritesCompleteWithin(1000);
+  }
+
+  @Test
+  void appServersFindARelayToATargetLeaderBeforeTheSeal() {
+    reachReadFlip();
+    // The shard is busy enough to be in every report of the mirroring.
+    for (AppClient client : clients) {
+      client
+          .getProcess()
+          .getLoop()
+          .scheduleRepeating(Duration.ofMillis(100), () -> sendWrite(client, findKey(0)));
+    }
+    cutLinks(
+        findLeader(Site.B, 0).getProcess(),
+        clients.stream().limit(CLIENT_COUNT / 5).map(AppClient::getProcess));
+    runCutover(() -> {});
+    assertWritesCompleteWithin(100);
   }
 
   @ParameterizedTest
@@ -133,14 +150,8 @@ class LargeClusterScheduleTest {
     SimNode successor = cluster.getNodes(NodeInfo.Role.STORE, Site.A).get(2);
     successor.getProcess().setHandshakeDuration(Duration.ofMillis(400 * 3 / CLIENT_COUNT));
     findLeader(Site.A, 1).losePower();
-    String key =
-        Stream.iterate("k", previous -> previous + "k")
-            .filter(candidate -> ClusterMap.computeShard(candidate, SHARD_COUNT) == 1)
-            .findFirst()
-            .orElseThrow();
-    clients.forEach(
-        client -> client.write("v1", ScriptedCluster.createPut(key, "status", "new"), _ -> {}));
-    assertWritesCompleteWithinOneSecond();
+    clients.forEach(client -> sendWrite(client, findKey(1)));
+    assertWritesCompleteWithin(1000);
     assertThat(findLeader(Site.A, 1)).isEqualTo(successor);
   }
 
@@ -152,17 +163,29 @@ class LargeClusterScheduleTest {
   private void startLoad() {
     harness.loadRows(List.of());
     for (AppClient client : clients) {
-      client.getProcess().getLoop().scheduleRepeating(WRITE_INTERVAL, () -> sendWrite(client));
+      client
+          .getProcess()
+          .getLoop()
+          .scheduleRepeating(
+              WRITE_INTERVAL,
+              () -> sendWrite(client, "k" + world.getRandom().nextInt(100 * SHARD_COUNT)));
       world.runFor(WRITE_INTERVAL.dividedBy(CLIENT_COUNT));
     }
     world.runFor(Duration.ofSeconds(3));
   }
 
-  private void sendWrite(AppClient client) {
+  private void sendWrite(AppClient client, String key) {
     if (writing) {
-      String key = "k" + world.getRandom().nextInt(100 * SHARD_COUNT);
       client.write("v1", ScriptedCluster.createPut(key, "status", "new"), _ -> {});
     }
+  }
+
+  private static String findKey(int shard) {
+    return Stream.iterate(0, index -> index + 1)
+        .map(index -> "k" + index)
+        .filter(key -> ClusterMap.computeShard(key, SHARD_COUNT) == shard)
+        .findFirst()
+        .orElseThrow();
   }
 
   private void migrateToReadFlip() {
@@ -180,7 +203,7 @@ class LargeClusterScheduleTest {
   private void runCutoverAndRollback(Runnable onFirstSeal) {
     runCutover(onFirstSeal);
     harness.runCommand(new Command.Rollback(Phase.READ_FLIP, false));
-    assertWritesCompleteWithinOneSecond();
+    assertWritesCompleteWithin(1000);
   }
 
   private SimNode findLeader(Site site, int shard) {
@@ -215,7 +238,7 @@ class LargeClusterScheduleTest {
     world.schedule(stall.multipliedBy(3), () -> stallRepeatedly(process, stall));
   }
 
-  private void assertWritesCompleteWithinOneSecond() {
+  private void assertWritesCompleteWithin(long millis) {
     world.runFor(Duration.ofSeconds(2));
     writing = false;
     world.runFor(Duration.ofSeconds(2));
@@ -230,7 +253,7 @@ class LargeClusterScheduleTest {
             .mapToLong(write -> write.completedMicros() - write.sentMicros())
             .max()
             .orElseThrow();
-    assertThat(worstMicros).as("simulated microseconds").isLessThan(1_000_000);
+    assertThat(worstMicros).as("simulated microseconds").isLessThan(1000 * millis);
     harness.scanTable("v1");
     harness.history.requireValid();
   }

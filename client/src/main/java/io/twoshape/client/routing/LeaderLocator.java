@@ -144,6 +144,17 @@ final class LeaderLocator {
     }
   }
 
+  /**
+   * Finds a relay to a silent standby leader now, so that a cutover does not wait for the search.
+   */
+  void prepareRoute(Call call, long nowNanos) {
+    if (hasResponsiveLeader()) {
+      probeDirectRoute(call, nowNanos);
+    } else {
+      searchLeader(call, nowNanos);
+    }
+  }
+
   /** Tests whether a relayed leader can be reached directly again. */
   void probeDirectRoute(Call call, long nowNanos) {
     if (leader != null

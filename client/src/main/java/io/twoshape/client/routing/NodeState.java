@@ -38,6 +38,8 @@ final class NodeState {
   /** From the latest reply. Unless it is 0, the requests for this node are mirrored. */
   int mirrorLatencyMaxMillis;
 
+  long lastMirroredReplyNanos;
+
   // One probe serves all shards, since any reply ends the suspicion.
   final ProbeLimiter directProbes;
   final ProbeLimiter followerRelayProbes;
@@ -62,6 +64,7 @@ final class NodeState {
     id = node.id();
     site = node.site();
     newestAnsweredSentNanos = nowNanos;
+    lastMirroredReplyNanos = nowNanos;
     reconnectDeadlineNanos = nowNanos;
     directProbes = new ProbeLimiter(nowNanos);
     followerRelayProbes = new ProbeLimiter(nowNanos);
@@ -92,6 +95,11 @@ final class NodeState {
       replaceRelay(null);
       relayed.forEach(attempt -> attempt.shard.dispatchCall(attempt.call));
     }
+  }
+
+  /** With an attempt in flight, the {@link FailureDetector} judges the node. */
+  void onCopyTimeout(long sentNanos) {
+    suspected |= relay == null && attempts.isEmpty() && sentNanos - lastMirroredReplyNanos >= 0;
   }
 
   void onPingTimeout() {

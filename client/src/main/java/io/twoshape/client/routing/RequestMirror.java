@@ -135,6 +135,10 @@ final class RequestMirror {
     long latencyNanos = nowNanos - call.startNanos;
     limiter.recordRequest(latencyNanos);
     reportRecipient = firstAttempt.node;
+    if (target != null && target.isRelayed() && target.getNextHop().site == target.site) {
+      // Probes have proven this route, and the clients with a direct one judge the node.
+      return;
+    }
     if (target == null || latencyNanos > latencyMaxNanos || !limiter.tryAcquireToken(nowNanos)) {
       sourceLatencies.addLatency(firstAttempt.node, latencyNanos, latencyMaxNanos, null);
       return;
@@ -154,7 +158,8 @@ final class RequestMirror {
       return;
     }
     ErrorCode refusal = reply.result() instanceof Result.Retry retry ? retry.code() : null;
-    recordCopy(copy, loop.nanoTime(), refusal);
+    copy.target.lastMirroredReplyNanos = loop.nanoTime();
+    recordCopy(copy, copy.target.lastMirroredReplyNanos, refusal);
     diskReadCount += reply.readDisk() ? 1 : 0;
     if (!reply.recentlyPrimary()) {
       limiter.markTargetCold();
@@ -211,6 +216,7 @@ final class RequestMirror {
         return;
       }
       copies.remove();
+      copy.target.onCopyTimeout(copy.sentNanos);
       recordCopy(copy, nowNanos, null);
     }
   }

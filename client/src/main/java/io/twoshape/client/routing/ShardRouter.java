@@ -248,10 +248,9 @@ final class ShardRouter {
   private void removeCall(Call call, @Nullable Result result) {
     calls.remove(call);
     if (call.timedAttempt != null) {
-      mirror.onCallEnded(
-          call.timedAttempt,
-          result,
-          view.getLocator(view.getEpoch().primarySite().getOther()).getLeader());
+      LeaderLocator standby = view.getLocator(view.getEpoch().primarySite().getOther());
+      standby.prepareRoute(call, loop.nanoTime());
+      mirror.onCallEnded(call.timedAttempt, result, standby.getLeader());
     }
     if (calls.isEmpty()) {
       activeShards.clear(shard);
