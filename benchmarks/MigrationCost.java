@@ -2,7 +2,6 @@ import com.github.luben.zstd.Zstd;
 import io.twoshape.core.codec.ByteReader;
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.codec.ByteWriter;
-import io.twoshape.core.codec.Checksums;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.schema.Migration;
 import io.twoshape.core.schema.RecordMapper;
@@ -16,6 +15,7 @@ import io.twoshape.rpc.loop.NettyEventLoop;
 import io.twoshape.server.disk.FileDisk;
 import io.twoshape.store.lsm.LsmSettings;
 import io.twoshape.store.lsm.LsmStores;
+import io.twoshape.store.storage.SectionBatch;
 import io.twoshape.store.storage.SortedStore;
 import io.twoshape.store.storage.SortedStores;
 import io.twoshape.testkit.data.ShipmentGenerator;
@@ -42,7 +42,7 @@ import net.jpountz.xxhash.XXHashFactory;
 /**
  * Measures one replica's CPU time and output bytes per row for each stage of a migration, and for
  * the prototypes in journal/migration-cost.md. In the checkout's root: {@code java -cp "$(echo
- * .twoshape-build/[0-9]*)/*" benchmarks/MigrationCost.java NEW_DIRECTORY}.
+ * .twoshape-build/[0-9]*)/*" benchmarks/MigrationCost.java NEW_DIRECTORY [--uncompressed]}.
  */
 final class MigrationCost {
   private static final int ROW_COUNT = 150_000;
@@ -77,12 +77,10 @@ final class MigrationCost {
   private final ByteSlice rewritten = new ByteSlice();
   private final ByteWriter joined = new ByteWriter();
   private final byte[] buffer = new byte[1 << 20];
-  private final Disk disk;
   private final SortedStores engine;
   private long digest;
 
-  MigrationCost(Disk disk, SortedStores engine) {
-    this.disk = disk;
+  MigrationCost(SortedStores engine) {
     this.engine = engine;
   }
 
@@ -90,8 +88,9 @@ final class MigrationCost {
     Disk disk = new FileDisk(Files.createDirectory(Path.of(arguments[0])));
     try (NettyEventLoop loop = new NettyEventLoop("engine", Throwable::printStackTrace)) {
       LsmSettings settings =
-          LsmSettings.forMemory(1 << 28, 1 << 28).withMappedBytesMax(() -> 1 << 30);
-      new MigrationCost(disk, loop.call(() -> new LsmStores(disk, loop, settings))).runRounds();
+          LsmSettings.forMemory(1 << 28, 1 << 28).withMappedBytesMax(() -> 1 << 30)
+              .withCompressing(!List.of(arguments).contains("--uncompressed"));
+      new MigrationCost(loop.call(() -> new LsmStores(disk, loop, settings))).runRounds();
     }
   }
 
@@ -167,7 +166,10 @@ final class MigrationCost {
         chunk -> Arrays.copyOf(buffer, lz4.fastCompressor().compress(chunk, buffer)),
         frame -> lz4.safeDecompressor().decompress(frame, buffer));
     measureStage("import", () -> loadStore(createSplitStore("copy"), load -> addChunks(chunks, load)));
-    measureStage("prototype: read, checksum and write whole blocks", this::copyBlocks);
+    measureStage("export sections", () -> exportSections(store, _ -> {}));
+    measureStage(
+        "export and import sections",
+        () -> loadStore(createSplitStore("moved"), load -> exportSections(store, load::tryAddSections)));
   }
 
   private void measureCodec(
@@ -217,25 +219,15 @@ final class MigrationCost {
     return joined.toByteArray();
   }
 
-  private long copyBlocks() {
-    long size = 0;
-    try (Disk.File target = disk.open("blocks")) {
-      for (String name : disk.listFiles()) {
-        if (name.matches("backfilled\\..*\\.run")) {
-          try (Disk.File file = disk.open(name)) {
-            for (long position = 0; position < file.size(); position += buffer.length) {
-              int length = file.read(position, buffer, buffer.length);
-              digest += Checksums.computeCrc32c(buffer, 0, length);
-              target.write(size, buffer, 0, length);
-              target.sync();
-              size += length;
-            }
-          }
-        }
+  private static long exportSections(SortedStore store, Consumer<SectionBatch> onBatch) {
+    long byteCount = 0;
+    try (SortedStore.Export export = store.beginExport(START)) {
+      for (SectionBatch batch = export.readSections(); batch != null; batch = export.readSections()) {
+        onBatch.accept(batch);
+        byteCount += batch.sections().getLength();
       }
     }
-    disk.delete("blocks");
-    return size;
+    return byteCount;
   }
 
   private static long exportStore(SortedStore store, Consumer<ByteSlice> onChunk) {
