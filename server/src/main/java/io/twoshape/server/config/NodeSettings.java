@@ -16,6 +16,8 @@ import java.util.Map;
  *
  * @param memoryMib the cap on one node's memory, which {@link MemoryBudget} divides
  * @param logRetentionMib a node's disk budget for changes that a replica or the standby lacks
+ * @param compressRows whether new row files are compressed. Turn it off where cores are scarcer
+ *     than disk space and bandwidth (journal/compressed-sections.md).
  * @param httpThreads the threads of a store node's HTTP API
  * @param quietPeriodMs how long a shape must be unused before a step refuses it
  * @param cutoverLagMaxMs the replication lag above which a cutover does not start
@@ -33,6 +35,7 @@ import java.util.Map;
 public record NodeSettings(
     int memoryMib,
     long logRetentionMib,
+    boolean compressRows,
     int httpThreads,
     long quietPeriodMs,
     long cutoverLagMaxMs,
@@ -50,6 +53,7 @@ public record NodeSettings(
       new NodeSettings(
           4096,
           RaftSettings.DEFAULTS.archiveBytesMax() >> 20,
+          true,
           4,
           ControlSettings.DEFAULTS.quietPeriod().toMillis(),
           ControlSettings.DEFAULTS.cutoverLagMax().toMillis(),
