@@ -38,5 +38,7 @@ final class OldFormatTest {
         .hasSize(10)
         .doesNotContain("key0")
         .allMatch(key -> RECORD.equals(Entries.getValue(reopened, key)));
+    assertThat(Entries.scanEntries(Entries.copyStore(reopened, node.stores, "copy")))
+        .isEqualTo(Entries.scanEntries(reopened));
   }
 }
