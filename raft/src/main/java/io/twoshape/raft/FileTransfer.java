@@ -20,6 +20,9 @@ public interface FileTransfer {
   interface Handle {
     /** Stops the transfer without calling back. */
     void cancel();
+
+    /** Returns whether chunks queue in the network, so that fewer bytes would arrive sooner. */
+    boolean isLinkSaturated();
   }
 
   /** Registers the acceptor of {@code kind}. Kind 0 is Raft's own snapshots. */

@@ -130,6 +130,25 @@ class FileTransferTest {
     assertThat(results).containsExactly(true, true);
   }
 
+  @Test
+  void linkIsSaturatedOnlyWhileItsDelayIsRaised() {
+    outbound.limitRate(content.length / 20);
+    acceptTransfers();
+    MemoryChunks.Source source = new MemoryChunks.Source(sender.getLoop(), content, 20);
+    FileTransfer.Handle transfer =
+        outbound.send(2, KIND, new byte[0], source, replies::add, results::add);
+    world.runFor(Duration.ofSeconds(3));
+    assertThat(transfer.isLinkSaturated()).isFalse();
+
+    world.getNetwork().setFaults(new NetworkFaults(0, 0, 1, Duration.ofMillis(200)));
+    world.runFor(Duration.ofSeconds(3));
+    assertThat(transfer.isLinkSaturated()).isTrue();
+
+    world.getNetwork().setFaults(NetworkFaults.NONE);
+    world.runFor(Duration.ofSeconds(3));
+    assertThat(transfer.isLinkSaturated()).isFalse();
+  }
+
   private <M> void resend(Protocol<M> protocol, byte[] message) {
     sender.getNetwork().send(2, protocol, protocol.codec().decode(message));
   }

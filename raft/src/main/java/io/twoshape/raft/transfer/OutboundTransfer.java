@@ -11,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one source, and keeps each chunk for retransmission until the receiver has written it. */
 final class OutboundTransfer implements FileTransfer.Handle {
@@ -19,6 +20,7 @@ final class OutboundTransfer implements FileTransfer.Handle {
   private final long transferId;
   private final int kind;
   private final ChunkSource source;
+  private final QueueDetector queue;
   private final Consumer<TransferMessage> sender;
   private final Consumer<byte[]> onAccepted;
   private final Consumer<Boolean> onDone;
@@ -32,6 +34,9 @@ final class OutboundTransfer implements FileTransfer.Handle {
   private boolean exhausted;
   private boolean closed;
   private int silentTicks;
+  private @Nullable TimedPoll timedPoll;
+
+  private record TimedPoll(long number, long sentNanos, boolean sourceIdle) {}
 
   private record SentChunk(Chunk chunk, long pollNumber, long sentNanos) {}
 
@@ -40,6 +45,7 @@ final class OutboundTransfer implements FileTransfer.Handle {
       long transferId,
       int kind,
       ChunkSource source,
+      QueueDetector queue,
       Consumer<TransferMessage> sender,
       Consumer<byte[]> onAccepted,
       Consumer<Boolean> onDone) {
@@ -47,6 +53,9 @@ final class OutboundTransfer implements FileTransfer.Handle {
     this.transferId = transferId;
     this.kind = kind;
     this.source = source;
+    this.queue = queue;
+    // The header's receipt has poll number 0.
+    timedPoll = new TimedPoll(0, loop.nanoTime(), false);
     this.sender = sender;
     this.onAccepted = onAccepted;
     this.onDone = onDone;
@@ -118,6 +127,12 @@ final class OutboundTransfer implements FileTransfer.Handle {
       writtenCount = receipt.writtenCount();
       lastProgressPollNumber = pollNumber;
     }
+    if (timedPoll != null && receipt.pollNumber() >= timedPoll.number) {
+      // The receiver may still be writing the chunk that arrived just before the poll.
+      boolean sinkIdle = receipt.receivedCount() - receipt.writtenCount() <= 1;
+      queue.addRoundTrip(loop.nanoTime() - timedPoll.sentNanos, timedPoll.sourceIdle && sinkIdle);
+      timedPoll = null;
+    }
     Map<Long, SentChunk> written = window.headMap(receipt.writtenCount());
     written.values().forEach(sent -> congestion.addRoundTrip(loop.nanoTime() - sent.sentNanos()));
     written.clear();
@@ -135,7 +150,15 @@ final class OutboundTransfer implements FileTransfer.Handle {
       finish(false);
     } else if (!closed) {
       sender.accept(new TransferMessage.Poll(transferId, ++pollNumber));
+      if (timedPoll == null) {
+        timedPoll = new TimedPoll(pollNumber, loop.nanoTime(), !reading && !exhausted);
+      }
     }
+  }
+
+  @Override
+  public boolean isLinkSaturated() {
+    return queue.hasStandingQueue();
   }
 
   @Override

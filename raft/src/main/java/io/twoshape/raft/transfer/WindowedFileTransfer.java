@@ -34,6 +34,7 @@ public final class WindowedFileTransfer implements FileTransfer {
   /** In round-robin order. */
   private final Map<Long, OutboundTransfer> outbound = new LinkedHashMap<>();
 
+  private final Map<Integer, QueueDetector> queuesByNodeId = new HashMap<>();
   private final ByteAllowance allowance = new ByteAllowance();
 
   /** Messages are ignored while {@code diskCheck} fails, so that their senders time out. */
@@ -82,6 +83,7 @@ public final class WindowedFileTransfer implements FileTransfer {
             transferId,
             kind,
             source,
+            queuesByNodeId.computeIfAbsent(nodeId, _ -> new QueueDetector()),
             message -> sendMessage(nodeId, message),
             onAccepted,
             onDone);

@@ -115,7 +115,9 @@ final class LocalUpload {
   }
 
   private CopyCompression selectCompression() {
-    return services.copyRate().isBottleneck() ? CopyCompression.FAST : CopyCompression.COMPACT;
+    return transfer.isLinkSaturated() && !services.copyRate().isBottleneck()
+        ? CopyCompression.COMPACT
+        : CopyCompression.FAST;
   }
 
   private Duration reserveChunk(int byteCount) {
