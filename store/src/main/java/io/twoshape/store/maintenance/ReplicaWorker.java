@@ -8,6 +8,7 @@ import io.twoshape.store.state.Change;
 import io.twoshape.store.storage.TableStorage;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one replica's share of a rewrite or a verification, a step at a time. */
@@ -166,14 +167,14 @@ public final class ReplicaWorker {
   }
 
   /** Starts a step if one is due, and returns whether it did. */
-  boolean startStep(DutyCycle dutyCycle, Runnable onDone) {
+  boolean startStep(DutyCycle dutyCycle, BooleanSupplier canBeginRewrite, Runnable onDone) {
     if (digestScan != null && node.hasElapsed(DIGEST_TIMEOUT, digestNeededNanos)) {
       dropDigest();
     }
     if (running || node.control().getWorkOrder().paused()) {
       return false;
     }
-    boolean permitted = node.computeElapsedNanos(permitEndNanos) < 0;
+    boolean permitted = hasPermit();
     Runnable finishStep =
         () -> {
           running = false;
@@ -181,7 +182,10 @@ public final class ReplicaWorker {
         };
     for (TableStorage table : shard.state().getStorage().getTables()) {
       if (needsRewriteStep(table, permitted)) {
-        running = !patches.isAwaitingPeer() && startRewriteStep(table, dutyCycle, finishStep);
+        running =
+            !patches.isAwaitingPeer()
+                && (table.hasRewriteCursor() || canBeginRewrite.getAsBoolean())
+                && startRewriteStep(table, dutyCycle, finishStep);
         return running;
       }
     }
@@ -202,8 +206,22 @@ public final class ReplicaWorker {
     return shard.state().getStorage().hasPendingRewrite();
   }
 
+  /** Returns whether a rewrite has begun and may continue. One that may not delays no other. */
+  boolean hasActiveRewrite() {
+    for (TableStorage table : shard.state().getStorage().getTables()) {
+      if ((running || table.hasRewriteCursor()) && needsRewriteStep(table, hasPermit())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   @Nullable Digest getDigest() {
     return digestScan == null ? null : digestScan.getDigest();
+  }
+
+  private boolean hasPermit() {
+    return node.computeElapsedNanos(permitEndNanos) < 0;
   }
 
   private boolean needsRewriteStep(TableStorage table, boolean permitted) {

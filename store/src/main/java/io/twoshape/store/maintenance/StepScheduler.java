@@ -18,6 +18,9 @@ public final class StepScheduler {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(20);
   private static final int TICKS_PER_SAMPLE = 5;
 
+  /** The space estimate of {@code migrate start} allows for this many replicas on disk twice. */
+  private static final int ACTIVE_REWRITE_COUNT_MAX = 3;
+
   private final NodeContext node;
   private final LatencyGovernor governor;
   private final Supplier<Stream<ReplicaWorker>> workers;
@@ -72,12 +75,18 @@ public final class StepScheduler {
             .sorted(Comparator.comparing(ReplicaWorker::getPriority))
             .iterator();
     while (runningCount < governor.getThreadShare() && candidates.hasNext()) {
-      if (candidates.next().startStep(dutyCycle, this::onStepDone)) {
+      if (candidates.next().startStep(dutyCycle, this::canBeginRewrite, this::onStepDone)) {
         runningCount++;
       }
     }
     dutyCycle.divideShare(governor.getThreadShare(), runningCount);
     governor.setStepsRunning(runningCount > 0);
+  }
+
+  private boolean canBeginRewrite() {
+    // A rate cap is divided among all shards, so they must all run.
+    return node.control().getWorkOrder().rowsPerSecondMax() > 0
+        || workers.get().filter(ReplicaWorker::hasActiveRewrite).count() < ACTIVE_REWRITE_COUNT_MAX;
   }
 
   private void onStepDone() {
