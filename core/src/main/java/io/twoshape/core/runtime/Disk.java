@@ -19,8 +19,8 @@ public interface Disk {
 
   /** The start of a file in memory. It stays valid after the file is closed. */
   interface Mapping extends AutoCloseable {
-    /** Fills {@code target} with the bytes from {@code position} on. */
-    void read(long position, byte[] target);
+    /** Copies the {@code length} bytes at {@code position} to the start of {@code target}. */
+    void read(long position, byte[] target, int length);
 
     /** Returns whether reading that range of the file would not wait for the disk. */
     default boolean isLoaded(long position, int length) {
@@ -85,8 +85,8 @@ public interface Disk {
       byte[] content = read(0, Math.toIntExact(length));
       return new Mapping() {
         @Override
-        public void read(long position, byte[] target) {
-          System.arraycopy(content, (int) position, target, 0, target.length);
+        public void read(long position, byte[] target, int length) {
+          System.arraycopy(content, (int) position, target, 0, length);
         }
 
         @Override

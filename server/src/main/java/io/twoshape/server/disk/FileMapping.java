@@ -25,9 +25,9 @@ final class FileMapping implements Disk.Mapping {
   }
 
   @Override
-  public void read(long position, byte[] target) {
-    residentPages.addRange(position, target.length);
-    MemorySegment.copy(segment, ValueLayout.JAVA_BYTE, position, target, 0, target.length);
+  public void read(long position, byte[] target, int length) {
+    residentPages.addRange(position, length);
+    MemorySegment.copy(segment, ValueLayout.JAVA_BYTE, position, target, 0, length);
   }
 
   @Override

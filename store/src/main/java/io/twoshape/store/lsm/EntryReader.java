@@ -16,6 +16,7 @@ final class EntryReader {
 
   private final boolean version2;
   private final byte[] buffer;
+  private final int limit;
   private int start;
   private int suffixOffset;
   private int prefixLength;
@@ -24,6 +25,12 @@ final class EntryReader {
   private int storedLength;
 
   EntryReader(boolean version2, byte[] buffer) {
+    this(version2, buffer, buffer.length);
+  }
+
+  /** Ignores the bytes of {@code buffer} from {@code limit} on. */
+  EntryReader(boolean version2, byte[] buffer, int limit) {
+    this.limit = limit;
     this.version2 = version2;
     this.buffer = buffer;
   }
@@ -54,7 +61,7 @@ final class EntryReader {
 
   /** Returns whether the buffer holds the whole entry, and it matches its checksum. */
   boolean isIntact(int salt) {
-    return getEndOffset() <= buffer.length
+    return getEndOffset() <= limit
         && (int) EntryFormat.INT.get(buffer, start)
             == EntryFormat.computeChecksum(buffer, start, (int) getEndOffset(), salt);
   }
@@ -100,7 +107,7 @@ final class EntryReader {
   /** Unlike a ByteReader, it returns some length for any input, since the checksum comes later. */
   private int readLength() {
     int length = 0;
-    for (int shift = 0; shift < Integer.SIZE && suffixOffset < buffer.length; shift += 7) {
+    for (int shift = 0; shift < Integer.SIZE && suffixOffset < limit; shift += 7) {
       byte next = buffer[suffixOffset++];
       length |= (next & 0x7f) << shift;
       if (next >= 0) {

@@ -18,6 +18,8 @@ final class Fragment {
    */
   record Companion(Fragment fragment, boolean hasWholeValue) {}
 
+  private static final ThreadLocal<ByteWriter> JOIN_BUFFER = ThreadLocal.withInitial(ByteWriter::new);
+
   private final RunFile file;
   private final Section[] sections;
   private final SectionLocator locator;
@@ -96,7 +98,7 @@ final class Fragment {
     if (companionPart == null) {
       return main;
     }
-    ByteWriter joined = new ByteWriter(main.length + companionPart.length);
+    ByteWriter joined = JOIN_BUFFER.get();
     RecordSplitter.joinParts(ByteSlice.of(main), ByteSlice.of(companionPart), joined);
     return joined.toByteArray();
   }

@@ -26,14 +26,14 @@ final class MappedReader {
   }
 
   /**
-   * Fills {@code target}, or returns false if the file is not within the budget.
+   * Reads into {@code target}, or returns false if the file is not within the budget.
    *
    * @throws NotCachedException unless the range is mapped and in the page cache
    */
-  synchronized boolean tryReadCached(long position, byte[] target) {
+  synchronized boolean tryReadCached(long position, byte[] target, int length) {
     if (mapping == null
-        || position + target.length > mappedBytes
-        || !mapping.isLoaded(position, target.length)) {
+        || position + length > mappedBytes
+        || !mapping.isLoaded(position, length)) {
       throw new NotCachedException();
     }
     if (++readCount == READS_PER_CHECK) {
@@ -42,7 +42,7 @@ final class MappedReader {
       reserved = reserved || directory.mappings.tryReserve(this, mappedBytes);
     }
     if (reserved) {
-      mapping.read(position, target);
+      mapping.read(position, target, length);
     }
     return reserved;
   }

@@ -95,15 +95,15 @@ final class RunFile {
     return directory.createId();
   }
 
-  void readRange(long position, byte[] target, Lookup lookup) {
-    if (lookup.cachedOnly && mapped.tryReadCached(position, target)) {
+  void readRange(long position, byte[] target, int length, Lookup lookup) {
+    if (lookup.cachedOnly && mapped.tryReadCached(position, target, length)) {
       return;
     }
     if (descriptor.getCachedValue() == null) {
       lookup.requireBlocking();
     }
-    readFully(position, target, target.length);
-    if (!lookup.cachedOnly && position + target.length > mapped.getMappedBytes()) {
+    readFully(position, target, length);
+    if (!lookup.cachedOnly && position + length > mapped.getMappedBytes()) {
       mapped.mapFile(endPosition);
     }
   }

@@ -80,6 +80,10 @@ final class Section extends FifoCache.Slot<int[]> {
 
   private static final long VERSION_2_SALT_FACTOR = 0x9e3779b97f4a7c15L;
 
+  private static final int READ_BUFFER_BYTES = 4096;
+  private static final ThreadLocal<byte[]> READ_BUFFER =
+      ThreadLocal.withInitial(() -> new byte[READ_BUFFER_BYTES]);
+
   private final RunFile file;
   private final long position;
   private final long salt;
@@ -190,9 +194,10 @@ final class Section extends FifoCache.Slot<int[]> {
         entry.isIntact(EntryFormat.computeSalt(salt, offset)), position + offset);
   }
 
+  /** The result is valid until this thread's next call. */
   private EntryReader readRange(int offset, int length, Lookup lookup) {
-    byte[] content = new byte[length];
-    file.readRange(position + offset, content, lookup);
-    return new EntryReader(version2, content).readHeader(0);
+    byte[] content = length <= READ_BUFFER_BYTES ? READ_BUFFER.get() : new byte[length];
+    file.readRange(position + offset, content, length, lookup);
+    return new EntryReader(version2, content, length).readHeader(0);
   }
 }

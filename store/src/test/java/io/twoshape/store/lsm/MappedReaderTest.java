@@ -41,7 +41,7 @@ final class MappedReaderTest {
   @Test
   void extendedFileIsMappedAgain() {
     assertThat(readLastByteRepeatedly(first, 60)).isTrue();
-    assertThatThrownBy(() -> first.tryReadCached(99, new byte[1]))
+    assertThatThrownBy(() -> first.tryReadCached(99, new byte[1], 1))
         .isInstanceOf(NotCachedException.class);
 
     assertThat(readLastByteRepeatedly(first, 100)).isTrue();
@@ -57,9 +57,9 @@ final class MappedReaderTest {
   /** Returns whether the mapping served the last read. */
   private static boolean readLastByteRepeatedly(MappedReader reader, int fileBytes) {
     reader.mapFile(fileBytes);
-    IntStream.range(0, 300).forEach(_ -> reader.tryReadCached(fileBytes - 1, new byte[1]));
+    IntStream.range(0, 300).forEach(_ -> reader.tryReadCached(fileBytes - 1, new byte[1], 1));
     byte[] target = new byte[1];
-    boolean mapped = reader.tryReadCached(fileBytes - 1, target);
+    boolean mapped = reader.tryReadCached(fileBytes - 1, target, target.length);
     assertThat(target).containsExactly(mapped ? fileBytes - 1 : 0);
     return mapped;
   }
