@@ -198,7 +198,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   @Override
   public long getClientBacklogNanos() {
-    return clientWorkers.stream().mapToLong(ClientWorker::getBacklogNanos).max().orElse(0);
+    long backlogNanos = 0;
+    for (ClientWorker worker : clientWorkers) {
+      backlogNanos = Math.max(backlogNanos, worker.getBacklogNanos());
+    }
+    return backlogNanos;
   }
 
   @Override

@@ -18,7 +18,8 @@ final class Fragment {
    */
   record Companion(Fragment fragment, boolean hasWholeValue) {}
 
-  private static final ThreadLocal<ByteWriter> JOIN_BUFFER = ThreadLocal.withInitial(ByteWriter::new);
+  private static final ThreadLocal<ByteWriter> JOIN_BUFFER =
+      ThreadLocal.withInitial(ByteWriter::new);
 
   private final RunFile file;
   private final Section[] sections;

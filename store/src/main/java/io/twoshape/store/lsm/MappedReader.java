@@ -31,9 +31,7 @@ final class MappedReader {
    * @throws NotCachedException unless the range is mapped and in the page cache
    */
   synchronized boolean tryReadCached(long position, byte[] target, int length) {
-    if (mapping == null
-        || position + length > mappedBytes
-        || !mapping.isLoaded(position, length)) {
+    if (mapping == null || position + length > mappedBytes || !mapping.isLoaded(position, length)) {
       throw new NotCachedException();
     }
     if (++readCount == READS_PER_CHECK) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Looks up and translates a hot shard's confirmed gets on other threads, so that they delay no
- * other shard (journal/hot-shards.md).
+ * other shard, and those of every shard while the event loop has a backlog (journal/hot-shards.md).
  *
  * <p>Storage holds committed rows only, and each of these gets sees it at some moment between its
  * confirmation and its reply. So it is linearizable, unless the epoch has changed meanwhile.
@@ -29,7 +29,7 @@ final class ParallelReads {
 
   private static final int BATCH_READ_COUNT_MAX = 128;
 
-  /** Bounds the memory of large rows. A batch's remaining gets are handled again. */
+  /** Bounds the memory of large rows. A batch's remaining gets run on the event loop. */
   private static final int BATCH_BYTES_MAX = 256 << 10;
 
   /** Beyond this, the event loop does the work, which slows the reading of further requests. */
@@ -54,7 +54,7 @@ final class ParallelReads {
   /** Returns false if the caller must execute the admitted {@code call} itself. */
   boolean tryOffload(Call call) {
     if (!(call.request().operation() instanceof Operation.Get get)
-        || budget.tryCharge(1, shard.node().loop().nanoTime())
+        || tryChargeLoop()
         || pendingReadCount == PENDING_READ_COUNT_MAX
         || get.key().length() > Limits.KEY_BYTES_MAX
         || isCongested(call)) {
@@ -72,6 +72,11 @@ final class ParallelReads {
       submitBatch(batch);
     }
     return true;
+  }
+
+  private boolean tryChargeLoop() {
+    return shard.node().network().getClientBacklogNanos() == 0
+        && budget.tryCharge(1, shard.node().loop().nanoTime());
   }
 
   private Batch getOpenBatch(TableStorage table) {

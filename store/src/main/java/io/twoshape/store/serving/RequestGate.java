@@ -42,7 +42,7 @@ public final class RequestGate {
     this.nodeRequests = nodeRequests;
     this.writes = new WriteHandler(shard, log, this::releaseHeld);
     this.reads = new ReadHandler(shard);
-    this.parallelReads = new ParallelReads(shard, log, call -> finishRead(call, log.isOpen()));
+    this.parallelReads = new ParallelReads(shard, log, this::repeatRead);
   }
 
   public void handle(Call call) {
@@ -143,11 +143,23 @@ public final class RequestGate {
   }
 
   private void finishRead(Call call, boolean confirmed) {
-    if (!confirmed) {
-      redirectCall(call);
-    } else if (admit(call, shard.state().getEpoch()) && !parallelReads.tryOffload(call)) {
+    if (admitRead(call, confirmed) && !parallelReads.tryOffload(call)) {
       reads.execute(call);
     }
+  }
+
+  private void repeatRead(Call call) {
+    if (admitRead(call, log.isOpen())) {
+      reads.execute(call);
+    }
+  }
+
+  /** As {@link #admit}, for a read whose ReadIndex round has ended. */
+  private boolean admitRead(Call call, boolean confirmed) {
+    if (!confirmed) {
+      redirectCall(call);
+    }
+    return confirmed && admit(call, shard.state().getEpoch());
   }
 
   /**
