@@ -49,6 +49,20 @@ On real processes of one shared machine, a wiped replica of 1.5 million rows (48
 leader was killed and later frozen. One snapshot resumed six times, from two senders. The replica was ready after 691 s, against 656 s for the bytes alone. No request failed, and 1.1 million operations showed no violation.
 The shard was unavailable for the 10 s of its leader's restart, since two of its three replicas had then failed.
 
+## Convergence
+
+A transfer that is faster than its shard's writes needs less log than the shard's uncompressed size. But concurrent transfers share a node's budget, and the largest archive was evicted: that of the transfer closest to its end.
+With a budget that covered one of four snapshots, none finished in the time of four.
+
+| Option | Result |
+| --- | --- |
+| Absent readers lose first, then the reader that became active last (chosen) | All four finish. A reader keeps its rank through the catch-up after its transfer |
+| The reader with the newest entries loses | Not built. That is the one that has just finished its transfer and is catching up |
+| A transfer may exceed the budget | Not built. The setting would bound nothing, and a full disk still would |
+| The receiver applies changes during the transfer | Not built. It removes the bound, but adds a second apply path at both ends and in the relay. It gains only where the budget is smaller than one shard |
+
+A rewrite restarts a transfer only if it is also interrupted, and then once: `RebuildScheduleTest` interrupts the second attempt three more times, and the shard is sent under twice in all.
+
 ## What went wrong
 
 - A restarted receiver can accept a delayed duplicate of a header, and answer with an earlier cursor than the one from which the sender has started. That would leave out rows. Chunks now name the acceptance that they follow.

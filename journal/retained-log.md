@@ -16,7 +16,7 @@ Only the chosen ones were built. The figures for the others are computed.
 | Index by stream position | Marks in the shard's checkpoint, 1/64 of the backlog apart: under 800 for an hour | Positions in the log's own index, so that Raft would have to decode commands |
 | What followers keep | What the leader's heartbeat names | Only the position in each command: an idle shard would keep its last entries, and block an erasure |
 | A rebuilt replica | Fetches backward from its snapshot, from any peer | Entries inside the snapshot, which delays its vote. Reading from a peer on demand, which fails once all three have been rebuilt |
-| At the budget | The largest archive loses its oldest file | The oldest file of the node, which soon costs every shard a copy |
+| At the budget | The largest archive of an absent reader loses its oldest file, and then that of the [latest active one](durable-transfer.md#convergence) | The oldest file of the node, which soon costs every shard a copy |
 | Compression | None | LZ4 would lengthen the covered time, but hide old values from the tests that search files for them |
 
 One event loop owns a log with its archives and budget. Several loops would each need their own directory and a share of the budget.
@@ -39,8 +39,17 @@ The log alone, on a memory file system of a shared machine: 16 groups with 940 e
 | Writing and archiving | 3,700 to 3,900 ns, or 6% of a core. The copy runs off the event loop |
 | Reading back | 684 ns, one run |
 
+`benchmarks/Outage.java` runs the whole hour through three nodes' Raft and log, with default settings, in simulated time. Its entries hold ten writes each, so the segments' index is a tenth of the above.
+Start-up is the median CPU time of eight alternating pairs, on a busy machine.
+
+| Outage, at 911a70d | Retained per node | Transfers | Catch-up at one thread's share | Start-up without and with the backlog | Heap |
+| --- | --- | --- | --- | --- | --- |
+| Link, with a node restarted inside it | 25.8 of 34.8 GB | 0 | 239 s | 150 and 143 ms | 3.2 and 3.5 MB |
+| One node | 25.8 of 34.8 GB | 0 | 430 s | 143 and 106 ms | 3.2 and 3.5 MB |
+
 On real processes of that machine, the link was cut for 10 minutes under 500 writes/s of 4 KB rows on 16 shards. One primary node was killed meanwhile, and another wiped.
 No shard was copied again, and the standby caught up in 25 s. No request failed, and 417,000 operations showed no violation. Write p99 was 287 ms during the catch-up, against 103 ms before the migration.
+That run predates [pacing](catch-up-pacing.md).
 
 ## What went wrong
 
@@ -54,6 +63,5 @@ No shard was copied again, and the standby caught up in 25 s. No request failed,
 ## Limits
 
 - After the first purge, each restart costs a checkpoint per shard and a paced overwrite of the log. If a reader lags then, status reports a waiting erasure even if no purged value is left.
-- Catch-up is not paced by foreground latency.
 - A membership change does not wait for a fetch, and a rebuilt leader fetches for the standby only. Either can cost a transfer.
 - Archiving expects the last 384 MiB of log in the page cache. Otherwise each group reads them from disk.
