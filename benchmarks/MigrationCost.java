@@ -1,3 +1,5 @@
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import com.github.luben.zstd.Zstd;
 import io.twoshape.core.codec.ByteReader;
 import io.twoshape.core.codec.ByteSlice;
@@ -36,8 +38,6 @@ import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import net.jpountz.lz4.LZ4Factory;
-import net.jpountz.xxhash.XXHash64;
-import net.jpountz.xxhash.XXHashFactory;
 
 /**
  * Measures one replica's CPU time and output bytes per row for each stage of a migration, and for
@@ -57,7 +57,7 @@ final class MigrationCost {
   private static final RecordMapper DUAL = RecordMappers.create(EXPANDED);
   private static final RecordMapper CONTRACTED =
       RecordMappers.create(EXPANDED.withStage(Migration.Stage.CONTRACTED));
-  private static final XXHash64 HASH = XXHashFactory.fastestJavaInstance().hash64();
+  private static final Hasher64 HASHER = Hashing.komihash5_0();
 
   /** Its companion part holds the derived cells. */
   private static final RecordSplitter OVERLAY_SPLITTER =
@@ -136,13 +136,15 @@ final class MigrationCost {
   private void measureVerification(SortedStore store) {
     measureScan("scan", store, (_, record) -> digest += record.getLength());
     measureScan(
-        "scan and hash", store, (key, record) -> digest = computeHash(record, computeHash(key, digest)));
+        "scan and hash", store,
+        (key, record) ->
+            digest = HASHER.hashLongLongLongToLong(digest, computeHash(key), computeHash(record)));
     measureScan(
         "scan and inspect",
         store,
         (_, record) -> {
-          if (DUAL.inspect(record) == RecordMapper.Finding.SHAPES_DISAGREE
-              || DUAL.findLoss(record) != null) {
+          RecordMapper.Inspection inspection = DUAL.inspect(record, true);
+          if (inspection.finding() == RecordMapper.Finding.SHAPES_DISAGREE || inspection.lossy()) {
             throw new AssertionError("a backfilled row failed its inspection");
           }
         });
@@ -292,8 +294,8 @@ final class MigrationCost {
     return store;
   }
 
-  private static long computeHash(ByteSlice bytes, long seed) {
-    return HASH.hash(bytes.getArray(), bytes.getOffset(), bytes.getLength(), seed);
+  private static long computeHash(ByteSlice bytes) {
+    return HASHER.hashBytesToLong(bytes.getArray(), bytes.getOffset(), bytes.getLength());
   }
 
   private void measureScan(String stage, SortedStore store, BiConsumer<ByteSlice, ByteSlice> onRow) {
