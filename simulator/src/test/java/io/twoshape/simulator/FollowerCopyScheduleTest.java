@@ -10,6 +10,7 @@ import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.store.replication.StreamChannel;
 import io.twoshape.store.replication.StreamMessage;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
@@ -51,6 +52,26 @@ class FollowerCopyScheduleTest extends LargeShardCluster {
     waitForCopy();
 
     assertThat(getLinkBytes(leader)).isBetween(1L, SHARD_BYTES);
+  }
+
+  @Test
+  void leaderResumesTheCopyOfAFollowerWhoseDiskHangs() {
+    releaseLeader();
+    sender.hangDisk();
+    waitForCopy();
+
+    assertThat(getLinkBytes(leader)).isBetween(1L, SHARD_BYTES);
+    sender.resumeDisk();
+  }
+
+  @Test
+  void copyOfAFollowerThatCannotReachTheStandbyIsRelayed() {
+    network.partition(
+        List.of(sender.getId()), getStoreNodes(Site.B).stream().map(SimNode::getId).toList());
+    waitForCopy();
+
+    assertThat(getTable(leader).hasPendingRewrite()).isTrue();
+    releaseLeader();
   }
 
   @Test
