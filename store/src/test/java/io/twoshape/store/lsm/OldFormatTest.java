@@ -40,5 +40,8 @@ final class OldFormatTest {
         .allMatch(key -> RECORD.equals(Entries.getValue(reopened, key)));
     assertThat(Entries.scanEntries(Entries.copyStore(reopened, node.stores, "copy")))
         .isEqualTo(Entries.scanEntries(reopened));
+    assertThat(reopened.dropCompanions()).isTrue();
+    assertThat(Entries.getValue(Entries.copyStore(reopened, node.stores, "purged"), "key1"))
+        .isEqualTo(SplitValues.getMainPart(RECORD));
   }
 }

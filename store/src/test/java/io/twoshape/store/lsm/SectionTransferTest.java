@@ -66,6 +66,19 @@ final class SectionTransferTest {
   }
 
   @Test
+  void sectionsThatATruncationHasCutAtOtherKeysAreSentAsRows() {
+    sender.restartProcess();
+    LsmSettings smallSections = new LsmSettings(1 << 20, 1 << 20, () -> 0, 8, 1024, 1024);
+    SortedStore truncated =
+        new LsmStores(sender.disk, sender.process.getLoop(), smallSections).open("store");
+    truncated.deleteAfter(Entries.encodeText(formatKey(200)));
+
+    assertThat(scanEntries(copyStore(truncated, receiver.stores, "copy")))
+        .hasSize(201)
+        .isEqualTo(scanEntries(truncated));
+  }
+
+  @Test
   void storeWithAnotherSplitterRefusesABatch() {
     try (SortedStore.Export export = source.beginExport(Keys.START);
         SortedStore.BulkLoad load = receiver.stores.create("copy").beginBulkLoad()) {
