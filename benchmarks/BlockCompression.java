@@ -11,6 +11,7 @@ import io.twoshape.rpc.loop.NettyEventLoop;
 import io.twoshape.server.disk.FileDisk;
 import io.twoshape.store.lsm.LsmSettings;
 import io.twoshape.store.lsm.LsmStores;
+import io.twoshape.store.lsm.RowCompression;
 import io.twoshape.store.storage.SortedStore;
 import io.twoshape.testkit.data.ShipmentGenerator;
 import java.io.IOException;
@@ -57,8 +58,8 @@ final class BlockCompression {
     BlockCompression benchmark =
         new BlockCompression(arguments.length > 1 ? readLines(Path.of(arguments[1])) : generateShipments());
     try (NettyEventLoop loop = new NettyEventLoop("engine", Throwable::printStackTrace)) {
-      LsmStores plain = openStores(directory.resolve("plain"), loop, false);
-      LsmStores compressing = openStores(directory.resolve("compressing"), loop, true);
+      LsmStores plain = openStores(directory.resolve("plain"), loop, RowCompression.NONE);
+      LsmStores compressing = openStores(directory.resolve("compressing"), loop, RowCompression.ALL);
       for (int round = 0; round < ROUND_COUNT; round++) {
         benchmark.measureEngine("engine, uncompressed", plain);
         benchmark.measureEngine("engine", compressing);
@@ -79,11 +80,11 @@ final class BlockCompression {
         .toList();
   }
 
-  private static LsmStores openStores(Path directory, NettyEventLoop loop, boolean compressing)
+  private static LsmStores openStores(Path directory, NettyEventLoop loop, RowCompression compression)
       throws IOException {
     Disk disk = new FileDisk(Files.createDirectory(directory));
     LsmSettings settings =
-        LsmSettings.forMemory(1 << 28, 1 << 28).withMappedBytesMax(() -> 1 << 30).withCompressing(compressing);
+        LsmSettings.forMemory(1 << 28, 1 << 28).withMappedBytesMax(() -> 1 << 30).withCompression(compression);
     return loop.call(() -> new LsmStores(disk, loop, settings));
   }
 

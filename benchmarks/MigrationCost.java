@@ -17,6 +17,7 @@ import io.twoshape.rpc.loop.NettyEventLoop;
 import io.twoshape.server.disk.FileDisk;
 import io.twoshape.store.lsm.LsmSettings;
 import io.twoshape.store.lsm.LsmStores;
+import io.twoshape.store.lsm.RowCompression;
 import io.twoshape.store.storage.SectionBatch;
 import io.twoshape.store.storage.SortedStore;
 import io.twoshape.store.storage.SortedStores;
@@ -42,7 +43,7 @@ import net.jpountz.lz4.LZ4Factory;
 /**
  * Measures one replica's CPU time and output bytes per row for each stage of a migration, and for
  * the prototypes in journal/migration-cost.md. In the checkout's root: {@code java -cp "$(echo
- * .twoshape-build/[0-9]*)/*" benchmarks/MigrationCost.java NEW_DIRECTORY [--uncompressed]}.
+ * .twoshape-build/[0-9]*)/*" benchmarks/MigrationCost.java NEW_DIRECTORY [--compress]}.
  */
 final class MigrationCost {
   private static final int ROW_COUNT = 150_000;
@@ -89,7 +90,7 @@ final class MigrationCost {
     try (NettyEventLoop loop = new NettyEventLoop("engine", Throwable::printStackTrace)) {
       LsmSettings settings =
           LsmSettings.forMemory(1 << 28, 1 << 28).withMappedBytesMax(() -> 1 << 30)
-              .withCompressing(!List.of(arguments).contains("--uncompressed"));
+              .withCompression(List.of(arguments).contains("--compress") ? RowCompression.ALL : RowCompression.NONE);
       new MigrationCost(loop.call(() -> new LsmStores(disk, loop, settings))).runRounds();
     }
   }

@@ -27,7 +27,7 @@ public final class ClusterDirectory {
   static final String SEEDS_FILE = "seeds.txt";
   static final String DATA_ROOT = "data";
   private static final List<String> LATER_SETTINGS =
-      List.of("log_retention_mib", "compress_rows", "transfer_kib_per_second");
+      List.of("log_retention_mib", "row_compression", "transfer_kib_per_second");
   private static final String SCHEMA_FILE = "initial-schema.yaml";
   private static final String LINK_FILE = "link.json";
 

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twoshape.orchestrator.ControlSettings;
 import io.twoshape.raft.RaftSettings;
 import io.twoshape.server.Json;
+import io.twoshape.store.lsm.RowCompression;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -16,8 +17,7 @@ import java.util.Map;
  *
  * @param memoryMib the cap on one node's memory, which {@link MemoryBudget} divides
  * @param logRetentionMib a node's disk budget for changes that a replica or the standby lacks
- * @param compressRows whether new row files are compressed. Turn it off where cores are scarcer
- *     than disk space and bandwidth (journal/compressed-sections.md).
+ * @param rowCompression which new row files are compressed
  * @param httpThreads the threads of a store node's HTTP API
  * @param quietPeriodMs how long a shape must be unused before a step refuses it
  * @param cutoverLagMaxMs the replication lag above which a cutover does not start
@@ -35,7 +35,7 @@ import java.util.Map;
 public record NodeSettings(
     int memoryMib,
     long logRetentionMib,
-    boolean compressRows,
+    RowCompression rowCompression,
     int httpThreads,
     long quietPeriodMs,
     long cutoverLagMaxMs,
@@ -53,7 +53,7 @@ public record NodeSettings(
       new NodeSettings(
           4096,
           RaftSettings.DEFAULTS.archiveBytesMax() >> 20,
-          true,
+          RowCompression.NONE,
           4,
           ControlSettings.DEFAULTS.quietPeriod().toMillis(),
           ControlSettings.DEFAULTS.cutoverLagMax().toMillis(),

@@ -33,7 +33,7 @@ final class StoreService implements NodeService {
     Disk rowsDisk = new FileDisk(runtime.data().createSubdirectory("rows"));
     LsmSettings storage =
         LsmSettings.forMemory(memory.memtableBytes(), memory.indexBytes())
-            .withCompressing(runtime.config().settings().compressRows())
+            .withCompression(runtime.config().settings().rowCompression())
             .withMappedBytesMax(memory::measureUncommittedHeapBytes);
     int processorCount = Runtime.getRuntime().availableProcessors();
     StoreNode.Config config =

@@ -6,6 +6,7 @@ import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.simruntime.InjectedDiskException;
 import io.twoshape.store.lsm.LsmSettings;
 import io.twoshape.store.lsm.LsmStores;
+import io.twoshape.store.lsm.RowCompression;
 import io.twoshape.store.storage.SortedStore;
 import io.twoshape.store.storage.SortedStores;
 import java.util.List;
@@ -172,7 +173,8 @@ public final class SimStores implements SortedStores {
                   // Sections of a few bytes divide these few rows into several fragments.
                   random.nextInt(4) == 0 ? random.nextInt(1, 4) : random.nextInt(128, 2048),
                   random.nextInt(256, 1024),
-                  random.nextBoolean()));
+                  List.of(RowCompression.values())
+                      .get(Math.floorMod(random.nextInt(), RowCompression.values().length))));
     }
     return engine;
   }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sectionBytes the unit of all absolute sizes, which are uncompressed ones
  */
-record CompactionPolicy(int sectionBytes) {
+record CompactionPolicy(int sectionBytes, RowCompression compression) {
   static final int RUN_COUNT_MAX = 12;
 
   /** A run is merged once the newer ones are this many times as large. */
@@ -29,6 +29,10 @@ record CompactionPolicy(int sectionBytes) {
 
   /** Saving less space than this is not worth more files or more writes. */
   private static final long SLACK_SECTION_COUNT = 256;
+
+  CompactionPolicy(LsmSettings settings) {
+    this(settings.sectionBytes(), settings.compression());
+  }
 
   long computeFragmentBytesMax(long storeBytes) {
     return Math.max(getSlackBytes(), storeBytes / FRAGMENT_DIVISOR);
@@ -119,7 +123,10 @@ record CompactionPolicy(int sectionBytes) {
   }
 
   /** Returns the size of {@code newer}, or more if they compress worse than {@code oldest}. */
-  private static long weighNewerRuns(List<Run> newer, Run oldest) {
+  private long weighNewerRuns(List<Run> newer, Run oldest) {
+    if (compression != RowCompression.ALL) {
+      return Run.sumDataBytes(newer);
+    }
     double compressionRatio = (double) oldest.getDataBytes() / Run.sumStoredBytes(List.of(oldest));
     return Math.max(Run.sumDataBytes(newer), (long) (Run.sumStoredBytes(newer) * compressionRatio));
   }

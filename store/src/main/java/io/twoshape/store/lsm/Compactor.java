@@ -32,7 +32,7 @@ final class Compactor {
     this.files = files;
     this.current = current;
     this.reservations = reservations;
-    policy = new CompactionPolicy(shared.settings().sectionBytes());
+    policy = new CompactionPolicy(shared.settings());
     shortTask =
         new MergeTask(shared.shortCompactions(), SHORT_MERGE_SECTION_COUNT * policy.sectionBytes());
     longTask = new MergeTask(shared.longCompactions(), Long.MAX_VALUE);

@@ -24,13 +24,13 @@ final class EncoderSource {
   /** A smaller saving is not worth the CPU time. */
   private static final int SAVING_DIVISOR = 8;
 
-  private final LsmSettings settings;
+  private final int sectionBytes;
   private @Nullable SymbolEncoder encoder;
   private int trainedBytes;
   private int remainingSectionCount;
 
-  EncoderSource(LsmSettings settings) {
-    this.settings = settings;
+  EncoderSource(int sectionBytes) {
+    this.sectionBytes = sectionBytes;
   }
 
   /**
@@ -40,7 +40,7 @@ final class EncoderSource {
    */
   synchronized @Nullable SymbolEncoder selectEncoder(
       IntFunction<ByteSlice> values, int valueCount, int valueBytes) {
-    if (!settings.compressing() || valueBytes <= settings.sectionBytes() / SMALL_SECTION_DIVISOR) {
+    if (valueBytes <= sectionBytes / SMALL_SECTION_DIVISOR) {
       return null;
     }
     int sampleBytes = Math.min(valueBytes, SAMPLE_BYTES_MAX);

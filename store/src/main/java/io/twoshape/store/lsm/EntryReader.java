@@ -75,6 +75,10 @@ final class EntryReader {
     return valueLength;
   }
 
+  boolean isCompressed() {
+    return storedLength < valueLength;
+  }
+
   boolean hasKey(byte[] key, byte[] sectionLastKey) {
     return key.length == getKeyLength()
         && Arrays.equals(buffer, suffixOffset, getValueOffset(), key, prefixLength, key.length)
@@ -89,7 +93,7 @@ final class EntryReader {
   /** Writes the value to the start of {@code target}. */
   void decodeValue(@Nullable SymbolTable symbols, byte[] target) {
     int offset = getValueOffset();
-    if (storedLength < valueLength) {
+    if (isCompressed()) {
       Objects.requireNonNull(symbols).decodeValue(buffer, offset, offset + storedLength, target);
     } else {
       System.arraycopy(buffer, offset, target, 0, storedLength);

@@ -11,13 +11,13 @@ final class FragmentingWriter implements SectionAppender {
   private final CompactionPolicy policy;
   private final List<Fragment> fragments;
   private final List<RunFile> retainedFiles = new ArrayList<>();
-  private final boolean recycling;
+  private final boolean bulkLoad;
   private long storeBytes;
   private long remainingBytes;
   private @Nullable SectionAppender writer;
 
   /**
-   * Continues after {@code fragments}, in a store of {@code storeBytes}. With {@code recycling}, it
+   * Continues after {@code fragments}, in a store of {@code storeBytes}. With {@code bulkLoad}, it
    * overwrites spare files.
    */
   FragmentingWriter(
@@ -25,8 +25,8 @@ final class FragmentingWriter implements SectionAppender {
       CompactionPolicy policy,
       List<Fragment> fragments,
       long storeBytes,
-      boolean recycling) {
-    this.recycling = recycling;
+      boolean bulkLoad) {
+    this.bulkLoad = bulkLoad;
     this.files = files;
     this.policy = policy;
     this.fragments = new ArrayList<>(fragments);
@@ -76,7 +76,7 @@ final class FragmentingWriter implements SectionAppender {
     storeBytes = Math.max(storeBytes, Fragment.sumDataBytes(fragments));
     remainingBytes = policy.computeFragmentBytesMax(storeBytes);
     if (fragments.isEmpty()) {
-      return files.beginFragment(recycling);
+      return files.beginFragment(bulkLoad);
     }
     Fragment last = fragments.getLast();
     if (firstKey.compareUnsigned(last.getLastKey()) <= 0) {
@@ -85,10 +85,10 @@ final class FragmentingWriter implements SectionAppender {
     // The limit grows with the store, so a fragment that was full may be just below it.
     if (last.getDataBytes() >= remainingBytes - remainingBytes / 8
         || last.getLowerBound() != null) {
-      return files.beginFragment(recycling);
+      return files.beginFragment(bulkLoad);
     }
     remainingBytes -= last.getDataBytes();
-    return files.continueFragment(fragments.removeLast());
+    return files.continueFragment(fragments.removeLast(), bulkLoad);
   }
 
   private void finishFragment() {

@@ -12,7 +12,6 @@ import java.util.function.LongSupplier;
  * @param openFileCountMax the cached file descriptors
  * @param sectionBytes the uncompressed size at which a section takes no more entries
  * @param exportChunkBytes the size at which a chunk of an export takes no more entries
- * @param compressing whether new sections compress their values. Any store reads both kinds.
  */
 public record LsmSettings(
     long memtableBytesMax,
@@ -21,7 +20,7 @@ public record LsmSettings(
     int openFileCountMax,
     int sectionBytes,
     int exportChunkBytes,
-    boolean compressing) {
+    RowCompression compression) {
   /** Keeps the addresses of a memtable within 31 bits. */
   private static final long MEMTABLE_BYTES_LIMIT = 1 << 30;
 
@@ -48,12 +47,18 @@ public record LsmSettings(
         openFileCountMax,
         sectionBytes,
         exportChunkBytes,
-        true);
+        RowCompression.ALL);
   }
 
   public static LsmSettings forMemory(long memtableBytesMax, long indexBytesMax) {
     return new LsmSettings(
-        memtableBytesMax, indexBytesMax, () -> 0, 2048, SectionIndex.OFFSET_LIMIT, 500 << 10);
+        memtableBytesMax,
+        indexBytesMax,
+        () -> 0,
+        2048,
+        SectionIndex.OFFSET_LIMIT,
+        500 << 10,
+        RowCompression.NONE);
   }
 
   public LsmSettings withMappedBytesMax(LongSupplier bytes) {
@@ -64,10 +69,10 @@ public record LsmSettings(
         openFileCountMax,
         sectionBytes,
         exportChunkBytes,
-        compressing);
+        compression);
   }
 
-  public LsmSettings withCompressing(boolean enabled) {
+  public LsmSettings withCompression(RowCompression newCompression) {
     return new LsmSettings(
         memtableBytesMax,
         indexBytesMax,
@@ -75,6 +80,6 @@ public record LsmSettings(
         openFileCountMax,
         sectionBytes,
         exportChunkBytes,
-        enabled);
+        newCompression);
   }
 }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 final class RunCursor extends Cursor {
   private final Iterator<SectionContent> sections;
   private final byte[] afterKey;
+  private final ByteSlice decoded = new ByteSlice();
   private boolean positioned;
   private EntryReader entry = new EntryReader(false, Keys.START);
   private byte[] sectionLastKey = Keys.START;
@@ -29,11 +30,21 @@ final class RunCursor extends Cursor {
       if (positioned || key.compareUnsigned(afterKey) > 0) {
         positioned = true;
         tombstone = entry.getValueLength() < 0;
-        entry.decodeValue(symbols, resizeSlice(value, Math.max(0, entry.getValueLength())));
+        readValue();
         return true;
       }
     }
     return false;
+  }
+
+  private void readValue() {
+    if (entry.isCompressed()) {
+      entry.decodeValue(symbols, resizeSlice(decoded, entry.getValueLength()));
+      value.wrap(decoded.getArray(), 0, decoded.getLength());
+    } else {
+      ByteSlice stored = entry.getStoredValue();
+      value.wrap(stored.getArray(), stored.getOffset(), stored.getLength());
+    }
   }
 
   private boolean readSection() {

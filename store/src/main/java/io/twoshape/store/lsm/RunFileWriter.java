@@ -23,7 +23,7 @@ final class RunFileWriter implements SectionAppender {
   private final List<Section> sections;
   private final int sectionBytes;
   private final long hashSeed;
-  private final EncoderSource encoders;
+  private final @Nullable EncoderSource encoders;
   private final Queue<Buffers> idleBuffers;
   private final SectionBuilder builder;
   private final ByteWriter output;
@@ -34,7 +34,7 @@ final class RunFileWriter implements SectionAppender {
       List<Section> sections,
       int sectionBytes,
       long hashSeed,
-      EncoderSource encoders,
+      @Nullable EncoderSource encoders,
       Queue<Buffers> idleBuffers) {
     this.idleBuffers = idleBuffers;
     this.file = file;

@@ -65,8 +65,10 @@ final class SectionBuilder {
   }
 
   /** Encodes the entries and removes them. The result is valid until the next call. */
-  SectionContent finishSection(long salt, long hashSeed, EncoderSource encoders, boolean aligned) {
-    SymbolEncoder encoder = encoders.selectEncoder(this::getValue, entryCount, values.size());
+  SectionContent finishSection(
+      long salt, long hashSeed, @Nullable EncoderSource encoders, boolean aligned) {
+    SymbolEncoder encoder =
+        encoders == null ? null : encoders.selectEncoder(this::getValue, entryCount, values.size());
     byte[] lastKey = getLastKey().toByteArray();
     output.clear();
     for (int index = 0; index < entryCount; index++) {

@@ -124,29 +124,30 @@ final class StoreFiles {
   /** Begins a run whose fragments suit a store of {@code storeBytes}, or of the run's own size. */
   RunWriter beginRun(long storeBytes) {
     return new FragmentingWriter(
-        this, new CompactionPolicy(settings.sectionBytes()), List.of(), storeBytes, false);
+        this, new CompactionPolicy(settings), List.of(), storeBytes, false);
   }
 
   /**
    * Begins a run that starts with {@code fragments}. It overwrites spare files if there are any.
    */
   SectionAppender continueRun(List<Fragment> fragments) {
-    return new FragmentingWriter(
-        this, new CompactionPolicy(settings.sectionBytes()), fragments, 0, true);
+    return new FragmentingWriter(this, new CompactionPolicy(settings), fragments, 0, true);
   }
 
-  SectionAppender beginFragment(boolean recycling) {
+  SectionAppender beginFragment(boolean bulkLoad) {
     RunFile file = directory.createRunFile(storeName, RunFile.Kind.MAIN);
-    if (recycling) {
+    if (bulkLoad) {
       directory.runFiles.reuseSpare(file.getName());
     }
-    return addCompanionWriter(createWriter(file, List.of()), null);
+    return addCompanionWriter(createWriter(file, List.of(), bulkLoad), null, bulkLoad);
   }
 
   /** Begins a fragment that starts with the entries of {@code fragment}, in the same files. */
-  SectionAppender continueFragment(Fragment fragment) {
+  SectionAppender continueFragment(Fragment fragment, boolean bulkLoad) {
     return addCompanionWriter(
-        continueFile(fragment, fragment.listSections()), fragment.getCompanion());
+        continueFile(fragment, fragment.listSections(), bulkLoad),
+        fragment.getCompanion(),
+        bulkLoad);
   }
 
   /** Returns {@code run} without its keys after {@code lastKey}, or no run if it has no other. */
@@ -226,7 +227,7 @@ final class StoreFiles {
     List<Section> kept = fragment.listSectionsBefore(lastKey);
     Cursor cursor =
         fragment.openCursor(kept.isEmpty() ? Keys.START : kept.getLast().getExtent().lastKey());
-    try (RunWriter writer = continueFile(fragment, kept)) {
+    try (RunWriter writer = continueFile(fragment, kept, false)) {
       while (cursor.advance() && cursor.key.compareUnsigned(lastKey) <= 0) {
         writer.copyEntry(cursor);
       }
@@ -235,40 +236,43 @@ final class StoreFiles {
   }
 
   private SectionAppender addCompanionWriter(
-      RunFileWriter main, Fragment.@Nullable Companion existing) {
+      RunFileWriter main, Fragment.@Nullable Companion existing, boolean bulkLoad) {
     RecordSplitter current = splitter;
     if (current == null) {
       return main;
     }
     return existing == null
-        ? new SplittingWriter(current, main, beginFile(RunFile.Kind.COMPANION), false)
+        ? new SplittingWriter(current, main, beginFile(RunFile.Kind.COMPANION, bulkLoad), false)
         : new SplittingWriter(
             current,
             main,
-            continueFile(existing.fragment(), existing.fragment().listSections()),
+            continueFile(existing.fragment(), existing.fragment().listSections(), bulkLoad),
             existing.hasWholeValue());
   }
 
-  private RunFileWriter beginFile(RunFile.Kind kind) {
-    return createWriter(directory.createRunFile(storeName, kind), List.of());
+  private RunFileWriter beginFile(RunFile.Kind kind, boolean bulkLoad) {
+    return createWriter(directory.createRunFile(storeName, kind), List.of(), bulkLoad);
   }
 
   /**
    * Begins a fragment in the file of {@code fragment}, with some of its sections. It overwrites
    * none.
    */
-  private RunFileWriter continueFile(Fragment fragment, List<Section> sections) {
+  private RunFileWriter continueFile(Fragment fragment, List<Section> sections, boolean bulkLoad) {
     fragment.getFile().references.retain();
-    return createWriter(fragment.getFile(), sections);
+    return createWriter(fragment.getFile(), sections, bulkLoad);
   }
 
-  private RunFileWriter createWriter(RunFile file, List<Section> sections) {
+  private RunFileWriter createWriter(RunFile file, List<Section> sections, boolean bulkLoad) {
     return new RunFileWriter(
         file,
         sections,
         settings.sectionBytes(),
         hashSeed,
-        encoders.computeIfAbsent(file.getKind(), _ -> new EncoderSource(settings)),
+        settings.compression().appliesTo(bulkLoad)
+            ? encoders.computeIfAbsent(
+                file.getKind(), _ -> new EncoderSource(settings.sectionBytes()))
+            : null,
         directory.idleWriteBuffers);
   }
 

@@ -85,9 +85,10 @@ final class LsmBoundsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"30, false", "100, false", "30, true", "100, true"})
-  void filesStayUnderOneAndAHalfTimesTheirCompactedSize(int uniformPercent, boolean compressing) {
-    createStore(compressing);
+  @CsvSource({"30, NONE", "100, NONE", "30, ALL", "100, ALL"})
+  void filesStayUnderOneAndAHalfTimesTheirCompactedSize(
+      int uniformPercent, RowCompression compression) {
+    createStore(compression);
     loadLargeStore();
     long liveBytes = node.measureRunFileBytes();
     SplittableRandom random = new SplittableRandom(1);
@@ -130,7 +131,7 @@ final class LsmBoundsTest {
   @Test
   void compactionRewritesOnlyTheKeyRangeThatChanged() {
     // A compressed VALUE is hardly larger than the tombstone that replaces it.
-    createStore(false);
+    createStore(RowCompression.NONE);
     loadLargeStore();
     List<String> loadedFiles = node.listRunFiles();
     long loadedBytes = node.measureRunFileBytes();
@@ -251,8 +252,8 @@ final class LsmBoundsTest {
         .containsExactly(null, null, "c", "d");
   }
 
-  private void createStore(boolean compressing) {
-    node = new SimulatedNode(1, SETTINGS.withCompressing(compressing));
+  private void createStore(RowCompression compression) {
+    node = new SimulatedNode(1, SETTINGS.withCompression(compression));
     store = node.stores.create("store");
   }
 

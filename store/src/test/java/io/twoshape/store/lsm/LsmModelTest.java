@@ -107,7 +107,7 @@ final class LsmModelTest {
                   random.nextInt(1, 8),
                   1 << random.nextInt(random.nextBoolean() ? 2 : 13),
                   random.nextInt(16, 2048),
-                  seed % 2 == 0));
+                  List.of(RowCompression.values()).get(Math.floorMod(seed, 3))));
       store = node.stores.create(NAME);
       flushStore();
     }

@@ -73,6 +73,9 @@ final class SectionTransferTest {
         new LsmStores(sender.disk, sender.process.getLoop(), smallSections).open("store");
     truncated.deleteAfter(Entries.encodeText(formatKey(200)));
 
+    try (SortedStore.Export export = truncated.beginExport(Keys.START)) {
+      assertThat(export.readSections()).isNull();
+    }
     assertThat(scanEntries(copyStore(truncated, receiver.stores, "copy")))
         .hasSize(201)
         .isEqualTo(scanEntries(truncated));
