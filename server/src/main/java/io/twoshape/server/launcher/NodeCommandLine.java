@@ -43,8 +43,6 @@ final class NodeCommandLine {
                 "-XX:+ExitOnOutOfMemoryError",
                 // By default, the classes that a migration loads trigger a collection.
                 "-XX:MetaspaceSize=128m",
-                // The memory-mapped counter file can block a safepoint behind a busy disk.
-                "-XX:+PerfDisableSharedMem",
                 // Only the JIT compilers get a nice value. A starved Java thread would delay every
                 // safepoint.
                 "-XX:ThreadPriorityPolicy=1",
@@ -129,6 +127,8 @@ final class NodeCommandLine {
         // Marking must start before the other half is full: a pause that grows the heap touches new
         // pages, and can outlast the election timeout. See journal/scale.md.
         "-XX:InitiatingHeapOccupancyPercent=30",
+        // Unloading takes four fifths of a remark pause, and a node discards no class loader.
+        "-XX:-ClassUnloadingWithConcurrentMark",
         "-XX:" + (colocatedCount <= coreCount ? "+" : "-") + "AlwaysPreTouch",
         // Each phase takes new branches, so code that speculates is compiled again under load.
         // A limit of 0 would also disable intrinsics.
