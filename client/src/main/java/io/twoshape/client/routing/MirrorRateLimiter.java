@@ -13,6 +13,9 @@ final class MirrorRateLimiter {
   static final int COPY_COUNT_INITIAL = 8;
   private static final int COPY_COUNT_MIN = 2;
 
+  /** So few copies share no packet. With this many, over a tenth of clients find 1 cold shard in 200. */
+  private static final int COPY_COUNT_WARM = 4;
+
   /** A step of this fraction of the load builds little backlog before it is measured. */
   private static final int STEP_DIVISOR = 16;
 
@@ -79,7 +82,8 @@ final class MirrorRateLimiter {
 
   boolean tryAcquireToken(long nowNanos) {
     double elapsedIntervals = (double) (nowNanos - refillNanos) / INTERVAL.toNanos();
-    tokenCount = Math.min(copiesPerInterval, tokenCount + elapsedIntervals * copiesPerInterval);
+    int rate = targetWarm ? Math.min(COPY_COUNT_WARM, copiesPerInterval) : copiesPerInterval;
+    tokenCount = Math.min(rate, tokenCount + elapsedIntervals * rate);
     refillNanos = nowNanos;
     if (tokenCount < 1) {
       return false;

@@ -1,5 +1,6 @@
 package io.twoshape.testkit.probe;
 
+import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.orchestrator.api.Status;
 import io.twoshape.rpc.message.Operation;
@@ -25,7 +26,14 @@ public final class EpochWatch implements AutoCloseable {
   // Enough that a fault on one of the nodes hides no event.
   private static final int WATCHED_NODE_COUNT = 3;
 
-  private record Leader(int nodeId, int shard) {}
+  private record Leader(int nodeId, int shard, String key) {
+    /** A poll reads an absent row. A scan would merge the shard's memtables and files each time. */
+    static Leader of(int nodeId, int shard, int shardCount) {
+      String key = IntStream.iterate(0, index -> index + 1).mapToObj(index -> "epoch-watch-" + index)
+          .filter(candidate -> ClusterMap.computeShard(candidate, shardCount) == shard).findFirst().orElseThrow();
+      return new Leader(nodeId, shard, key);
+    }
+  }
 
   private final ClusterClient client;
   private final Status initial;
@@ -50,7 +58,7 @@ public final class EpochWatch implements AutoCloseable {
         leaderIds.stream()
             .distinct()
             .limit(WATCHED_NODE_COUNT)
-            .map(nodeId -> new Leader(nodeId, leaderIds.indexOf(nodeId)))
+            .map(nodeId -> Leader.of(nodeId, leaderIds.indexOf(nodeId), leaderIds.size()))
             .toList();
     for (Fault.Trigger trigger : Fault.Trigger.values()) {
       events.put(trigger, new CompletableFuture<>());
@@ -96,7 +104,7 @@ public final class EpochWatch implements AutoCloseable {
             initial.epoch(),
             ShipmentGenerator.TABLE,
             null,
-            new Operation.Scan("", 1, false),
+            new Operation.Get(leader.key()),
             REPLY_TIMEOUT,
             reply -> reply.ifPresent(answer -> onReply(answer.epoch(), sentMicros)));
     client.getLoop().schedule(POLL_INTERVAL, this::sendPoll);
