@@ -34,8 +34,8 @@ The first run of `dovetail-local`. Hops are in ms after the seal was proposed, a
 | B | 66 | target | 42 | 49 | 62 | 30 |
 
 The protocol explains little of the slow ones. Four of five followed seconds in which the machine was saturated, with a write p50 of 41-89 ms against 5 before the migration.
-Mirroring runs in those seconds, and is the likely cause. No run without it has confirmed that. Lowering the mirrored rate when real requests slow down was tried, and is in these runs;
-before it, a shortened scenario paused 431-768 ms toward A. Not tried: mirroring less to a site that was the primary moments ago.
+Mirroring runs in those seconds, and is the likely cause. [Later runs](cutover-backlog.md) confirmed the delay, but did not reproduce these pauses. Lowering the mirrored rate when real requests slow down was tried, and is in these runs;
+before it, a shortened scenario paused 431-768 ms toward A.
 
 ## A transfer that was too slow
 

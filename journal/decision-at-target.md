@@ -47,7 +47,7 @@ were measured earlier, over 21 cutovers at a 30 ms link in three alternating run
 | The same, toward A | 146, 94, 92 | 104, 96, 93 | 95, 96, 100 |
 | The same, worst | 368, 142, 104 | 162, 104, 135 | 110, 119, 124 |
 
-Toward A at the full load, neither gained. That is still unexplained. At light load the two directions are equal in the simulator, so the cause is not in the protocol's hops.
+Toward A at the full load, neither gained. [A later trace](cutover-backlog.md) explains it. At light load the two directions are equal in the simulator, so the cause is not in the protocol's hops.
 
 ## How the move is controlled
 
@@ -71,3 +71,5 @@ Store nodes are not probed: hundreds of handshakes at once could stall the contr
 
 Skipping only `saturation` would not be enough, since an overloaded source also delays its followers and its stream, which closes `quorum` and `replication-lag`. So a rollback from a saturated site
 ignores all three at that site. If the lag is real, the attempt aborts after the drain timeout and is retried with the usual delay.
+
+Mirroring can itself saturate the source, and a rollback then sealed into that backlog. Saturation that begins during the mirroring now counts only after 1.8 s.

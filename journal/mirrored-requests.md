@@ -106,4 +106,4 @@ the target. For the next 30 ms, every request in flight is refused and sent agai
 The timelines agree: the last shard opens 51-84 ms after the seal commits, against 46-67 ms. The busier the machine, the longer that backlog takes, and at the full load it can use up the 30 ms gained.
 
 **Tried, without a gain:** sending a refused read again only after half its round trip, which moves four fifths of the burst behind those commits. At 62,000 requests/s on three machines, the median
-of ten such cutovers was 136, 81 and 70 ms before, and 310, 90 and 68 ms with it. It was five lines in `ShardRouter.onReply`, and was not committed. Not tried: the target's nodes announce the seal to the clients beside them.
+of ten such cutovers was 136, 81 and 70 ms before, and 310, 90 and 68 ms with it. It was five lines in `ShardRouter.onReply`, and was not committed. The target's nodes now [notify clients of the seal](cutover-backlog.md).

@@ -13,7 +13,10 @@ final class MirrorRateLimiter {
   static final int COPY_COUNT_INITIAL = 8;
   private static final int COPY_COUNT_MIN = 2;
 
-  /** So few copies share no packet. With this many, over a tenth of clients find 1 cold shard in 200. */
+  /**
+   * So few copies share no packet. With this many, over a tenth of clients find 1 cold shard in
+   * 200.
+   */
   private static final int COPY_COUNT_WARM = 4;
 
   /** A step of this fraction of the load builds little backlog before it is measured. */

@@ -29,8 +29,12 @@ public final class EpochWatch implements AutoCloseable {
   private record Leader(int nodeId, int shard, String key) {
     /** A poll reads an absent row. A scan would merge the shard's memtables and files each time. */
     static Leader of(int nodeId, int shard, int shardCount) {
-      String key = IntStream.iterate(0, index -> index + 1).mapToObj(index -> "epoch-watch-" + index)
-          .filter(candidate -> ClusterMap.computeShard(candidate, shardCount) == shard).findFirst().orElseThrow();
+      String key =
+          IntStream.iterate(0, index -> index + 1)
+              .mapToObj(index -> "epoch-watch-" + index)
+              .filter(candidate -> ClusterMap.computeShard(candidate, shardCount) == shard)
+              .findFirst()
+              .orElseThrow();
       return new Leader(nodeId, shard, key);
     }
   }
