@@ -105,6 +105,8 @@ final class Elections {
       return;
     }
     if (replica.hardState.getVotedFor() == 0) {
+      // A transfer or a closed connection starts an election without any silence.
+      leaderSilentTicks = node.timing.getLeaderLivenessTicks();
       replica.hardState.storeVote(request.term(), candidateId);
     }
     if (replica.hardState.getVotedFor() == candidateId) {
