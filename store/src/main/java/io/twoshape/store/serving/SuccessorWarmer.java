@@ -19,6 +19,9 @@ public final class SuccessorWarmer {
   /** This leader may be the slow one, because it carries the successor's load. */
   private static final int PERIOD_COUNT_MAX = 15;
 
+  /** Shards move in different periods, so each is judged under the load of the earlier ones. */
+  private static final int STEP_COUNT = 7;
+
   /** About 200 small requests. A cold successor frees the window slowly, and so gets few. */
   private static final int WINDOW_BYTES = 96 << 10;
 
@@ -55,9 +58,10 @@ public final class SuccessorWarmer {
       periodCount = 0;
       startPeriod();
     } else if (!warm && shard.node().hasElapsed(PERIOD, periodStartNanos)) {
+      boolean due = ++periodCount > shard.index() % STEP_COUNT;
       warm =
-          100 * servedCount >= SERVED_PERCENT_MIN * requestCount
-              || ++periodCount == PERIOD_COUNT_MAX;
+          (due && 100 * servedCount >= SERVED_PERCENT_MIN * requestCount)
+              || periodCount == PERIOD_COUNT_MAX;
       startPeriod();
     }
   }
