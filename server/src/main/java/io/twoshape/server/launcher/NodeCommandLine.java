@@ -53,7 +53,7 @@ final class NodeCommandLine {
                 "-Dorg.slf4j.simpleLogger.defaultLogLevel=info"));
     long colocatedCount = config.countColocatedNodes(node);
     command.addAll(selectRuntimeOptions(colocatedCount, node, memory));
-    command.addAll(RehearsalTrigger.selectJvmOptions(colocatedCount));
+    command.addAll(RehearsalTrigger.selectJvmOptions(node.role(), colocatedCount));
     Arrays.stream(config.settings().jvmOptions().split(" "))
         .filter(option -> !option.isEmpty())
         .forEach(command::add);

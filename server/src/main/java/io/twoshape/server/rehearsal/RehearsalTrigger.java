@@ -54,10 +54,11 @@ public final class RehearsalTrigger {
 
   /**
    * Enables the rehearsal if each of the machine's {@code nodeCount} nodes has about a core. With
-   * fewer cores, it would slow them all for minutes.
+   * fewer cores, it would slow them all for minutes. A control node's is short, so half a core suffices.
    */
-  public static List<String> selectJvmOptions(long nodeCount) {
-    if (nodeCount > 1.1 * Runtime.getRuntime().availableProcessors()) {
+  public static List<String> selectJvmOptions(NodeInfo.Role role, long nodeCount) {
+    double nodesPerCoreMax = role == NodeInfo.Role.CONTROL ? 2 : 1.1;
+    if (nodeCount > nodesPerCoreMax * Runtime.getRuntime().availableProcessors()) {
       return List.of();
     }
     return Stream.concat(
