@@ -64,8 +64,14 @@ public final class MirrorPoller implements ShardDriver.Mirroring {
     }
     for (MirrorReport report : message.reports()) {
       lastReportNanos = loop.nanoTime();
-      entriesByClient.put(report.statistics().clientId(), new Entry(report, lastReportNanos));
+      entriesByClient.merge(report.statistics().clientId(), new Entry(report, lastReportNanos), MirrorPoller::selectEntry);
     }
+  }
+
+  /** One poll can return a client's reports from several nodes, and none may hide an overload. */
+  private static Entry selectEntry(Entry earlier, Entry later) {
+    boolean samePoll = later.arrivalNanos - earlier.arrivalNanos < POLL_INTERVAL.toNanos() / 2;
+    return samePoll && !earlier.report.statistics().source().isWithinLimit() ? earlier : later;
   }
 
   @Override
