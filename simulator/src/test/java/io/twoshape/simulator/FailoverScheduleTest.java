@@ -1,5 +1,6 @@
 package io.twoshape.simulator;
 
+import io.twoshape.core.runtime.EventLoop;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
@@ -62,6 +63,36 @@ class FailoverScheduleTest extends ScriptedCluster {
     CompletableFuture<Result> later = sendWriteToLastNode();
     runMillis(5);
     assertThat(later).isCompletedWithValueMatching(Result.Retry.class::isInstance);
+  }
+
+  @Test
+  void voterAnswersWithTheWinnerAfterALeaderCrash() {
+    runMillis(3000);
+    Runnable releaseLogs = holdPool(Site.A, EventLoop.Pool.LOG);
+    nodes.getFirst().getProcess().crash();
+    runMillis(10);
+
+    CompletableFuture<Result> held = sendWriteToLastNode();
+    runMillis(10);
+    releaseLogs.run();
+
+    assertThat(awaitResult(held, Result.Retry.class).leaderId()).isEqualTo(nodes.get(1).getId());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void busyShardsReturnToTheirPreferredLeadersInDifferentSeconds(int shard) {
+    startLoad();
+    runMillis(3000);
+    SimNode preferred = nodes.get(shard);
+    preferred.getProcess().pause();
+    runMillis(1000);
+
+    preferred.getProcess().resume();
+    runMillis(1000L * (shard + 1));
+    assertThat(waitForLeader(Site.A, shard)).isNotSameAs(preferred);
+    runMillis(1000);
+    assertThat(waitForLeader(Site.A, shard)).isSameAs(preferred);
   }
 
   @Test
