@@ -73,3 +73,12 @@ Skipping only `saturation` would not be enough, since an overloaded source also 
 ignores all three at that site. If the lag is real, the attempt aborts after the drain timeout and is retried with the usual delay.
 
 Mirroring can itself saturate the source, and a rollback then sealed into that backlog. Saturation that begins during the mirroring now counts only after 1.8 s.
+
+A report within the latency limit from one node used to replace the same client's failing report from another. In 1 of 30 simulated schedules that hid the overload, and delayed the rollback by 0.8 s.
+The failing report now wins within one poll.
+
+## The test of an immediate rollback across a cut link
+
+`immediateSwitchBackAbortsAcrossACutLink` cuts the link as the source seals. With the voters at the target, that is inside the window, so no site can be writable before the heal.
+`immediateSwitchBackLeavesOneSiteWritableAcrossACutLink` restores the original bound for both placements. It cuts before and after each one's window, never heals, and requires an acknowledged write on every shard within 1 s.
+It found a slow client ([partition-recovery.md](partition-recovery.md#the-backlog)).

@@ -46,3 +46,29 @@ The leader, which had a backlog too, dropped relayed requests. Each loss doubled
 
 A client now repeats its relayed attempts when a direct probe is answered. The worse of two cuts then took 6.7 s. The probe still takes about 1.5 s, probably because the relayed backlog
 delays the client's handshake. Waiting longer before adopting a relay was not tried.
+
+## The backlog
+
+Each site ran in a network namespace, joined by TUN devices with a real 30 ms round trip, on 14 cores. There were 100 TLS clients, 16 shards and 77,500 requests/s, with the primary at the remote site.
+That reproduced the 6 s, so the load matters and separate machines do not. A 4 s cut leaves 310,000 requests, which take about 2 s to serve. The pause depends on their order.
+
+**Wrong guess:** that the early relay was the whole cause. With only the client's changes, two cuts on overloaded cores still took 6.8 and 6.6 s. The first clients to reconnect filled their sockets, and a node
+handled a whole socket buffer per turn. So a later client's probe waited for a round of hundreds of requests per connection, and then the client took the silence for a failure.
+
+| Change | Slowest write without only this change |
+| --- | --- |
+| A backlogged connection yields after 32 frames | 5.47 s |
+| A client sends the backlog of all of a node's shards oldest first, not shard by shard | 5.93 s |
+| After a search of 2 s, a client waits 1 s for the direct route before it adopts a relay | 5.44 s |
+| The reconnect backoff counts from the start of the failed attempt | Not timed alone |
+| **With all four** | **5.21, 5.34, 5.01 s** |
+| With none, alternating with the row above | 6.32, 6.13, 6.16 s |
+
+All nine cuts ran on one cluster, and no request failed. So the time lost after the heal fell from 2.1-2.3 s to 1.0-1.3 s. In the sampled slowest calls, 0.1-0.2 s of that is the backlog, and the rest is reconnection:
+most clients resend after 0.4 s, and the last after 1.1 s. The floor is about 0.35 s, for one SYN interval and five round trips. The late handshakes probably wait for loops that serve the early backlogs.
+Handshakes on the I/O threads were not tried.
+
+The cost: if a client's direct route stays broken after a partition, its relay starts 1 s later.
+
+A test of a link cut just after a handover found another delay. A client that had missed the seal asked a random node for the epoch every 250 ms, and half of those were across the cut.
+It now also asks the replicas at the other site through which it probes.
