@@ -54,7 +54,8 @@ public final class RehearsalTrigger {
 
   /**
    * Enables the rehearsal if each of the machine's {@code nodeCount} nodes has about a core. With
-   * fewer cores, it would slow them all for minutes. A control node's is short, so half a core suffices.
+   * fewer cores, it would slow them all for minutes. A control node's is short, so half a core
+   * suffices.
    */
   public static List<String> selectJvmOptions(NodeInfo.Role role, long nodeCount) {
     double nodesPerCoreMax = role == NodeInfo.Role.CONTROL ? 2 : 1.1;

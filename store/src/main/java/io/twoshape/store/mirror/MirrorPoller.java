@@ -64,7 +64,10 @@ public final class MirrorPoller implements ShardDriver.Mirroring {
     }
     for (MirrorReport report : message.reports()) {
       lastReportNanos = loop.nanoTime();
-      entriesByClient.merge(report.statistics().clientId(), new Entry(report, lastReportNanos), MirrorPoller::selectEntry);
+      entriesByClient.merge(
+          report.statistics().clientId(),
+          new Entry(report, lastReportNanos),
+          MirrorPoller::selectEntry);
     }
   }
 
