@@ -8,8 +8,8 @@ import java.util.function.LongSupplier;
  * chunk as it arrives, so this paces their work too.
  */
 public final class CopyRateLimiter {
-  /** Makes a busy node's copies last about as long as its rewrites do. */
-  private static final double SHARED_BYTES_PER_THREAD_SECOND = 16e6;
+  /** Ends a busy node's copies before its rewrites, since verification waits for both. */
+  private static final double SHARED_BYTES_PER_THREAD_SECOND = 32e6;
 
   /** About what one thread exports and compresses. */
   private static final double EXCLUSIVE_BYTES_PER_THREAD_SECOND = 80e6;

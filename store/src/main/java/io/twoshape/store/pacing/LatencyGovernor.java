@@ -6,15 +6,15 @@ import java.util.Optional;
 
 /**
  * Sets how many threads' worth of background work a node runs. The share starts low, rises while
- * the tail latencies of reads and of writes stay near their levels before the work, and falls
- * otherwise (journal/latency-first-pacing.md).
+ * the latencies of reads and of writes stay near their levels before the work, and falls
+ * otherwise (journal/pacing-by-cause.md).
  */
 public final class LatencyGovernor {
   /**
    * The latencies of one interval of about 100 ms.
    *
-   * @param readNanos the p99 of reads, or 0 if there were none
-   * @param writeNanos the p99 of writes, or 0 if there were none
+   * @param readNanos the {@link #LATENCY_QUANTILE} of reads, or 0 if there were none
+   * @param writeNanos the same of writes, or 0 if there were none
    * @param loopDelayNanos the mean wait for the event loop, which those two do not include
    */
   public record Sample(double readNanos, double writeNanos, double loopDelayNanos) {}
@@ -25,6 +25,12 @@ public final class LatencyGovernor {
     LOW,
     HIGH
   }
+
+  /**
+   * A saturated core or disk delays most requests. A higher quantile follows collections and JIT
+   * compilation, which no share removes.
+   */
+  public static final double LATENCY_QUANTILE = 0.9;
 
   static final double THREAD_SHARE_MIN = 0.1;
 

@@ -1,11 +1,14 @@
 package io.twoshape.store.pacing;
 
-/** The tail latency that background work may cause for one kind of request. */
+/** The latency that background work may cause for one kind of request. */
 final class LatencyLimit {
-  /** Leaves room below the target of twice the p99, since clients also wait outside the node. */
-  private static final double LATENCY_FACTOR_MAX = 1.5;
+  /**
+   * The stream and the second shape raise latency by half at any share, so a limit near that only
+   * starves the work.
+   */
+  private static final double LATENCY_FACTOR_MAX = 2.5;
 
-  private static final double LATENCY_MARGIN_NANOS = 1_000_000;
+  private static final double LATENCY_MARGIN_NANOS = 500_000;
   private static final int AVERAGED_SAMPLE_COUNT = 20;
 
   /** Raises the baseline by about 5% per second at most, so a short spike hardly moves it. */

@@ -28,7 +28,7 @@ final class LatencyGovernorTest {
     assertThat(governor.getThreadShare()).isEqualTo(THREAD_SHARE_MIN);
 
     addSamples(10, BASELINE, true);
-    assertThat(governor.getThreadShare()).isLessThan(0.3);
+    assertThat(governor.getThreadShare()).isLessThan(0.5);
 
     addSamples(30, BASELINE, true);
     assertThat(governor.getThreadShare()).isEqualTo(3);
@@ -40,18 +40,18 @@ final class LatencyGovernorTest {
     addSamples(1, BASELINE, true);
     addSamples(28, BASELINE, false);
 
-    assertThat(governor.getThreadShare()).isLessThan(0.2);
+    assertThat(governor.getThreadShare()).isLessThan(0.25);
   }
 
   @Test
-  void approachesSaturationWithoutDoublingTheLatencyOrAdoptingIt() {
+  void approachesSaturationWithoutExceedingTheLimitOrRaisingIt() {
     for (int i = 0; i < 36_000; i++) {
       // A queue that two threads of background work saturate.
       double factor = 1 / (1 - governor.getThreadShare() / 2);
-      assertThat(factor).isBetween(1.0, 2.0);
+      assertThat(factor).isBetween(1.0, 2.6);
       addSamples(1, scaleBaseline(factor, factor), true);
     }
-    assertThat(governor.getThreadShare()).isGreaterThan(0.7);
+    assertThat(governor.getThreadShare()).isGreaterThan(1.2);
   }
 
   @ParameterizedTest
@@ -86,7 +86,7 @@ final class LatencyGovernorTest {
     assertThat(governor.getThreadShare()).isEqualTo(3);
 
     addSamples(1200, BASELINE, true);
-    addSamples(10, scaleBaseline(4, 4), true);
+    addSamples(20, scaleBaseline(4, 4), true);
     assertThat(governor.getThreadShare()).isEqualTo(THREAD_SHARE_MIN);
   }
 
