@@ -135,7 +135,7 @@ final class RunFile {
   void trimAndSync() {
     if (directory.runFiles.isRecycled(name)) {
       synchronized (appendLock) {
-        useFile(file -> RunFileRegistry.truncateInSteps(file, endPosition));
+        useFile(file -> directory.runFiles.truncateInSteps(file, endPosition));
       }
       sync();
       directory.runFiles.clearOrigin(name);

@@ -1,6 +1,7 @@
 package io.twoshape.store.lsm;
 
 import io.twoshape.core.runtime.Disk;
+import io.twoshape.core.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -23,12 +24,18 @@ final class RunFileRegistry {
    */
   private static final long TRUNCATION_BYTES = 2 << 20;
 
+  /** A truncation occupies such a disk, so a sleep of this multiple of its duration follows. */
+  private static final int TRUNCATION_SLEEP_FACTOR = 2;
+
+  private static final long TRUNCATION_SLEEP_NANOS_MAX = 20_000_000;
+
   private static final int SPARE_COUNT_MAX = 3;
 
   /** A checkpoint truncates a recycled file, so a larger one would rarely be used to its end. */
   private static final long SPARE_BYTES_MAX = 512 << 20;
 
   private final Disk disk;
+  private final EventLoop loop;
 
   /** A file's lock is held while it is deleted or renamed. */
   private final NavigableMap<String, Object> locksByName = new ConcurrentSkipListMap<>();
@@ -39,13 +46,17 @@ final class RunFileRegistry {
   /** For each file that still has entries of a deleted store, its name in that store. */
   private final Map<String, String> originsByName = new HashMap<>();
 
-  RunFileRegistry(Disk disk) {
+  RunFileRegistry(Disk disk, EventLoop loop) {
     this.disk = disk;
+    this.loop = loop;
   }
 
-  static void truncateInSteps(Disk.File file, long targetSize) {
+  void truncateInSteps(Disk.File file, long targetSize) {
     for (long size = file.size(); size > targetSize; size -= TRUNCATION_BYTES) {
+      long startNanos = loop.nanoTime();
       file.truncate(Math.max(targetSize, size - TRUNCATION_BYTES));
+      long elapsedNanos = loop.nanoTime() - startNanos;
+      loop.sleep(Math.min(TRUNCATION_SLEEP_NANOS_MAX, TRUNCATION_SLEEP_FACTOR * elapsedNanos));
     }
   }
 

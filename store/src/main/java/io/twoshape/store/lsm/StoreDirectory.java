@@ -51,7 +51,7 @@ final class StoreDirectory {
     descriptors = new FifoCache<>(settings.openFileCountMax(), open -> open.references().release());
     deletions = new TaskQueue(loop);
     mappings = new MappingBudget(settings.mappedBytesMax(), deletions);
-    runFiles = new RunFileRegistry(disk);
+    runFiles = new RunFileRegistry(disk, loop);
     idSequence = new AtomicLong(loop.getRandom().nextLong());
     for (String name : disk.listFiles()) {
       Matcher parts = FILE_NAME.matcher(name);

@@ -1,5 +1,6 @@
 package io.twoshape.store.maintenance;
 
+import io.twoshape.store.pacing.CheckpointPacer;
 import io.twoshape.store.pacing.DutyCycle;
 import io.twoshape.store.pacing.LatencyGovernor;
 import io.twoshape.store.shard.NodeContext;
@@ -26,6 +27,7 @@ public final class StepScheduler {
   private final Supplier<Stream<ReplicaWorker>> workers;
   private final DoubleFunction<LatencyGovernor.Sample> latencySampler;
   private final DutyCycle dutyCycle;
+  private final CheckpointPacer checkpoints;
   private int runningCount;
   private long tickDueNanos;
   private long tickDelayNanos;
@@ -41,6 +43,7 @@ public final class StepScheduler {
     this.workers = workers;
     this.latencySampler = latencySampler;
     this.dutyCycle = new DutyCycle(node.loop()::nanoTime, node.loop()::sleep);
+    this.checkpoints = new CheckpointPacer(node.loop()::nanoTime, governor);
   }
 
   /** Schedules the next tick, which schedules its successor. */
@@ -74,8 +77,8 @@ public final class StepScheduler {
             .filter(ReplicaWorker::hasWork)
             .sorted(Comparator.comparing(ReplicaWorker::getPriority))
             .iterator();
-    while (runningCount < governor.getThreadShare() && candidates.hasNext()) {
-      if (candidates.next().startStep(dutyCycle, this::canBeginRewrite, this::onStepDone)) {
+    while (runningCount < governor.getThreadShare() && checkpoints.isStepDue() && candidates.hasNext()) {
+      if (startStep(candidates.next())) {
         runningCount++;
       }
     }
@@ -89,8 +92,17 @@ public final class StepScheduler {
         || workers.get().filter(ReplicaWorker::hasActiveRewrite).count() < ACTIVE_REWRITE_COUNT_MAX;
   }
 
-  private void onStepDone() {
-    runningCount--;
-    startSteps();
+  private boolean startStep(ReplicaWorker worker) {
+    boolean rewriting = worker.hasPendingRewrite();
+    return worker.startStep(
+        dutyCycle,
+        this::canBeginRewrite,
+        () -> {
+          runningCount--;
+          if (rewriting && !worker.hasPendingRewrite()) {
+            checkpoints.recordCheckpoint();
+          }
+          startSteps();
+        });
   }
 }
