@@ -9,11 +9,13 @@ import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 
 /** The system calls that the JDK does not expose. */
 public final class Posix {
@@ -26,6 +28,14 @@ public final class Posix {
   private static final int O_RDONLY = 0;
   private static final int POSIX_FADV_DONTNEED = 4;
   private static final int PAGE_BYTES_MIN = 4096;
+  private static final int PRIO_PROCESS = 0;
+  private static final int SCHED_OTHER = 0;
+  private static final int SCHED_BATCH = 3;
+  private static final int SCHED_ATTR_BYTES = 48;
+
+  /** By architecture. glibc has a wrapper only from version 2.41 on. */
+  private static final Map<String, Long> SCHED_SETATTR_NUMBERS =
+      Map.of("amd64", 314L, "aarch64", 274L);
 
   private static final MethodHandle KILL =
       linkFunction("kill", ValueLayout.JAVA_INT, ValueLayout.JAVA_INT);
@@ -61,6 +71,43 @@ public final class Posix {
         "sched_setaffinity",
         threadId,
         Arena.ofAuto().allocateFrom(ValueLayout.JAVA_LONG, mask.toLongArray()));
+  }
+
+  /**
+   * Sets the calling thread's scheduling attributes on Linux, which the threads that it starts
+   * inherit. Returns false if the kernel refuses. One before 6.12 ignores {@code sliceNanos}.
+   *
+   * @param batch whether the thread preempts no other when it wakes
+   * @param niceIncrement added to the thread's nice value
+   */
+  public static boolean setSchedulingAttributes(boolean batch, int niceIncrement, long sliceNanos) {
+    Long callNumber = SCHED_SETATTR_NUMBERS.get(System.getProperty("os.arch"));
+    if (!LINUX || callNumber == null) {
+      return false;
+    }
+    int nice =
+        invokeFunction(
+            linkFunction("getpriority", ValueLayout.JAVA_INT, ValueLayout.JAVA_INT),
+            PRIO_PROCESS,
+            CURRENT_THREAD);
+    MemorySegment attributes = Arena.ofAuto().allocate(SCHED_ATTR_BYTES);
+    attributes
+        .asByteBuffer()
+        .order(ByteOrder.nativeOrder())
+        .putInt(SCHED_ATTR_BYTES)
+        .putInt(batch ? SCHED_BATCH : SCHED_OTHER)
+        .putLong(0) // sched_flags
+        .putInt(nice + niceIncrement)
+        .putInt(0) // sched_priority
+        .putLong(sliceNanos);
+    MethodHandle syscall =
+        linkFunction(
+            "syscall",
+            ValueLayout.JAVA_LONG,
+            ValueLayout.JAVA_LONG,
+            ValueLayout.ADDRESS,
+            ValueLayout.JAVA_LONG);
+    return invokeFunction(syscall, callNumber, CURRENT_THREAD, attributes, 0) == 0;
   }
 
   /**

@@ -24,6 +24,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -78,6 +79,12 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   /** Creates a loop that passes the first exception that escapes a task to {@code onFatalError}. */
   public NettyEventLoop(String name, Consumer<Throwable> onFatalError) {
+    this(name, onFatalError, pool -> {});
+  }
+
+  /** Each thread of a pool calls {@code onPoolThreadStart} before its first task. */
+  public NettyEventLoop(
+      String name, Consumer<Throwable> onFatalError, Consumer<Pool> onPoolThreadStart) {
     this.onFatalError = onFatalError;
     nettyLoop = new PacedLoop(name);
     int threadCount = Math.min(8, Runtime.getRuntime().availableProcessors());
@@ -89,6 +96,19 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     pools.put(Pool.COMPACTION, createPool(name + "-compaction", COMPACTION_THREAD_COUNT));
     pools.put(Pool.SITE_COPY, createPool(name + "-copy", threadCount));
     pools.put(Pool.BACKGROUND, createPool(name + "-background", threadCount));
+    pools.forEach(
+        (pool, executor) -> addThreadInitializer(executor, () -> onPoolThreadStart.accept(pool)));
+  }
+
+  private static void addThreadInitializer(ThreadPoolExecutor executor, Runnable initializer) {
+    ThreadFactory factory = executor.getThreadFactory();
+    executor.setThreadFactory(
+        worker ->
+            factory.newThread(
+                () -> {
+                  initializer.run();
+                  worker.run();
+                }));
   }
 
   // Callers bound the queue: each waits for its results before it submits more.

@@ -1,4 +1,4 @@
-/** Pins threads to cores, for the {@code pin_threads} setting. */
+/** Sets the priorities of threads, and pins them to cores for the {@code pin_threads} setting. */
 @NullMarked
 package io.twoshape.server.affinity;
 

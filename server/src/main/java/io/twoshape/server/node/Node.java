@@ -15,6 +15,7 @@ import io.twoshape.rpc.relay.RelayingNetwork;
 import io.twoshape.rpc.security.NodeCredentials;
 import io.twoshape.rpc.transport.NettyNetwork;
 import io.twoshape.server.affinity.CoreLayout;
+import io.twoshape.server.affinity.ThreadPriorities;
 import io.twoshape.server.config.ClusterConfig;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.NodeEntry;
@@ -98,7 +99,10 @@ public final class Node {
             config.clusterId(),
             nodeId,
             config.getNodeInfos());
-    NettyEventLoop loop = new NettyEventLoop("node", FatalErrors::haltNode);
+    ThreadPriorities priorities = new ThreadPriorities(config.countColocatedNodes(self));
+    priorities.configureRequestThread();
+    NettyEventLoop loop =
+        new NettyEventLoop("node", FatalErrors::haltNode, priorities::configurePoolThread);
     NettyNetwork transport =
         NettyNetwork.listen(loop, createIoLoops(self, loop), self.toNodeInfo(), credentials);
     LinkEmulation links = new LinkEmulation(directory);
