@@ -29,7 +29,6 @@ public final class Posix {
   private static final int POSIX_FADV_DONTNEED = 4;
   private static final int PAGE_BYTES_MIN = 4096;
   private static final int PRIO_PROCESS = 0;
-  private static final int SCHED_OTHER = 0;
   private static final int SCHED_BATCH = 3;
   private static final int SCHED_ATTR_BYTES = 48;
 
@@ -74,16 +73,13 @@ public final class Posix {
   }
 
   /**
-   * Sets the calling thread's scheduling attributes on Linux, which the threads that it starts
-   * inherit. Returns false if the kernel refuses. One before 6.12 ignores {@code sliceNanos}.
-   *
-   * @param batch whether the thread preempts no other when it wakes
-   * @param niceIncrement added to the thread's nice value
+   * Raises the calling thread's nice value, and keeps it from preempting another when it wakes, on
+   * Linux. If the kernel refuses, nothing changes. One before 6.12 ignores {@code sliceNanos}.
    */
-  public static boolean setSchedulingAttributes(boolean batch, int niceIncrement, long sliceNanos) {
+  public static void setBatchScheduling(int niceIncrement, long sliceNanos) {
     Long callNumber = SCHED_SETATTR_NUMBERS.get(System.getProperty("os.arch"));
     if (!LINUX || callNumber == null) {
-      return false;
+      return;
     }
     int nice =
         invokeFunction(
@@ -95,7 +91,7 @@ public final class Posix {
         .asByteBuffer()
         .order(ByteOrder.nativeOrder())
         .putInt(SCHED_ATTR_BYTES)
-        .putInt(batch ? SCHED_BATCH : SCHED_OTHER)
+        .putInt(SCHED_BATCH)
         .putLong(0) // sched_flags
         .putInt(nice + niceIncrement)
         .putInt(0) // sched_priority
@@ -107,7 +103,7 @@ public final class Posix {
             ValueLayout.JAVA_LONG,
             ValueLayout.ADDRESS,
             ValueLayout.JAVA_LONG);
-    return invokeFunction(syscall, callNumber, CURRENT_THREAD, attributes, 0) == 0;
+    invokeFunction(syscall, callNumber, CURRENT_THREAD, attributes, 0);
   }
 
   /**

@@ -3,24 +3,16 @@ package io.twoshape.server.affinity;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.server.Posix;
 
-/**
- * Lets a thread that serves requests preempt background work. By default, Linux makes it wait for
- * the rest of a time slice of about 3 ms, often while other cores are idle
- * (journal/pacing-by-cause.md).
- */
+/** Makes background threads yield a shared core to requests (journal/pacing-by-cause.md). */
 public final class ThreadPriorities {
-  /** A waking thread preempts one with a longer slice. */
-  private static final long REQUEST_SLICE_NANOS = 300_000;
-
-  private static final long COMPACTION_SLICE_NANOS = 3_000_000;
+  /** A tenth of the normal weight, so a migration also advances on a saturated machine. */
+  private static final int BACKGROUND_NICE_INCREMENT = 10;
 
   /**
    * A preempted thread delays its process's safepoints. It waits for its slice times the ratio of
-   * the weights, so a low weight needs the shortest slice.
+   * the weights, so a low weight needs a short slice.
    */
   private static final long BACKGROUND_SLICE_NANOS = 100_000;
-
-  private static final int BACKGROUND_NICE_INCREMENT = 19;
 
   private final boolean enabled;
 
@@ -32,26 +24,11 @@ public final class ThreadPriorities {
     enabled = nodeCount <= Posix.listAllowedCores().size();
   }
 
-  /** Applies to the calling thread, and to the threads that it starts later. */
-  public void configureRequestThread() {
-    setAttributes(false, 0, REQUEST_SLICE_NANOS);
-  }
-
   /** Applies to the calling thread, which belongs to {@code pool}. */
   public void configurePoolThread(EventLoop.Pool pool) {
-    switch (pool) {
-      case LOG, STORAGE, PREFETCH, READ -> {}
-      // Writes are refused if flushes fall behind, so these keep their weight.
-      case COMPACTION -> setAttributes(true, 0, COMPACTION_SLICE_NANOS);
-      case SITE_COPY, BACKGROUND ->
-          setAttributes(true, BACKGROUND_NICE_INCREMENT, BACKGROUND_SLICE_NANOS);
-    }
-  }
-
-  private void setAttributes(boolean batch, int niceIncrement, long sliceNanos) {
-    if (enabled) {
-      // A refusal costs only latency.
-      var _ = Posix.setSchedulingAttributes(batch, niceIncrement, sliceNanos);
+    // Compaction keeps its weight, since writes are refused if flushes fall behind.
+    if (enabled && (pool == EventLoop.Pool.BACKGROUND || pool == EventLoop.Pool.SITE_COPY)) {
+      Posix.setBatchScheduling(BACKGROUND_NICE_INCREMENT, BACKGROUND_SLICE_NANOS);
     }
   }
 }

@@ -100,7 +100,6 @@ public final class Node {
             nodeId,
             config.getNodeInfos());
     ThreadPriorities priorities = new ThreadPriorities(config.countColocatedNodes(self));
-    priorities.configureRequestThread();
     NettyEventLoop loop =
         new NettyEventLoop("node", FatalErrors::haltNode, priorities::configurePoolThread);
     NettyNetwork transport =
