@@ -9,10 +9,10 @@ import java.util.function.LongSupplier;
  */
 public final class CopyRateLimiter {
   /** Ends a busy node's copies before its rewrites, since verification waits for both. */
-  private static final double SHARED_BYTES_PER_THREAD_SECOND = 32e6;
+  private static final double SHARED_BYTES_PER_THREAD_SECOND = 45e6;
 
   /** About what one thread exports and compresses. */
-  private static final double EXCLUSIVE_BYTES_PER_THREAD_SECOND = 80e6;
+  private static final double EXCLUSIVE_BYTES_PER_THREAD_SECOND = 110e6;
 
   private final LongSupplier clock;
   private final LatencyGovernor governor;

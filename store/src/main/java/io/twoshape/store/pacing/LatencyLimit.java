@@ -6,9 +6,9 @@ final class LatencyLimit {
    * The stream and the second shape raise latency by half at any share, so a limit near that only
    * starves the work.
    */
-  private static final double LATENCY_FACTOR_MAX = 2.5;
+  private static final double LATENCY_FACTOR_MAX = 2;
 
-  private static final double LATENCY_MARGIN_NANOS = 500_000;
+  private static final double LATENCY_MARGIN_NANOS = 1_000_000;
   private static final int AVERAGED_SAMPLE_COUNT = 20;
 
   /** Raises the baseline by about 5% per second at most, so a short spike hardly moves it. */

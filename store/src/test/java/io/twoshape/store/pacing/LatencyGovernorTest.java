@@ -28,7 +28,7 @@ final class LatencyGovernorTest {
     assertThat(governor.getThreadShare()).isEqualTo(THREAD_SHARE_MIN);
 
     addSamples(10, BASELINE, true);
-    assertThat(governor.getThreadShare()).isLessThan(0.5);
+    assertThat(governor.getThreadShare()).isLessThan(0.45);
 
     addSamples(30, BASELINE, true);
     assertThat(governor.getThreadShare()).isEqualTo(3);
@@ -48,10 +48,10 @@ final class LatencyGovernorTest {
     for (int i = 0; i < 36_000; i++) {
       // A queue that two threads of background work saturate.
       double factor = 1 / (1 - governor.getThreadShare() / 2);
-      assertThat(factor).isBetween(1.0, 2.6);
+      assertThat(factor).isBetween(1.0, 2.2);
       addSamples(1, scaleBaseline(factor, factor), true);
     }
-    assertThat(governor.getThreadShare()).isGreaterThan(1.2);
+    assertThat(governor.getThreadShare()).isGreaterThan(1.0);
   }
 
   @ParameterizedTest
