@@ -1,6 +1,6 @@
 # Pacing that puts latency first
 
-This continues [background-pacing](background-pacing.md), and replaces its governor.
+This continues [background-pacing](background-pacing.md), and replaces its governor. [pacing-by-cause](pacing-by-cause.md) later changed its signal and its limit.
 
 ## Problem
 

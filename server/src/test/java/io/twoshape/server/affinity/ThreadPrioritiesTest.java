@@ -31,7 +31,9 @@ final class ThreadPrioritiesTest {
     CompletableFuture<Integer> nice = new CompletableFuture<>();
     try (NettyEventLoop loop =
         new NettyEventLoop(
-            "node", nice::completeExceptionally, new ThreadPriorities(nodeCount)::configurePoolThread)) {
+            "node",
+            nice::completeExceptionally,
+            new ThreadPriorities(nodeCount)::configurePoolThread)) {
       loop.offload(pool, ThreadPrioritiesTest::readNiceValue, nice::complete);
 
       assertThat(nice.join()).isEqualTo(Math.min(19, readNiceValue() + expectedIncrement));
@@ -40,6 +42,7 @@ final class ThreadPrioritiesTest {
 
   private static int readNiceValue() throws IOException {
     String stat = Files.readString(Path.of("/proc/thread-self/stat"));
-    return Integer.parseInt(stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[NICE_FIELD_INDEX]);
+    return Integer.parseInt(
+        stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[NICE_FIELD_INDEX]);
   }
 }

@@ -77,7 +77,9 @@ public final class StepScheduler {
             .filter(ReplicaWorker::hasWork)
             .sorted(Comparator.comparing(ReplicaWorker::getPriority))
             .iterator();
-    while (runningCount < governor.getThreadShare() && checkpoints.isStepDue() && candidates.hasNext()) {
+    while (runningCount < governor.getThreadShare()
+        && checkpoints.isStepDue()
+        && candidates.hasNext()) {
       if (startStep(candidates.next())) {
         runningCount++;
       }

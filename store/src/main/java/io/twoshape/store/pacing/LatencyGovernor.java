@@ -6,8 +6,8 @@ import java.util.Optional;
 
 /**
  * Sets how many threads' worth of background work a node runs. The share starts low, rises while
- * the latencies of reads and of writes stay near their levels before the work, and falls
- * otherwise (journal/pacing-by-cause.md).
+ * the latencies of reads and of writes stay near their levels before the work, and falls otherwise
+ * (journal/pacing-by-cause.md).
  */
 public final class LatencyGovernor {
   /**

@@ -89,8 +89,12 @@ public final class TrafficMeter {
     sampledReads = LatencyCounts.copyOf(readLatencies);
     sampledWrites = LatencyCounts.copyOf(writeLatencies);
     return new LatencyGovernor.Sample(
-        sampledReads.subtract(previousReads).computeQuantileMillis(LatencyGovernor.LATENCY_QUANTILE) * 1e6,
-        sampledWrites.subtract(previousWrites).computeQuantileMillis(LatencyGovernor.LATENCY_QUANTILE) * 1e6,
+        sampledReads.subtract(previousReads).computeQuantileMillis(LatencyGovernor.LATENCY_QUANTILE)
+            * 1e6,
+        sampledWrites
+                .subtract(previousWrites)
+                .computeQuantileMillis(LatencyGovernor.LATENCY_QUANTILE)
+            * 1e6,
         loopDelayNanos);
   }
 

@@ -40,7 +40,7 @@ final class LatencyGovernorTest {
     addSamples(1, BASELINE, true);
     addSamples(28, BASELINE, false);
 
-    assertThat(governor.getThreadShare()).isLessThan(0.25);
+    assertThat(governor.getThreadShare()).isLessThan(0.2);
   }
 
   @Test
@@ -86,7 +86,7 @@ final class LatencyGovernorTest {
     assertThat(governor.getThreadShare()).isEqualTo(3);
 
     addSamples(1200, BASELINE, true);
-    addSamples(20, scaleBaseline(4, 4), true);
+    addSamples(10, scaleBaseline(4, 4), true);
     assertThat(governor.getThreadShare()).isEqualTo(THREAD_SHARE_MIN);
   }
 
