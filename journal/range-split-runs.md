@@ -41,7 +41,7 @@ Its 56 MB stores have one fragment per run, as in `dovetail-local`. Reads of run
 A page now ends after 4 MiB of tombstones and replaced entries. Counting keys would not bound it, because one replaced row may be large.
 Separately, a deleted prefix is compacted by itself. With that alone, the scan of the 31-million-row case reads under 1 MB once compaction is idle.
 
-## Compressed blocks: not built
+## Block codecs: rejected
 
 `benchmarks/BlockCompression.java`, on 100,000 generated shipments, in CPU µs over three rounds. These rows are generated not to compress better than 2:1.
 
@@ -55,7 +55,6 @@ Separately, a deleted prefix is compacted by itself. With that alone, the scan o
 | Zstandard 1, 256 KiB | 0.67 | 1.9-2.0 | 496-549 |
 
 A whole get costs 1.8 µs, and a rewritten row 0.7. Any block that saves more than 14% makes both at least four times as expensive. Blocks that are small enough for point
-reads would also send more bytes over the link than the copy's own compression of large chunks. Dictionaries were not tried.
+reads would also send more bytes over the link than the copy's own compression of large chunks.
 
-A section's checksums no longer depend on its file or position, since [its salt](disk-faults.md) is in the run list. Its index still depends on the store's hash seed,
-which a receiver would have to adopt. No transfer moves sections yet.
+[compressed-sections](compressed-sections.md) has the later design, which compresses single values and moves sections.
