@@ -98,6 +98,13 @@ public record Scenario(
         steps);
   }
 
+  /** A generator starts at this rate, because it learns of the first step only from the cluster. */
+  public double getInitialRateFactor() {
+    return !steps.isEmpty() && steps.getFirst().action() instanceof Action.SetRate rate
+        ? rate.factor()
+        : 1;
+  }
+
   public boolean hasFault(Predicate<Fault.Kind> filter) {
     return steps.stream()
         .flatMap(step -> step.faults().stream())

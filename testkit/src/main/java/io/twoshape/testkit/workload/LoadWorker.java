@@ -37,7 +37,7 @@ final class LoadWorker {
   private final List<AppServer> stragglers = new ArrayList<>();
   private final List<AppServer> closingServers = new ArrayList<>();
   private VersionMix versions = VersionMix.ALL_OLD;
-  private double rateFactor = 1;
+  private double rateFactor;
   private int activeClientCount;
   private int replacementCount;
   private long tickMicros;
@@ -53,6 +53,7 @@ final class LoadWorker {
     clients = workload.scenario().clients();
     profile = workload.scenario().load();
     activeClientCount = clients.count();
+    rateFactor = workload.scenario().getInitialRateFactor();
     random =
         new SplittableRandom(
             new SplittableRandom(~workload.seed()).nextLong()

@@ -35,6 +35,18 @@ class ScenarioFileTest {
   }
 
   @Test
+  void loadStartsAtTheRateOfALeadingRateStep() throws IOException {
+    assertThat(
+            loadScenario("rows: {count: 10}\nsteps: [{rate: 0.05}, {rate: 1}]")
+                .getInitialRateFactor())
+        .isEqualTo(0.05);
+    assertThat(
+            loadScenario("rows: {count: 10}\nsteps: [{wait: 1s}, {rate: 2}]")
+                .getInitialRateFactor())
+        .isEqualTo(1);
+  }
+
+  @Test
   void mainJobHas21Switches() {
     assertThat(ScenarioFile.load(SCENARIOS.resolve("dovetail-local.yaml")).steps())
         .extracting(Step::action)
