@@ -79,6 +79,24 @@ A request costs the store about 36 µs, and the generator 28. About 15 of each a
 The protocol loops take 12 µs over all three replicas, Netty and decoding 5, and the log 3. No Java method has more than 2% of a node's samples.
 A C echo server [needs 9 to 14 µs](transport-threading.md) for the sockets alone. The target of 10 cores with both sites streaming is missed: runs took 13 to 14.
 
+A later profile included the kernel: six store nodes at 83,000 requests/s with both sites streaming, on a busy machine. Percent of the store's samples, in one run each:
+
+| Part | 6ae7e7c | 4fed138 | Change |
+| --- | --- | --- | --- |
+| `send`, `recv` and `epoll` | 27.8 | 26.1 | |
+| `fdatasync` and `pwrite` | 5.1 | 6.2 | |
+| `futex` | 4.9 | 4.8 | |
+| Page residency check | 2.6 | 0.5 | A bitmap of the pages read since the kernel's last reclaim |
+| Copies in decoding | 1.7 | 0.5 | Slices |
+| Interface dispatch | 2.0 | 1.8 | Generated codecs hold their components' codecs as constants |
+| Sorting memtables | 1.3 | 0.8 | Primitive sort keys |
+| Finding a request's replica | 0.5 | 0.0 | An array |
+
+These add up to 4.5%. At the full load on a quiet machine, one run took 14.0 cores, against 14.1 and 14.4 before, so the target is still missed. Sockets at the echo server's 9 to 14 µs are 2.8 to 4.3 cores,
+and the log about 1. The rest is flat: no Java method has 4% of a protocol loop's samples.
+
+The bitmap gains nothing on a machine that reclaims page cache all the time. For up to 50 ms after reclaim begins, a loop can fault on an evicted page. A get whose row was not in memory no longer repeats its ReadIndex round; that was not timed.
+
 ## Several loops per node: not built
 
 It would separate a hot shard from its neighbours, and save no CPU. It needs:
@@ -89,4 +107,4 @@ It would separate a hot shard from its neighbours, and save no CPU. It needs:
 - messages in place of calls to the node-wide state: `ControlLink`, `HeldRequests`, `TrafficMeter`, the memory budgets and the step scheduler;
 - a simulator that interleaves several loops of one process.
 
-Several nodes per machine already give the isolation, for one JVM each.
+Several nodes per machine already give the isolation, for one JVM each. [Hot shards](hot-shards.md) describes what was built instead.
