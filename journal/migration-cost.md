@@ -1,8 +1,8 @@
-# What a migrated row costs, and why it stays near that
+# What a migrated row costs
 
 ## Problem
 
-A migrated row cost 19 µs of CPU and 2,500 bytes of disk writes over its six replicas. The targets were 8 µs and 1,200 bytes. **Both are missed**, and the layout is unchanged.
+A migrated row cost 19 µs of CPU and 2,500 bytes of disk writes over its six replicas. The targets were 8 µs and 1,200 bytes. **Both are missed.** [After the redesign](#after-the-redesign) has the current figures, and the sections before it the first attempt.
 
 ## Profile
 
@@ -62,6 +62,42 @@ Each standby replica must store the row once, and each primary replica must rewr
 
 With one translation and block copies to all five other replicas, the stages sum to 2.74 + 5 x 0.51 + 0.87 + 3 x 0.09 + 6 x 0.28 + 1.87 = 10.0 µs.
 Reaching 8 µs would also take dropping the check that the shapes agree.
+
+## After the redesign
+
+A row is now [translated once per site](translate-once.md), [inspected at the standby and possibly copied by a follower](work-on-followers.md), and copied in [unchanged sections](compressed-sections.md), which are uncompressed by default.
+
+`benchmarks/measure-migration 2000000 ./twoshape bench benchmarks/migration-cost.yaml` reads the threads' counters from expand to read-flip, with default settings and 40,000 requests/s.
+The versions alternated on 18 cores that other work oversubscribed, at a load average of 60-106. Every run passed the checker.
+
+| Per row | 6ae7e7c | eab5e56 |
+| --- | --- | --- |
+| Backfill and verification, µs | 18.8, 15.0, 15.7 | 12.6, 10.2, 9.7 |
+| Copy, µs | 9.5, 9.8, 9.7 | 6.0, 7.0, 3.7 |
+| **Total, µs** | **28.2, 24.8, 25.4** | **18.6, 17.2, 13.4** |
+| Bytes written | 2,680, 2,483, 2,485 | 2,552, 2,317, 2,319 |
+| Migration, s | 28.2, 12.0, 16.4 | 43.1, 15.5, 16.4 |
+
+The migration was no shorter in any pair. Pacing follows latency, which the other work set: the baseline's write p99 ranged from 15 ms to 6.8 s. With fixed shares, the new options shortened it.
+Neither column counts the event loops, which send the copy and the patches, or the compilers.
+
+`MigrationCost.java` at eab5e56, uncompressed, with **no traffic**, gives the roofline of this design:
+
+| Stage | µs, median and range | Replicas | Sum |
+| --- | --- | --- | --- |
+| Backfill that translates | 2.31 (1.43-2.44) | 1 | 2.3 |
+| Backfill from patches, computed as scan, import and 0.1 | 1.16 | 2 | 2.3 |
+| Export and import of sections, from an earlier run with compressed rows | 0.38 (0.30-0.49) | 3 | 1.1 |
+| Scan and hash | 0.29 (0.17-0.31) | 5 | 1.5 |
+| Scan and inspect | 1.61 (1.01-1.76) | 1 | 1.6 |
+| | | | **8.8** |
+
+The rest of a real run is mostly the copy, whose cost varies most: this run's sections took 0.25-2.13 µs. At 6ae7e7c, 23% of the copy threads' samples were the kernel preparing new page-cache pages.
+
+| Remaining option, computed from that run | CPU | Bytes | Decision |
+| --- | --- | --- | --- |
+| Column-group overlay: backfill 1.55 µs and 92 bytes, purge 1.35 and 318, against 2.31 and 380 | +1.8 µs | +90 | Still rejected. It remains a prototype **without traffic**. A read with it took 5.3 µs against 4.7 |
+| Send whole sections to the primary's followers | -1.6 µs, before the network's cost; about -6 with compressed rows | 0 | Not built: verification would compare six copies of one replica |
 
 ## One large shard
 

@@ -119,7 +119,7 @@ The 1,182 ms write coincided with one generator machine dropping 2,238 packets.
 41-49 ms against 40, the p99 about 110 ms throughout, and packets fell by at most 10%.
 
 **Not fixed:** the node with the hottest key ends its copies up to 47 s after all others, at 6 MB/s each. Its tunnel is at 85-89% of a core, so `CongestionWindow` probably
-stays at its minimum because of queueing that the copy did not cause. Without that tail, the migration would meet its target.
+stays at its minimum because of queueing that the copy did not cause. Without that tail, the migration would meet its target. [work-on-followers](work-on-followers.md) continues this.
 
 ## Elections in the lag drill
 
