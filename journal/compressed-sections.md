@@ -49,6 +49,17 @@ CPU is in µs per row, for the background threads (backfill and verification) an
 
 A second run of compressed sections took 29.1 and 4.9 µs and 2,072 bytes. Its bytes suggest that four shards were copied before their backfill, and rewritten at both sites.
 
+The same at 8ced511, whose backfill is cheaper. The first two rows ran together, and so did the last two:
+
+| `row_compression` | Copy | Background | Copy | Bytes written | Link bytes | Migration, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `none` | Rows | 12.7 | 7.9 | 2,307 | 289 | 27.4 |
+| **`none`** | **Sections** | 12.5 | 6.8 | 2,315 | 369 | 28.8 |
+| `bulk` | Sections | 18.0 | 4.2 | 1,724 | 295 | 22.0 |
+| `all`, again with the extra rewrites | Sections | 26.8 | 4.9 | 2,061 | 270 | 27.8 |
+
+So moving plain sections gains about 1 µs by itself, for 80-110 more link bytes. `bulk` costs 3 µs for 590 fewer written bytes. It had the shortest migration, but also ran while the machine was quieter, so it needs a comparison on quiet cores.
+
 **Wrong guess:** that the codec would cost 0.5 µs to encode and 0.1 to decode, so that every run could be compressed. That was the default from 4e09464 to 8ced511.
 A migration encodes a row three times and decodes it nine times. On 32 quiet cores, one run each, a migrated row rose from 16 to 23 µs in `postgres-match`, and from 21 to 33 at the full load.
 Flushes and compactions took one to two more cores there, and write p50 rose from 5-6 ms to 7-15. So `row_compression` is `none`. `bulk` leaves flushes and compactions alone, and `all` is for nodes that lack disk space.
