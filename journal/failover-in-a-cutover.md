@@ -25,14 +25,22 @@ The simulator did show that clients lost up to 120 ms after an election. They po
 
 | Change | Gain by itself | Cost |
 | --- | --- | --- |
-| A replica holds requests for up to 120 ms during an election (`ElectionHold`), and each shard sends its first probe at once | 80 simulated cutovers: worst 394 to 371 ms, and 26 over 350 ms to 4. On real processes it is within the noise | One more probe per shard and search |
-| The `saturation` gate waits for the rehearsal of a leader's first start | Excludes the third row. Not timed again | A cutover in a cluster's first half minute waits. A rollback never does |
-| Control nodes rehearse with half a core per node | Not timed yet | About 10 s of CPU time per control node, on 6 to 10 cores |
+| A replica holds requests for up to 120 ms during an election (`ElectionHold`), and each shard sends its first probe at once | 80 simulated cutovers: worst 394 to 371 ms, and 27 over 350 ms to 4. On real processes it is within the noise | One more probe per shard and search |
+| The `saturation` gate waits for the rehearsal of a leader's first start | The third row's seed, first three cutovers: 856, 424 and 366 ms to 339, 331 and 326. One run, on other cores, and two faults landed just after the seal | A cutover in a cluster's first half minute waits. A rollback never does |
+| Control nodes rehearse with half a core per node | A site's first loss, with the same seed: 411 to 139 ms, and 706 to 381 ms. One run | About 10 s of CPU time per control node, on 6 to 10 cores |
 | No return to the preferred leader during a seal | Not timed. That transfer left its shard without a leader for 45 ms | None found |
 
 ## A shorter election timeout
 
-What remains is the timeout: 260 ms, a round trip to drain, and another to the client.
+What remains is the timeout: 260 ms, a round trip to drain, and another to the client. Twelve cutovers with all changes, on 7 cores each, decided at the target:
+
+| `election_timeout_ms` | Frozen or isolated leader | Killed leader |
+| --- | --- | --- |
+| 260, the default | **419** (the first cutover), 381, 357, 345, 398, 345 | 126-219 |
+| 160 | 329, 316, 289, 283, 284, 255 | 123-175 |
+
+So the default still misses the target, and 160 met it in this short run. The 419 ms had cold store nodes: drained at 74, the first shard open at 111 and the frozen node's at 399.
+With 160, the client's own 225 ms to suspect a node is the limit. The default stays: stalls of 160 ms occur at the full load, where 160 was not tried.
 
 A timeout that is short only during a cutover was not built. The cutover itself causes the longest stalls, when the target opens, so a node's earlier punctuality predicts nothing.
 An election then would move shards to replicas that no mirrored request has warmed ([elections-under-load.md](elections-under-load.md)). Limited to the seal, it would not help a leader that fails just after its drain proof.
