@@ -62,15 +62,14 @@ public final class BenchRun {
           ClientLoops rowLoops = new ClientLoops(directory, "rows", rowLoopCount)) {
         clientCores.ifPresent(loadLoops::pinLoops);
         Workload workload = createWorkload(scenario, options, cluster, keys, history);
-        List<ClusterClient> rowClients = connectRowClients(rowLoops);
         RunContext context =
             new RunContext(
                 cluster,
                 workload,
                 loadLoops,
                 probeClient,
-                new RowLoader(rowClients, workload, listener),
-                new RowAuditor(rowClients, workload, listener),
+                new RowLoader(connectRowClients(rowLoops), workload, listener),
+                new RowAuditor(connectRowClients(rowLoops), workload, listener),
                 progress,
                 listener);
         return share.isCoordinator()

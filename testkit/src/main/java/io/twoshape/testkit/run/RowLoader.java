@@ -51,11 +51,15 @@ final class RowLoader {
             Math.ceilDiv(batchRowCount * 4, 5) * workload.shardCount());
   }
 
+  /**
+   * Then closes the clients, whose idle connections to every node would cost CPU time under load.
+   */
   void loadRows() {
     TaskGroup.runForEach(
         workload.share().selectIndexes(Math.ceilDiv(rowCount, chunkRowCount)).toArray(),
         PARALLELISM,
         this::loadChunk);
+    clients.forEach(client -> client.getLoop().execute(client::close));
   }
 
   private void loadChunk(int chunk) {

@@ -74,7 +74,8 @@ public final class ClusterClient {
     return type.cast(result);
   }
 
-  void close() {
+  /** Closes the connections. It must be called on the loop. */
+  public void close() {
     router.close();
     network.close();
   }
