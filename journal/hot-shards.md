@@ -42,5 +42,12 @@ The next run disabled the balancer and gave the same clients 2% uniform keys, at
 
 Shards on the other nodes had a read p50 of 2 to 4 ms. A light client with its own connection to the hot node had 14 to 20 ms in both modes, since connections are served in turn.
 
+Queued writes took 64 rows per iteration even while input waited. A further run, on a less busy machine, compared that with 4 rows after 5 ms of backlog:
+
+| Rows per iteration under a backlog | Served, thousands/s | Neighbours' read p50, ms | Read p99 | The hot shard's write p99 |
+| --- | --- | --- | --- | --- |
+| 64 | 258, 249, 270 | 23, 29, 8 | 141, 119, 22 | 1,835, 1,819, 1,589 |
+| 4 (chosen) | 265, 268, 269 | 8, 8, 7 | 18, 35, 26 | 1,425, 1,810, 1,532 |
+
 **So neighbours are delayed less, but not isolated.** The loop still routes, confirms, counts and encodes every get, and refuses every excess write. Once it falls behind on those, the backlog is in the sockets again.
 Isolation at any load would need the I/O threads to refuse a hot shard's requests, or a limit per shard in the client. Neither is built.

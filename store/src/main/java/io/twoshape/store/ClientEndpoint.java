@@ -78,7 +78,11 @@ final class ClientEndpoint {
     this.replicas = replicas;
     this.traffic = traffic;
     writes =
-        new WriteScheduler(node.loop(), node.settings().shardRowsPerMilli(), this::prepareWrite);
+        new WriteScheduler(
+            node.loop(),
+            node.network()::getClientBacklogNanos,
+            node.settings().shardRowsPerMilli(),
+            this::prepareWrite);
     sealNotifier = new SealNotifier(node.network());
     mirrorLease = new MirrorLease(node.loop(), node.network());
   }

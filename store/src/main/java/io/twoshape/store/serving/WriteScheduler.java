@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Queues the writes of a hot shard, and runs a few in each iteration of the event loop. Its backlog
@@ -19,6 +20,13 @@ public final class WriteScheduler {
   /** About half a millisecond of work. */
   static final int ITERATION_ROW_COUNT = 64;
 
+  /**
+   * While input waits, the loop's time goes to reading it, since it holds other shards' requests.
+   */
+  static final int BACKLOGGED_ITERATION_ROW_COUNT = 4;
+
+  static final long INPUT_BACKLOG_NANOS_MAX = 5_000_000;
+
   /** Further writes of the shard are refused, and their clients back off. */
   static final int SHARD_CALL_COUNT_MAX = 4096;
 
@@ -26,6 +34,7 @@ public final class WriteScheduler {
   static final long QUEUED_BYTES_MAX = 16 << 20;
 
   private final EventLoop loop;
+  private final LongSupplier inputBacklogNanos;
   private final int shardRowsPerMilli;
   private final Consumer<Call> handler;
   private final Map<Integer, ShardQueue> queuesByShard = new HashMap<>();
@@ -37,8 +46,13 @@ public final class WriteScheduler {
     long backlogStartNanos;
   }
 
-  public WriteScheduler(EventLoop loop, int shardRowsPerMilli, Consumer<Call> handler) {
+  public WriteScheduler(
+      EventLoop loop,
+      LongSupplier inputBacklogNanos,
+      int shardRowsPerMilli,
+      Consumer<Call> handler) {
     this.loop = loop;
+    this.inputBacklogNanos = inputBacklogNanos;
     this.shardRowsPerMilli = shardRowsPerMilli;
     this.handler = handler;
   }
@@ -79,7 +93,11 @@ public final class WriteScheduler {
   }
 
   private void runWrites(ShardQueue queue) {
-    for (int rowCount = 0; rowCount < ITERATION_ROW_COUNT && !queue.entries.isEmpty(); ) {
+    int rowCountMax =
+        inputBacklogNanos.getAsLong() > INPUT_BACKLOG_NANOS_MAX
+            ? BACKLOGGED_ITERATION_ROW_COUNT
+            : ITERATION_ROW_COUNT;
+    for (int rowCount = 0; rowCount < rowCountMax && !queue.entries.isEmpty(); ) {
       Entry entry = queue.entries.remove();
       queuedBytes -= entry.bytes;
       rowCount += entry.rowCount;

@@ -17,8 +17,13 @@ class WriteSchedulerTest {
   private final SimWorld world = new SimWorld(1);
   private final List<Integer> handledShards = new ArrayList<>();
   private final SimProcess process = world.startNode(1, Site.A);
+  private long inputBacklogNanos;
   private final WriteScheduler scheduler =
-      new WriteScheduler(process.getLoop(), 1, call -> handledShards.add(call.request().shard()));
+      new WriteScheduler(
+          process.getLoop(),
+          () -> inputBacklogNanos,
+          1,
+          call -> handledShards.add(call.request().shard()));
 
   @Test
   void neighbourOvertakesTheBacklogOfAHotShard() {
@@ -57,6 +62,18 @@ class WriteSchedulerTest {
     scheduleWrites(0, 5);
 
     assertThat(handledShards).hasSize(BURST_COUNT + 5);
+  }
+
+  @Test
+  void inputBacklogShortensTheTurnOfAHotShard() {
+    inputBacklogNanos = WriteScheduler.INPUT_BACKLOG_NANOS_MAX + 1;
+    scheduleWrites(0, 1000);
+    scheduleWrites(1, BURST_COUNT + 1);
+
+    world.runFor(Duration.ofMillis(1));
+
+    assertThat(handledShards.lastIndexOf(1))
+        .isEqualTo(2 * BURST_COUNT + WriteScheduler.BACKLOGGED_ITERATION_ROW_COUNT);
   }
 
   private void scheduleWrites(int shard, int count) {
