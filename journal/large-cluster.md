@@ -18,6 +18,8 @@
 | Each handshake takes an app server 125 ms | 375 ms |
 | A node that leads no shard is elected, and its handshakes take 1.2 s in all | 1,853 ms before the change below; 280 ms |
 
+Three cases also ran once with 600 nodes and 198 shards, up to their final scan: 366 ms with links missing throughout, 201 ms with stalls of 200 ms, and 120 ms with handshakes of 20 ms.
+
 ## Connections to followers
 
 With more nodes than shards, some nodes lead nothing, and no client was connected to them. Such a node got every client's TLS handshake on its event loop during its election.
@@ -45,3 +47,33 @@ The gate also waited up to 45 s while the whole target read over 1,000 rows a se
 
 The JSON report now has every violation, the slowest writes of each second with their client, shard and send delay, and the wall-clock time of its origin.
 Many clients on one shard point to a node, and one client on many shards to an app server.
+
+## On 66 machines
+
+Each machine had the large run's load: 30 one-core app servers at 775 requests/s, and 30 store machines, with TLS and a 30 ms link. They had 2 cores, or 6 for the shard with 9,300 requests/s.
+Each row is from one of two runs, at 014df028 and 3a0531bc. Neither had a violation or a failed request.
+
+| Condition | Slowest write |
+| --- | --- |
+| The first eight cutovers; 21 control windows | 58-92; 56-98 ms |
+| A source leader; a target leader loses power in the seal | 389; 346 ms |
+| The control leader freezes in the seal | 387 ms |
+| A fifth of the app servers cannot reach site B's busiest leader, seven cutovers | 68-88 ms |
+| Two leaders and an app server each lose 14 links: at that moment; in the next nine cutovers | 444; 61-85 ms |
+| Leaders stall for a third of the time, 33 or 200 ms at a time, seven cutovers | 64-113 ms |
+| A leader loses power outside a cutover, four times | 290-304 ms |
+| It takes its shard back | 127, 135, 133 ms; 495 ms on a slow machine that logged its class loading |
+| The same in the first run; the first cutover to a restarted standby leader | 247, 413; 482 ms |
+
+**Missed: a rejoin should cost nothing.** Mirrored requests warm the request path, but not the code that only a leader runs. In the logged takeover, the event loop took 290 ms from the election to its first answer,
+and loaded about 75 classes and lambdas in that time. A short rehearsal before the takeover would load them. It was not built: a rehearsal has [starved restarted nodes](fault-test-findings.md) before.
+
+The runs also showed three errors of measurement:
+
+- The generators' clocks were 41-82 ms behind the first one's, which shifts the windows by a whole pause. Set from that machine, they agreed within 1 ms.
+- Each further generator began at the full rate until it had read the first step, so the first second had writes of 0.7-0.9 s. It now starts at that step's rate.
+- Only the leaders' links were capped, but followers send copies too.
+
+**Failed:** 390 store nodes on the same machines, to give each app server 195 leaders. Thirteen idle JVMs nearly saturate two cores, so the cluster took 100 s to bootstrap, lost leaders after expand,
+and was stopped unchecked. Each generator then had about 1,000 connections and used 40-100% of its core at 103 requests/s, in part to search for those leaders. The loader's connections are now closed
+before the load starts. Whether one core suffices for 594 connections at the full load is not shown.
