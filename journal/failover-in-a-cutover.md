@@ -42,6 +42,9 @@ What remains is the timeout: 260 ms, a round trip to drain, and another to the c
 So the default still misses the target, and 160 met it in this short run. The 419 ms had cold store nodes: drained at 74, the first shard open at 111 and the frozen node's at 399.
 With 160, the client's own 225 ms to suspect a node is the limit. The default stays: stalls of 160 ms occur at the full load, where 160 was not tried.
 
+Decided at the source, on 18 shared cores, the same faults paused writes for 323-413 ms if the leader froze or was isolated, and 148-239 ms if it was killed.
+The worst was a frozen source leader: drained at 347, decided at 349, and the first shard reported open at 387.
+
 A timeout that is short only during a cutover was not built. The cutover itself causes the longest stalls, when the target opens, so a node's earlier punctuality predicts nothing.
 An election then would move shards to replicas that no mirrored request has warmed ([elections-under-load.md](elections-under-load.md)). Limited to the seal, it would not help a leader that fails just after its drain proof.
 
