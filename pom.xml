@@ -10,19 +10,19 @@
 
   <modules>
     <module>core</module>
-    <module>simruntime</module>
+    <module>testing/simruntime</module>
     <module>plan</module>
     <module>raft</module>
     <module>rpc</module>
-    <module>store</module>
+    <module>rowstore/store</module>
     <module>orchestrator</module>
-    <module>client</module>
+    <module>rowstore/client</module>
     <module>server</module>
-    <module>checker</module>
-    <module>testkit</module>
-    <module>simulator</module>
+    <module>testing/checker</module>
+    <module>testing/testkit</module>
+    <module>testing/simulator</module>
     <module>examples/apps</module>
-    <module>ycsb</module>
+    <module>testing/ycsb</module>
     <module>cli</module>
   </modules>
 

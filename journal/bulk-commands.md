@@ -2,7 +2,7 @@
 
 The goal for import is 500,000 rows/s. It is not met: at first, a local cluster with three nodes per site took
 104,000 to 159,000. Unless stated, figures are for 2 million rows on an otherwise idle 32-core AMD EPYC virtual
-machine, and include start-up. `benchmarks/time-commands` repeats the end-to-end measurements.
+machine, and include start-up. `testing/benchmarks/time-commands` repeats the end-to-end measurements.
 
 ## Workers with their own clients
 
@@ -160,7 +160,7 @@ rests on few runs.
 
 ## Translation per row
 
-`benchmarks/Translation.java` measures 1.16 to 1.35 µs per record for backfill, 1.15 to 1.31 for
+`testing/benchmarks/Translation.java` measures 1.16 to 1.35 µs per record for backfill, 1.15 to 1.31 for
 verification and 0.29 to 0.32 for purge. Of a rewrite's samples, the address scanner has half, encoding
 a quarter and indexing the cells a sixth.
 

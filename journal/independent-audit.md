@@ -1,7 +1,7 @@
 # Independent audit
 
 The project's checker, load generator and simulator were written beside the store, and could share its
-misreadings. A model that wrote none of them built [audit/](../audit/README.md) from the documents.
+misreadings. A model that wrote none of them built [audit/](../testing/audit/README.md) from the documents.
 
 ## What is promised
 

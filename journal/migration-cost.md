@@ -23,7 +23,7 @@ The compilers took another 20 CPU-seconds in those 14 s, which does not grow wit
 
 ## Options
 
-`benchmarks/MigrationCost.java` runs each stage on the real engine and mappers: one replica, 150,000 rows, **no traffic**, a load of about two threads per core.
+`testing/benchmarks/MigrationCost.java` runs each stage on the real engine and mappers: one replica, 150,000 rows, **no traffic**, a load of about two threads per core.
 Cells are the median and range of five alternating rounds. The prototypes have no recovery, compaction or protocol.
 
 | Stage, one replica | µs per row | Bytes |
@@ -67,7 +67,7 @@ Reaching 8 µs would also take dropping the check that the shapes agree.
 
 A row is now [translated once per site](translate-once.md), [inspected at the standby and possibly copied by a follower](work-on-followers.md), and copied in [unchanged sections](compressed-sections.md), which are uncompressed by default.
 
-`benchmarks/measure-migration 2000000 ./twoshape bench benchmarks/migration-cost.yaml` reads the threads' counters from expand to read-flip, with default settings and 40,000 requests/s.
+`testing/benchmarks/measure-migration 2000000 ./twoshape bench testing/benchmarks/migration-cost.yaml` reads the threads' counters from expand to read-flip, with default settings and 40,000 requests/s.
 The versions alternated on 18 cores that other work oversubscribed, at a load average of 60-106. Every run passed the checker.
 
 | Per row | 6ae7e7c | eab5e56 |

@@ -9,7 +9,7 @@ The comparisons below came afterwards, on 8 cores of a busy machine.
 
 ## Layouts: prototypes only, without traffic
 
-`benchmarks/MigrationLayouts.java` (last in b7695b9) runs each layout on real RocksDB, with the real mappers and 400,000 generated shipments.
+`testing/benchmarks/MigrationLayouts.java` (last in b7695b9) runs each layout on real RocksDB, with the real mappers and 400,000 generated shipments.
 It has one replica, and no log, version check, concurrent writes or record cache. Only generations exist in the product.
 
 - **Generations**: scan, translate, bulk-load a new store, delete the old one.
@@ -47,7 +47,7 @@ Purge later took over the part of separate stores that deletes files: see [purge
 
 ## Copy order and pacing: a real cluster under traffic
 
-`benchmarks/small-match.yaml` has 1 million rows, six store nodes and 8,500 requests/s, with no link cap or delay. Every run passed the
+`testing/benchmarks/small-match.yaml` has 1 million rows, six store nodes and 8,500 requests/s, with no link cap or delay. Every run passed the
 checker with no failed request. Each line is one run. Other work shared the cores in several, and equal settings differ by up to 8 s,
 so only large differences count.
 

@@ -249,7 +249,7 @@ it took back shards while its code was still interpreted.
 
 **The pause bound needs enough CPU time.** Earlier commits [violated it](independent-audit.md) with pauses of 2.1 to 9 s, on machines that were overloaded before any fault.
 
-Simulator seeds 1 to 100,000 pass. Three runs of the [independent audit](../audit/README.md), with 2.3 million requests, 489 faults and 227 switches, found no violation.
+Simulator seeds 1 to 100,000 pass. Three runs of the [independent audit](../testing/audit/README.md), with 2.3 million requests, 489 faults and 227 switches, found no violation.
 The slowest write in a switch took 1.19 s. The third run set `switch_interval_ms` to 0, and so did not apply the bound to writes that met several switches; those took at most 1.21 s.
 
 ### Power loss
@@ -280,7 +280,7 @@ not how fast it can be. Each row is one run.
 
 ## Commands and interfaces
 
-`benchmarks/time-commands --rows 2000000 --seconds 3`, with three nodes per site on a 32-core virtual machine. Ranges cover three runs and include start-up.
+`testing/benchmarks/time-commands --rows 2000000 --seconds 3`, with three nodes per site on a 32-core virtual machine. Ranges cover three runs and include start-up.
 The rows at d0a3355 are from a slower host.
 
 | Operation | Commit | Measured | Goal |

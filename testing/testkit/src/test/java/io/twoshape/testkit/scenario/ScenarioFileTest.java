@@ -1,0 +1,128 @@
+package io.twoshape.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.plan.input.InvalidInputException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ScenarioFileTest {
+  private static final Path SCENARIOS = Path.of("../../scenarios");
+  private static final String HEADER =
+      """
+      name: test
+      load: {writes_per_second: 10, reads_per_second: 40}
+      """;
+
+  @TempDir Path directory;
+
+  @Test
+  void everyShippedScenarioLoads() throws IOException {
+    try (Stream<Path> files = Files.list(SCENARIOS)) {
+      assertThat(files)
+          .isNotEmpty()
+          .allSatisfy(
+              file -> assertThat(file).hasFileName(ScenarioFile.load(file).name() + ".yaml"));
+    }
+  }
+
+  @Test
+  void loadStartsAtTheRateOfALeadingRateStep() throws IOException {
+    assertThat(
+            loadScenario("rows: {count: 10}\nsteps: [{rate: 0.05}, {rate: 1}]")
+                .getInitialRateFactor())
+        .isEqualTo(0.05);
+    assertThat(
+            loadScenario("rows: {count: 10}\nsteps: [{wait: 1s}, {rate: 2}]")
+                .getInitialRateFactor())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void mainJobHas21Switches() {
+    assertThat(ScenarioFile.load(SCENARIOS.resolve("dovetail-local.yaml")).steps())
+        .extracting(Step::action)
+        .filteredOn(
+            action ->
+                action instanceof Action.Switch
+                    || action instanceof Action.LaggedSwitch
+                    || action.equals(new Action.Advance(Phase.SITE_CUTOVER, false, false)))
+        .hasSize(21);
+  }
+
+  @Test
+  void repeatExpandsStepsWithTheirFaults() throws IOException {
+    Scenario scenario =
+        loadScenario(
+            """
+        rows: {count: 10}
+        steps:
+          - repeat: 3
+            steps: [{wait: 1s, faults: [{kind: [kill, restore-disk], target: source-leader, at: seal}]}]
+        """);
+
+    assertThat(scenario.steps())
+        .hasSize(3)
+        .flatExtracting(Step::faults)
+        .hasSize(3)
+        .allSatisfy(
+            fault -> {
+              assertThat(fault.kinds()).containsExactly(Fault.Kind.KILL, Fault.Kind.RESTORE_DISK);
+              assertThat(fault.trigger()).isEqualTo(Fault.Trigger.SEAL);
+            });
+  }
+
+  @Test
+  void addressFileMayHaveByteOrderMarkCarriageReturnsAndBlankLines() throws IOException {
+    Files.writeString(directory.resolve("addresses.txt"), "\ufeff1 Elm St\r\n\r\n2 Oak Ave");
+
+    assertThat(
+            loadScenario("rows: {count: 1, address_file: addresses.txt}\nsteps: [wait: 1s]")
+                .rows()
+                .addresses())
+        .containsExactly("1 Elm St", "2 Oak Ave");
+  }
+
+  @Test
+  void scalingMultipliesRatesAndRows() throws IOException {
+    Scenario scaled = loadScenario("rows: {count: 1000}\nsteps: [wait: 1s]").scale(0.5, 0.1);
+
+    assertThat(scaled.rows().count()).isEqualTo(100);
+    assertThat(scaled.load().getRequestsPerSecond()).isEqualTo(25);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      {wiat: 1s}                                             | a step has the keys [wiat]
+      {wait: 1}                                              | must be a duration
+      {wait: 1s, advance: expand}                            | 'advance'
+      {switch: 1}                                            | the phase here is baseline
+      {rollback: expand}                                     | cannot roll back from baseline to expand
+      {await: purge}                                         | purge starts in phase contract
+      {control_windows: 21}                                  | needs phase site-cutover
+      {wake_stragglers: 1s}                                  | must alternate
+      {wait: 1s, faults: [{kind: kill}]}                     | missing key 'target'
+      {wait: 1s, faults: [{kind: slow-link}]}                | slow-link needs
+      {repeat: 9999, steps: [{repeat: 9999, steps: [rate: 1]}]} | more than 100000 steps
+      """)
+  void invalidStepIsRefusedWithItsLine(String step, String expectedMessage) {
+    assertThatThrownBy(() -> loadScenario("rows: {count: 10}\nsteps:\n  - wait: 1s\n  - " + step))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContainingAll("scenario.yaml:6: ", expectedMessage);
+  }
+
+  private Scenario loadScenario(String body) throws IOException {
+    return ScenarioFile.load(Files.writeString(directory.resolve("scenario.yaml"), HEADER + body));
+  }
+}
