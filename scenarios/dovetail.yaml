@@ -1,5 +1,5 @@
 # Dovetail Freight's migration at its full load and 50 million rows, for separate machines with 48
-# server cores per site. Run it with --dir; the lag drill needs the cluster setting link_emulation.
+# server cores per site. Run it with --dir; the lag injection needs the cluster setting link_emulation.
 name: dovetail
 cluster: {shards: 64, nodes_per_site: 12}
 link: {round_trip: 30ms, replication_mbit_per_second: 2000}
@@ -30,7 +30,7 @@ steps:
   - advance: read-flip
   - advance: site-cutover
 
-  # Drills: 21 switches in all, the last one asked for with the standby 20 s behind.
+  # Drills: 21 cutovers in all, the last one asked for with the standby 20 s behind.
   - {roll_out: 0.8, over: 30s}
   - wait: 1s
   - {switch: 19, interval: 2500ms}

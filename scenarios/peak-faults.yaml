@@ -1,5 +1,5 @@
 # The cluster and load of dovetail-local, with a shard leader or the control leader failing outside
-# and inside a switch. Each wait shows how the load continues after the node has returned.
+# and inside a cutover. Each wait shows how the load continues after the node has returned.
 name: peak-faults
 cluster:
   shards: 64

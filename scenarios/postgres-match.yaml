@@ -18,7 +18,7 @@ steps:
   - advance: read-flip
   - advance: site-cutover
 
-  # Drills: 21 switches in all, the last one asked for with the standby 20 s behind.
+  # Drills: 21 cutovers in all, the last one asked for with the standby 20 s behind.
   - {roll_out: 0.8, over: 30s}
   - wait: 1s
   - {switch: 19, interval: 2500ms}

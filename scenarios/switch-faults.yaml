@@ -1,4 +1,4 @@
-# 221 site switches under load, each with one node failing as soon as the source is sealed. The
+# 221 cutovers under load, each with one node failing as soon as the source is sealed. The
 # report says which faults landed inside their switch.
 name: switch-faults
 cluster:

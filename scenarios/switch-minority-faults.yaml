@@ -1,4 +1,4 @@
-# 61 site switches under load. As soon as the source is sealed, a control node, a source node and a
+# 61 cutovers under load. As soon as the source is sealed, a control node, a source node and a
 # target node fail together, so the control group and every shard at each site lose one of 3 voters.
 name: switch-minority-faults
 cluster:

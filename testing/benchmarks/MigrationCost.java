@@ -60,7 +60,7 @@ final class MigrationCost {
       RecordMappers.create(EXPANDED.withStage(Migration.Stage.CONTRACTED));
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
-  /** Its companion part holds the derived cells. */
+  /** Its column group part holds the derived cells. */
   private static final RecordSplitter OVERLAY_SPLITTER =
       new RecordSplitter(
           0,

@@ -91,7 +91,7 @@ final class StorageEngine {
     measurePhase("get, warm-up", GET_COUNT, this::getRows);
     measurePhase("get, joined", GET_COUNT, this::getRows);
     measurePhase("get, main part", GET_COUNT, () -> getRows(SortedStore::getMainPart));
-    measurePerStore("drop companions", index -> stores[index].dropCompanions());
+    measurePerStore("drop column groups", index -> stores[index].dropColumnGroups());
   }
 
   private static byte[] createRecord() {

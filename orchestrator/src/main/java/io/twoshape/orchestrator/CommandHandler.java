@@ -38,7 +38,7 @@ final class CommandHandler {
 
   boolean isAccepted(String requestId) {
     Goal goal = state.getGoal();
-    return state.findReceipt(requestId) != null
+    return state.findDeduplicationEntry(requestId) != null
         || (goal != null && goal.requestId().equals(requestId));
   }
 
@@ -46,25 +46,25 @@ final class CommandHandler {
   List<Change> acceptRequest(CommandRequest request) {
     return StepPlanner.catchRefusal(
         () -> planChanges(request),
-        refusal -> List.of(new Change.Receipt(request.id(), refusal, 0)));
+        refusal -> List.of(new Change.DeduplicationEntry(request.id(), refusal, 0)));
   }
 
   /** Returns the final result, or null while the request is running. */
   @Nullable CommandResult findResult(CommandRequest request) {
-    Change.Receipt receipt = state.findReceipt(request.id());
-    if (receipt == null) {
+    Change.DeduplicationEntry deduplicationEntry = state.findDeduplicationEntry(request.id());
+    if (deduplicationEntry == null) {
       return null;
     }
-    if (receipt.verificationId() != 0) {
-      return work.findVerificationResult(receipt.verificationId());
+    if (deduplicationEntry.verificationId() != 0) {
+      return work.findVerificationResult(deduplicationEntry.verificationId());
     }
-    if (!(receipt.result() instanceof CommandResult.Done)) {
-      return receipt.result();
+    if (!(deduplicationEntry.result() instanceof CommandResult.Done)) {
+      return deduplicationEntry.result();
     }
     if (request.command() instanceof Command.DrainNode(int nodeId) && isServing(nodeId)) {
       return new CommandResult.Refused("the drain of node " + nodeId + " was undone", false);
     }
-    return isDraining(request.command()) ? null : receipt.result();
+    return isDraining(request.command()) ? null : deduplicationEntry.result();
   }
 
   CommandResult describeWait(CommandRequest request) {
@@ -173,7 +173,7 @@ final class CommandHandler {
     if (cancelledId != null && !isAccepted(cancelledId)) {
       // The request may still be in a socket buffer, or queued at an earlier leader.
       Change refusal =
-          new Change.Receipt(
+          new Change.DeduplicationEntry(
               cancelledId, new CommandResult.Refused(cause + " before it started", false), 0);
       return acknowledgeRequest(
           request, List.of(refusal), "that request is unknown, and will not run", 0);
@@ -236,7 +236,7 @@ final class CommandHandler {
     String commandLine = request.command().formatCommandLine();
     List<Change> changes = new ArrayList<>(effects);
     changes.add(
-        new Change.Receipt(
+        new Change.DeduplicationEntry(
             request.id(),
             new CommandResult.Done(state.getEpoch().summarize(), commandLine + ": " + outcome),
             verificationId));

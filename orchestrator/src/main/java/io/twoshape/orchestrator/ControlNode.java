@@ -38,11 +38,11 @@ public final class ControlNode {
   /**
    * What a new cluster starts with. The control log overrides it once it has an entry.
    *
-   * @param founding true only on the first start of a new cluster's node
+   * @param bootstrap true only on the first start of a new cluster's node
    */
-  public record Genesis(ClusterMap map, List<Table> tables, boolean founding) {}
+  public record BootstrapConfig(ClusterMap map, List<Table> tables, boolean bootstrap) {}
 
-  private final Genesis genesis;
+  private final BootstrapConfig bootstrapConfig;
   private final ControlSettings settings;
   private final EventLoop loop;
   private final ShardDriver shards;
@@ -58,26 +58,26 @@ public final class ControlNode {
 
   /** Opens the replica. {@code disk} holds the checkpoint, and {@code raft} the log after it. */
   public ControlNode(
-      Genesis genesis,
+      BootstrapConfig bootstrapConfig,
       ControlSettings settings,
       EventLoop loop,
       Disk disk,
       RaftHost raft,
       ShardDriver shards,
       NodeDriver nodes) {
-    this.genesis = genesis;
+    this.bootstrapConfig = bootstrapConfig;
     this.settings = settings;
     this.loop = loop;
     this.shards = shards;
     this.nodes = nodes;
-    ClusterMap map = genesis.map();
+    ClusterMap map = bootstrapConfig.map();
     log = new ControlLog(map, loop, disk, new LogListener());
     publishState();
-    Membership founders =
+    Membership bootstrapMembers =
         new Membership(
             map.getNodeIds(NodeInfo.Role.CONTROL, Site.A),
             map.getNodeIds(NodeInfo.Role.CONTROL, Site.B));
-    group = raft.openGroup(GROUP_ID, log, genesis.founding() ? founders : null);
+    group = raft.openGroup(GROUP_ID, log, bootstrapConfig.bootstrap() ? bootstrapMembers : null);
   }
 
   /**
@@ -188,7 +188,7 @@ public final class ControlNode {
       orchestrator =
           new Orchestrator(
               new LeaderContext(log.getState(), settings, loop, group, shards, nodes),
-              genesis.tables());
+              bootstrapConfig.tables());
       orchestrator.startTerm(term);
     }
 

@@ -8,14 +8,14 @@ import java.time.Duration;
  * @param quietPeriod how long a shape must be unused before a step refuses it
  * @param cutoverLagMax the replication lag or request delay above which a cutover does not seal
  * @param drainTimeout how long a seal may wait for its drain proofs before it is aborted
- * @param switchInterval how long writes stay open between two seals, at least
+ * @param cutoverInterval how long writes stay open between two seals, at least
  * @param deadNodeTimeout how long a store node may be silent before its replicas are rebuilt
  */
 public record ControlSettings(
     Duration quietPeriod,
     Duration cutoverLagMax,
     Duration drainTimeout,
-    Duration switchInterval,
+    Duration cutoverInterval,
     Duration deadNodeTimeout) {
   /**
    * The drain timeout leaves room for two elections within the 2 s bound on the write pause. The

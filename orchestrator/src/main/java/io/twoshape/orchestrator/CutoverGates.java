@@ -107,7 +107,7 @@ final class CutoverGates {
 
   /** Otherwise each retry of a delayed write could meet the next seal, without bound. */
   private Gate createIntervalGate() {
-    Duration interval = context.settings().switchInterval();
+    Duration interval = context.settings().cutoverInterval();
     // The interval had passed when the voters began to move to the target, which changed the
     // leader.
     boolean elapsed =

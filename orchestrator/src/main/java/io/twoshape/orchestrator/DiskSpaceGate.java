@@ -53,7 +53,7 @@ final class DiskSpaceGate {
       DiskStatus disk = context.nodes().findDiskStatus(nodeId);
       if (disk != null) {
         nodes.add(new NodeSpace(nodeId, needed.getValue(), disk.space().freeBytes()));
-      } else if (context.nodes().getSilence(nodeId).compareTo(REPORT_TIMEOUT) < 0) {
+      } else if (context.nodes().getHeartbeatAge(nodeId).compareTo(REPORT_TIMEOUT) < 0) {
         return new Gate(NAME, allowLowDisk, "node " + nodeId + " has not reported yet");
       }
     }

@@ -6,13 +6,13 @@ import io.twoshape.orchestrator.api.Gate;
 /** Tracks which shards have the current epoch. */
 final class EpochTracker {
   private final LeaderContext context;
-  private final Milestone primary;
-  private final Milestone standby;
+  private final ShardBarrier primary;
+  private final ShardBarrier standby;
 
   EpochTracker(LeaderContext context) {
     this.context = context;
-    primary = new Milestone(context.getShardCount());
-    standby = new Milestone(context.getShardCount());
+    primary = new ShardBarrier(context.getShardCount());
+    standby = new ShardBarrier(context.getShardCount());
   }
 
   void onStateChanged() {
@@ -23,7 +23,7 @@ final class EpochTracker {
   /** Returns whether {@code status} was the last one missing at its site. */
   boolean observeStatus(ShardStatus status) {
     return (status.site() == context.getEpoch().primarySite() ? primary : standby)
-        .addProof(status.epoch(), status);
+        .recordAcknowledgement(status.epoch(), status);
   }
 
   boolean isActive() {

@@ -155,7 +155,7 @@ final class Gates {
 
   private boolean hasDeadReplica(Site site, int shard) {
     return context.state().getMap().getReplicas(site, shard).stream()
-        .map(context.nodes()::getSilence)
+        .map(context.nodes()::getHeartbeatAge)
         .anyMatch(silence -> silence.compareTo(context.settings().deadNodeTimeout()) >= 0);
   }
 
@@ -169,7 +169,7 @@ final class Gates {
           name, true, "--force skips the wait for traffic in shape " + shape.name() + " to end");
     }
     long quietMillis =
-        context.shards().getQuietTime(step.getTable().name(), shape.name()).toMillis();
+        context.shards().getIdleTime(step.getTable().name(), shape.name()).toMillis();
     long requiredMillis = context.settings().quietPeriod().toMillis();
     return new Gate(
         name,

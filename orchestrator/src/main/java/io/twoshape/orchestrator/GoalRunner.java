@@ -308,7 +308,7 @@ final class GoalRunner {
   private List<Change> recordHeldByLag(Goal goal) {
     return List.of(
         new Change.GoalChange(goal.markHeldByLag()),
-        new Change.SwitchCounts(state.getSwitches().add(0, 0, 1)),
+        new Change.CutoverCounts(state.getCutovers().add(0, 0, 1)),
         context.createAutomaticEvent("replication lag holds the cutover back"));
   }
 }

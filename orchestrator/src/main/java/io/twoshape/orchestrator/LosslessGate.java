@@ -31,18 +31,18 @@ final class LosslessGate {
 
   private final LeaderContext context;
   private final ControlState state;
-  private final Milestone fenceReported;
+  private final ShardBarrier fenceReported;
 
   LosslessGate(LeaderContext context) {
     this.context = context;
     state = context.state();
-    fenceReported = new Milestone(context.getShardCount());
+    fenceReported = new ShardBarrier(context.getShardCount());
   }
 
   /** Returns whether the primary's {@code status} is the last to report the current fence. */
   boolean observeStatus(ShardStatus status) {
     fenceReported.setId(state.getWork().lossFenceId());
-    return fenceReported.addProof(status.work().loss().fenceId(), status);
+    return fenceReported.recordAcknowledgement(status.work().loss().fenceId(), status);
   }
 
   /** Returns the number of lossy rows, or {@link Status#UNKNOWN} unless every shard reports one. */

@@ -34,7 +34,7 @@ final class Orchestrator {
   // Statuses and commits trigger steps. The tick serves gates that time opens, such as a quiet
   // period.
   private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
-  // Raft does not announce the end of a membership change, for which the next switch may be
+  // Raft does not announce the end of a membership change, for which the next cutover may be
   // waiting.
   private static final Duration VOTER_MOVE_TICK_INTERVAL = Duration.ofMillis(10);
   private static final Duration PLACEMENT_INTERVAL = Duration.ofMillis(500);

@@ -73,7 +73,7 @@ final class SealDecider {
       handoverProposed = true;
       proposer.accept(
           createDecision(
-              new Transition.HandOver(), "", context.state().getSwitches().add(1, 0, 0)));
+              new Transition.HandOver(), "", context.state().getCutovers().add(1, 0, 0)));
     }
   }
 
@@ -84,7 +84,7 @@ final class SealDecider {
   private void proposeAbort(String reason) {
     List<Change> changes =
         createDecision(
-            new Transition.Abort(), ": " + reason, context.state().getSwitches().add(0, 1, 0));
+            new Transition.Abort(), ": " + reason, context.state().getCutovers().add(0, 1, 0));
     Goal goal = context.state().getGoal();
     if (goal != null) {
       changes.add(new Change.GoalChange(goal.countAbort().endVoterMove()));
@@ -93,7 +93,7 @@ final class SealDecider {
   }
 
   private List<Change> createDecision(
-      Transition transition, String detail, Status.Switches switches) {
+      Transition transition, String detail, Status.Cutovers switches) {
     Step step = new Step(transition, context.getEpoch());
     tracer.recordEvent(CutoverTimeline.Event.DECISION_PROPOSED);
     HistoryEntry entry =
@@ -104,7 +104,7 @@ final class SealDecider {
     return new ArrayList<>(
         List.of(
             new Change.EpochChange(step.to(), false),
-            new Change.SwitchCounts(switches),
+            new Change.CutoverCounts(switches),
             new Change.Event(entry.withCutover(tracer.createTimeline()))));
   }
 }

@@ -83,7 +83,7 @@ final class StatusBuilder {
         workReporter.summarizeWork(),
         computeWorstLag(),
         computeCoveredOutageSeconds(nodes),
-        state.getSwitches(),
+        state.getCutovers(),
         shards,
         nodes,
         context.shards().getShapeUsage(),

@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class WorkScheduler {
   private final LeaderContext context;
   private final ControlState state;
-  private final Milestone rewritten;
-  private final Milestone replicated;
-  private final Milestone verified;
+  private final ShardBarrier rewritten;
+  private final ShardBarrier replicated;
+  private final ShardBarrier verified;
   private final LosslessGate losslessGate;
   private final TreeMap<Integer, String> rewriteFailures = new TreeMap<>();
   private WorkState.@Nullable Verdict firstMismatch;
@@ -35,9 +35,9 @@ final class WorkScheduler {
   WorkScheduler(LeaderContext context) {
     this.context = context;
     state = context.state();
-    rewritten = new Milestone(context.getShardCount());
-    replicated = new Milestone(context.getShardCount());
-    verified = new Milestone(context.getShardCount());
+    rewritten = new ShardBarrier(context.getShardCount());
+    replicated = new ShardBarrier(context.getShardCount());
+    verified = new ShardBarrier(context.getShardCount());
     losslessGate = new LosslessGate(context);
   }
 
@@ -98,11 +98,11 @@ final class WorkScheduler {
       due |= observeVerification(status);
       due |= losslessGate.observeStatus(status);
     }
-    ShardStatus proof = rewritten.findProof(status.shard());
+    ShardStatus proof = rewritten.findAcknowledgement(status.shard());
     ShardStatus standby =
         proof == null ? null : context.shards().getStatus(primarySite.getOther(), status.shard());
     if (proof != null && standby != null && standby.position() >= proof.position()) {
-      due |= replicated.addProof(rewriteId, standby);
+      due |= replicated.recordAcknowledgement(rewriteId, standby);
     }
     return due;
   }
@@ -262,7 +262,7 @@ final class WorkScheduler {
     } else {
       rewriteFailures.remove(status.shard());
     }
-    return rewrite.done() && rewritten.addProof(rewrite.id(), status);
+    return rewrite.done() && rewritten.recordAcknowledgement(rewrite.id(), status);
   }
 
   private boolean observeVerification(ShardStatus status) {
@@ -283,7 +283,7 @@ final class WorkScheduler {
               Status.UNKNOWN,
               "");
     }
-    return verified.addProof(id, status) || first;
+    return verified.recordAcknowledgement(id, status) || first;
   }
 
   private List<Change> finishWork(WorkState work, boolean purging) {
@@ -294,17 +294,18 @@ final class WorkScheduler {
       changes.add(new Change.EpochChange(next, false));
       changes.add(context.createEvent(LeaderContext.AUTOMATIC_OPERATOR, "purge finished", next));
     } else if (work.backfill() == null && work.rewriteId() != 0) {
-      long scannedCount = sumProofs(rewritten, shard -> shard.rewrite().scannedCount());
+      long scannedCount = sumAcknowledgements(rewritten, shard -> shard.rewrite().scannedCount());
       finished =
           finished.withBackfill(
               new WorkState.BackfillTotals(
-                  scannedCount, sumProofs(rewritten, shard -> shard.rewrite().lostRaceCount())));
+                  scannedCount,
+                  sumAcknowledgements(rewritten, shard -> shard.rewrite().lostRaceCount())));
       changes.add(
           context.createAutomaticEvent("backfill finished: " + scannedCount + " rows scanned"));
     }
     if (work.verificationId() != 0 && !hasVerdict(work)) {
       WorkState.Verdict verdict =
-          Verdicts.combineResults(work.verificationId(), verified.getProofs());
+          Verdicts.combineResults(work.verificationId(), verified.getAcknowledgements());
       finished = finished.withVerdict(verdict);
       changes.add(context.createAutomaticEvent(verdict.formatResult()));
     }
@@ -316,7 +317,8 @@ final class WorkScheduler {
     return work.verdict() != null && work.verdict().id() == work.verificationId();
   }
 
-  private static long sumProofs(Milestone milestone, ToLongFunction<ShardStatus.Work> counter) {
-    return milestone.getProofs().stream().map(ShardStatus::work).mapToLong(counter).sum();
+  private static long sumAcknowledgements(
+      ShardBarrier barrier, ToLongFunction<ShardStatus.Work> counter) {
+    return barrier.getAcknowledgements().stream().map(ShardStatus::work).mapToLong(counter).sum();
   }
 }

@@ -29,13 +29,13 @@ class CommandOutcomeTest {
   @ValueSource(booleans = {false, true})
   void contractDoesNotCommitAfterItsCallerHasStoppedPolling(boolean leaderChanges) {
     cluster.migrateTo(Phase.SITE_CUTOVER);
-    store.quietTime = Duration.ZERO;
+    store.idleTime = Duration.ZERO;
     CommandRequest request = cluster.assertBlocked(CONTRACT, "shape-quiet");
     if (leaderChanges) {
       cluster.restartMember(cluster.getLeader());
     }
 
-    store.quietTime = Duration.ofDays(1);
+    store.idleTime = Duration.ofDays(1);
 
     assertDroppedWithoutStep(request);
     cluster.runCommand(CONTRACT);
@@ -90,7 +90,7 @@ class CommandOutcomeTest {
     cluster.members.forEach(cluster::restartMember);
     cluster.runForSeconds(10);
 
-    assertThat(cluster.getStatus().switches()).isEqualTo(new Status.Switches(0, 0, 0));
+    assertThat(cluster.getStatus().switches()).isEqualTo(new Status.Cutovers(0, 0, 0));
     cluster.assertRefused(request, "timed out in phase read-flip with primary site a");
   }
 

@@ -119,7 +119,7 @@ class CommandTest {
   @Test
   void dryRunListsTheClosedGatesOfEveryStep() {
     cluster.store.workHeld = true;
-    cluster.store.quietTime = Duration.ZERO;
+    cluster.store.idleTime = Duration.ZERO;
     settleAt(Phase.BACKFILL);
 
     var dryRun = (CommandResult.DryRun) previewCommand(new Command.Advance(Phase.CONTRACT, false));

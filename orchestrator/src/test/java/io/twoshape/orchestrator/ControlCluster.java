@@ -38,7 +38,7 @@ final class ControlCluster {
           ControlSettings.DEFAULTS.quietPeriod(),
           ControlSettings.DEFAULTS.cutoverLagMax(),
           ControlSettings.DEFAULTS.drainTimeout(),
-          ControlSettings.DEFAULTS.switchInterval(),
+          ControlSettings.DEFAULTS.cutoverInterval(),
           Duration.ofSeconds(3));
 
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
@@ -102,11 +102,11 @@ final class ControlCluster {
                 from, from + 1, targetSite == null ? "" : "target_site: " + targetSite + ","));
   }
 
-  Member addMember(NodeInfo info, boolean founding) {
+  Member addMember(NodeInfo info, boolean bootstrap) {
     Member member = new Member(info);
     members.add(member);
     wipeDisks(member);
-    startMember(member, founding);
+    startMember(member, bootstrap);
     return member;
   }
 
@@ -271,7 +271,7 @@ final class ControlCluster {
         .findFirst();
   }
 
-  private void startMember(Member member, boolean founding) {
+  private void startMember(Member member, boolean bootstrap) {
     SimProcess process = world.startNode(member.info.id(), member.info.site());
     member.process = process;
     member.node = null;
@@ -289,7 +289,8 @@ final class ControlCluster {
                       member.logDisk);
               member.node =
                   new ControlNode(
-                      new ControlNode.Genesis(initialMap, createTables("orders"), founding),
+                      new ControlNode.BootstrapConfig(
+                          initialMap, createTables("orders"), bootstrap),
                       SETTINGS,
                       process.getLoop(),
                       member.stateDisk,

@@ -63,13 +63,13 @@ class CutoverTest {
   }
 
   @Test
-  void switchesRepeatedlyWithOneVerification() {
+  void cutoversRepeatedlyWithOneVerification() {
 
     for (int index = 0; index < 21; index++) {
       cluster.runCommand(index % 2 == 0 ? cutoverCommand : rollbackCommand);
     }
 
-    assertThat(cluster.getStatus().switches()).isEqualTo(new Status.Switches(21, 0, 0));
+    assertThat(cluster.getStatus().switches()).isEqualTo(new Status.Cutovers(21, 0, 0));
     assertThat(
             store.workOrders.stream()
                 .map(WorkOrder::verificationId)
@@ -112,7 +112,7 @@ class CutoverTest {
     awaitOpenSite(decided ? Site.B : Site.A);
     cluster.assertDone(request);
     assertThat(cluster.getStatus().switches())
-        .isEqualTo(new Status.Switches(1, decided ? 0 : 1, 0));
+        .isEqualTo(new Status.Cutovers(1, decided ? 0 : 1, 0));
   }
 
   @Test
@@ -128,7 +128,7 @@ class CutoverTest {
     leader.process.resume();
 
     cluster.assertDone(request);
-    assertThat(cluster.getStatus().switches()).isEqualTo(new Status.Switches(1, 1, 0));
+    assertThat(cluster.getStatus().switches()).isEqualTo(new Status.Cutovers(1, 1, 0));
   }
 
   @Test
@@ -145,7 +145,7 @@ class CutoverTest {
 
     cluster.assertDone(request);
     assertThat(cluster.getEpoch().number()).isEqualTo(sealNumber + 1);
-    assertThat(cluster.getStatus().switches()).isEqualTo(new Status.Switches(1, 0, 0));
+    assertThat(cluster.getStatus().switches()).isEqualTo(new Status.Cutovers(1, 0, 0));
   }
 
   @Test
@@ -161,7 +161,7 @@ class CutoverTest {
     cluster.getLeader().driver.deliverStatus(oldProof);
 
     cluster.waitUntil(() -> !cluster.getEpoch().sealed());
-    assertThat(cluster.getStatus().switches()).isEqualTo(new Status.Switches(0, 2, 0));
+    assertThat(cluster.getStatus().switches()).isEqualTo(new Status.Cutovers(0, 2, 0));
   }
 
   @Test
@@ -176,7 +176,7 @@ class CutoverTest {
   }
 
   @Test
-  void lagHoldsTheSwitchBackWithNoBackgroundWork() {
+  void lagHoldsTheCutoverBackWithNoBackgroundWork() {
     store.getShard(Site.A, 6).lagMillis = 20_000;
     CommandRequest request =
         cluster.assertBlocked(cutoverCommand, "replication-lag: shard 6 lags by 20000 ms");
@@ -188,11 +188,11 @@ class CutoverTest {
     store.getShard(Site.A, 6).lagMillis = 30;
 
     cluster.assertDone(request);
-    assertThat(cluster.getStatus().switches()).isEqualTo(new Status.Switches(1, 0, 1));
+    assertThat(cluster.getStatus().switches()).isEqualTo(new Status.Cutovers(1, 0, 1));
   }
 
   @Test
-  void saturationBlocksAForcedSwitchUntilItEnds() {
+  void saturationBlocksAForcedCutoverUntilItEnds() {
     store.requestDelay = Duration.ofSeconds(3);
     CommandRequest request =
         cluster.assertBlocked(cutoverCommand, "saturation: shard 0 is led by node");
@@ -204,7 +204,7 @@ class CutoverTest {
   }
 
   @Test
-  void operatorCanSwitchAwayFromASaturatedSite() {
+  void operatorCanCutoverAwayFromASaturatedSite() {
     cluster.runCommand(cutoverCommand);
     store.requestDelay = Duration.ofSeconds(3);
 
@@ -214,7 +214,7 @@ class CutoverTest {
   }
 
   @Test
-  void cutLinkStopsTheSwitchBeforeAnySeal() {
+  void cutLinkStopsTheCutoverBeforeAnySeal() {
     store.linkCut = true;
 
     CommandRequest request =
@@ -229,7 +229,7 @@ class CutoverTest {
   }
 
   @Test
-  void blockedReversePathAndAbortsDelaySwitchesInBothDirections() {
+  void blockedReversePathAndAbortsDelayCutoversInBothDirections() {
     for (Command.Goal command : List.of(cutoverCommand, rollbackCommand, cutoverCommand)) {
       store.reversePathBlocked = true;
       CommandRequest request = cluster.assertBlocked(command, "reverse-path");
@@ -241,7 +241,7 @@ class CutoverTest {
       cluster.assertDone(request);
     }
 
-    assertThat(cluster.getStatus().switches()).isEqualTo(new Status.Switches(3, 3, 0));
+    assertThat(cluster.getStatus().switches()).isEqualTo(new Status.Cutovers(3, 3, 0));
   }
 
   @Test
@@ -259,7 +259,7 @@ class CutoverTest {
   }
 
   @Test
-  void switchBackWaitsForTheVotersAndThenAbortsAcrossACutLink() {
+  void cutoverBackWaitsForTheVotersAndThenAbortsAcrossACutLink() {
     CommandRequest request = cluster.startCommand(cutoverCommand);
     runToCrashPoint(CrashPoint.SEAL_COMMITTED);
     cluster.world.getNetwork().setSiteLinkCut(true);
@@ -280,7 +280,7 @@ class CutoverTest {
   }
 
   @Test
-  void deadControlNodeAtEachSiteBlocksNoSwitch() {
+  void deadControlNodeAtEachSiteBlocksNoCutover() {
     cluster.runForSeconds(1);
     cluster.members.get(2).process.crash();
     cluster.members.get(5).process.crash();

@@ -106,7 +106,7 @@ class DecisionSiteTest {
   }
 
   @Test
-  void moveDoesNotRestartTheSwitchInterval() {
+  void moveDoesNotRestartTheCutoverInterval() {
     cluster.startCommand(CUTOVER);
     cluster.awaitVoters(4, 5, 6);
     cluster.world.runFor(Duration.ofMillis(200));

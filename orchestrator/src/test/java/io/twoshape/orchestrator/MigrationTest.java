@@ -61,7 +61,7 @@ class MigrationTest {
 
   @Test
   void siteOnlyPlanContractsUnderTrafficAndKeepsTheShape() {
-    store.quietTime = Duration.ZERO;
+    store.idleTime = Duration.ZERO;
     Command.Start move =
         new Command.Start("move.yaml", "{name: move, table: orders, from: v1, target_site: b}");
     cluster.runCommand(move);
@@ -173,7 +173,7 @@ class MigrationTest {
 
   @Test
   void lossyRowsRefuseContractAtOnceUnlessTheLossIsAccepted() {
-    store.quietTime = Duration.ZERO;
+    store.idleTime = Duration.ZERO;
     cluster.migrateTo(Phase.SITE_CUTOVER);
     store.getShard(Site.B, 1).lossyCount = 2;
     store.getShard(Site.B, 6).lossyCount = 1;
@@ -211,7 +211,7 @@ class MigrationTest {
 
   @Test
   void trafficBlocksContractAndRollbackUnlessForced() {
-    store.quietTime = Duration.ofSeconds(9);
+    store.idleTime = Duration.ofSeconds(9);
     store.shapeUsage =
         List.of(
             new ShapeUsage("billing-7", "orders", "v1", 9_000, 1, 0, 0),
@@ -314,7 +314,7 @@ class MigrationTest {
   void discardPurgesTheRetainedShape() {
     cluster.migrateTo(Phase.DUAL_SHAPE);
     cluster.runCommand(new Command.Rollback(Phase.BASELINE, false));
-    store.quietTime = Duration.ZERO;
+    store.idleTime = Duration.ZERO;
     cluster.assertBlocked(new Command.Discard(false), "shape-quiet: shape v2");
 
     cluster.runCommand(new Command.Discard(true));

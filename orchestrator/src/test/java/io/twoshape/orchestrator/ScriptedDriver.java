@@ -112,8 +112,8 @@ final class ScriptedDriver implements ShardDriver, NodeDriver {
   }
 
   @Override
-  public Duration getQuietTime(String table, String shape) {
-    return store.quietTime;
+  public Duration getIdleTime(String table, String shape) {
+    return store.idleTime;
   }
 
   @Override
@@ -171,7 +171,7 @@ final class ScriptedDriver implements ShardDriver, NodeDriver {
   }
 
   @Override
-  public Duration getSilence(int nodeId) {
+  public Duration getHeartbeatAge(int nodeId) {
     return Duration.ofNanos(
         world.nanoTime() - store.deathNanosByNode.getOrDefault(nodeId, world.nanoTime()));
   }

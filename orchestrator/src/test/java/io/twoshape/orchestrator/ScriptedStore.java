@@ -80,7 +80,7 @@ final class ScriptedStore {
   @Nullable List<MirrorReport> mirrorReports = List.of();
   Set<Site> saturatedSites = Set.of(Site.values());
   Set<Integer> expiredCertificateNodeIds = Set.of();
-  Duration quietTime = Duration.ofDays(1);
+  Duration idleTime = Duration.ofDays(1);
   Duration preparationDelay = Duration.ZERO;
   List<String> translatorConflicts = List.of();
   List<ShapeUsage> shapeUsage = List.of();

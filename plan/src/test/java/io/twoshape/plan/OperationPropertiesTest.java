@@ -224,12 +224,12 @@ class OperationPropertiesTest {
     Fixture fixture = history.fixture();
     byte[] record = history.replayWrites();
     ByteWriter main = new ByteWriter();
-    ByteWriter companion = new ByteWriter();
+    ByteWriter columnGroup = new ByteWriter();
     ByteWriter joined = new ByteWriter();
 
-    RecordSplitter.forTable(fixture.table).splitRecord(ByteSlice.of(record), main, companion);
+    RecordSplitter.forTable(fixture.table).splitRecord(ByteSlice.of(record), main, columnGroup);
     RecordSplitter.joinParts(
-        ByteSlice.of(main.toByteArray()), ByteSlice.of(companion.toByteArray()), joined);
+        ByteSlice.of(main.toByteArray()), ByteSlice.of(columnGroup.toByteArray()), joined);
 
     assertThat(joined.toByteArray()).isEqualTo(record);
     if (fixture.dual.inspect(record) == Finding.NEEDS_REWRITE) {

@@ -31,7 +31,7 @@ final class BootstrapGuard {
   private static final int RETRIES_PER_WARNING = 120;
 
   private final int nodeId;
-  private final List<Integer> founderIds;
+  private final List<Integer> bootstrapNodeIds;
   private final EventLoop loop;
   private final Network network;
   private final BooleanSupplier hasHistory;
@@ -49,13 +49,13 @@ final class BootstrapGuard {
 
   BootstrapGuard(
       int nodeId,
-      List<Integer> founderIds,
+      List<Integer> bootstrapNodeIds,
       EventLoop loop,
       Network network,
       BooleanSupplier hasHistory,
       Runnable onHistory) {
     this.nodeId = nodeId;
-    this.founderIds = founderIds;
+    this.bootstrapNodeIds = bootstrapNodeIds;
     this.loop = loop;
     this.network = network;
     this.hasHistory = hasHistory;
@@ -77,22 +77,22 @@ final class BootstrapGuard {
   private void retryUntilHistory() {
     if (hasHistory.getAsBoolean()) {
       onHistory.run();
-    } else if (founderIds.contains(nodeId)) {
+    } else if (bootstrapNodeIds.contains(nodeId)) {
       reportNoHistory(0);
       if (++retryCount % RETRIES_PER_WARNING == 0) {
-        logMissingFounders();
+        logMissingBootstrapNodes();
       }
       loop.schedule(RETRY_INTERVAL, this::retryUntilHistory);
     }
   }
 
-  private void logMissingFounders() {
+  private void logMissingBootstrapNodes() {
     LOG.warn(
         "this node has no data, and a new cluster starts only once all its nodes run and none has data; {}",
-        nodeId == founderIds.getFirst()
+        nodeId == bootstrapNodeIds.getFirst()
             ? "these are unreachable or have data: "
-                + founderIds.stream().filter(id -> !noncesByNodeId.containsKey(id)).toList()
-            : "node " + founderIds.getFirst() + " checks that");
+                + bootstrapNodeIds.stream().filter(id -> !noncesByNodeId.containsKey(id)).toList()
+            : "node " + bootstrapNodeIds.getFirst() + " checks that");
   }
 
   private void onMessage(int senderId, BootstrapMessage message) {
@@ -111,7 +111,7 @@ final class BootstrapGuard {
 
   private void reportNoHistory(long answeredPollId) {
     if (!hasHistory.getAsBoolean()) {
-      sendMessage(founderIds.getFirst(), new NoHistory(nonce, answeredPollId));
+      sendMessage(bootstrapNodeIds.getFirst(), new NoHistory(nonce, answeredPollId));
     }
   }
 
@@ -125,17 +125,17 @@ final class BootstrapGuard {
     if (!Objects.equals(noncesByNodeId.put(senderId, report.nonce()), report.nonce())) {
       pollId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
       confirmedIds.clear();
-      sendPolls(founderIds);
+      sendPolls(bootstrapNodeIds);
     } else if (report.pollId() != pollId) {
       sendPolls(List.of(senderId));
-    } else if (confirmedIds.add(senderId) && confirmedIds.containsAll(founderIds)) {
+    } else if (confirmedIds.add(senderId) && confirmedIds.containsAll(bootstrapNodeIds)) {
       permittedNonces.addAll(noncesByNodeId.values());
-      noncesByNodeId.forEach((id, founderNonce) -> sendMessage(id, new Permit(founderNonce)));
+      noncesByNodeId.forEach((id, bootstrapNonce) -> sendMessage(id, new Permit(bootstrapNonce)));
     }
   }
 
   private void sendPolls(List<Integer> nodeIds) {
-    if (noncesByNodeId.size() >= founderIds.size()) {
+    if (noncesByNodeId.size() >= bootstrapNodeIds.size()) {
       nodeIds.forEach(id -> sendMessage(id, new Poll(pollId)));
     }
   }

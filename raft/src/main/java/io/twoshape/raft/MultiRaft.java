@@ -77,15 +77,15 @@ public final class MultiRaft implements RaftHost {
   }
 
   /**
-   * Delays the bootstrap of the groups opened afterwards until all of {@code founderIds} have shown
-   * that the cluster is new. Every founder calls it at every start.
+   * Delays the bootstrap of the groups opened afterwards until all of {@code bootstrapNodeIds} have
+   * shown that the cluster is new. Every founder calls it at every start.
    *
    * @param onHistory runs once this node knows of an election, after which it never needs to
    *     bootstrap
    */
-  public void guardBootstrap(List<Integer> founderIds, Runnable onHistory) {
+  public void guardBootstrap(List<Integer> bootstrapNodeIds, Runnable onHistory) {
     BootstrapGuard guard =
-        new BootstrapGuard(nodeId, founderIds, loop, network, this::hasHistory, onHistory);
+        new BootstrapGuard(nodeId, bootstrapNodeIds, loop, network, this::hasHistory, onHistory);
     bootstrapScheduler = guard::runWhenPermitted;
   }
 

@@ -1,6 +1,6 @@
 package io.twoshape.raft;
 
-import static io.twoshape.raft.TestCluster.SETTLE_TIME;
+import static io.twoshape.raft.RaftTestCluster.SETTLE_TIME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.runtime.EventLoop;
@@ -35,8 +35,9 @@ class ElectionTest {
     return IntStream.range(0, 100)
         .mapToObj(
             seed -> {
-              TestCluster cluster =
-                  new TestCluster(seed, RaftSettings.DEFAULTS, voterCount, 1).bootstrap(voterCount);
+              RaftTestCluster cluster =
+                  new RaftTestCluster(seed, RaftSettings.DEFAULTS, voterCount, 1)
+                      .bootstrap(voterCount);
               // The first-ranked follower misses a command in every second run.
               cluster.network.cutOneWay(1, 2 + seed % 2);
               cluster.commitCommands(1);
@@ -51,7 +52,7 @@ class ElectionTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void replicaThatIsStillApplyingItsLogDoesNotDelayAFailover(boolean hasLongestLog) {
-    TestCluster cluster = TestCluster.startGroup(3);
+    RaftTestCluster cluster = RaftTestCluster.startGroup(3);
     cluster.getReplica(1).propose(2 << 20);
     cluster.world.runFor(SETTLE_TIME);
     TestNode restarted = cluster.getNode(2);
@@ -71,7 +72,7 @@ class ElectionTest {
 
   @Test
   void returningFollowerDoesNotDeposeTheLeader() {
-    TestCluster cluster = TestCluster.startGroup(3);
+    RaftTestCluster cluster = RaftTestCluster.startGroup(3);
     long term = cluster.getStatus(1).term();
 
     cluster.network.cutOneWay(1, 2);
@@ -84,7 +85,7 @@ class ElectionTest {
 
   @Test
   void stallOfTheWholeMachineCausesNoElection() {
-    TestCluster cluster = TestCluster.startGroup(3);
+    RaftTestCluster cluster = RaftTestCluster.startGroup(3);
     long term = cluster.getStatus(1).term();
 
     cluster.nodes.forEach(node -> node.process.pause());
@@ -97,7 +98,7 @@ class ElectionTest {
 
   @Test
   void leaderWithLongLoopIterationsKeepsItsTerm() {
-    TestCluster cluster = TestCluster.startGroup(3);
+    RaftTestCluster cluster = RaftTestCluster.startGroup(3);
     long term = cluster.getStatus(1).term();
 
     stallNodes(cluster, List.of(1), 200, 200, 200, 200);
@@ -108,7 +109,7 @@ class ElectionTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void growingStallsCauseNoElection(boolean leaderStalls) {
-    TestCluster cluster = TestCluster.startGroup(3);
+    RaftTestCluster cluster = RaftTestCluster.startGroup(3);
     long term = cluster.getStatus(1).term();
 
     stallNodes(cluster, leaderStalls ? List.of(1) : List.of(2, 3), 180, 180, 300, 460);
@@ -119,7 +120,7 @@ class ElectionTest {
   @ParameterizedTest
   @CsvSource({"0, 600", "6000, 400"})
   void failoverIsSlowerOnlyShortlyAfterStalls(int healthyMillis, int failoverMillisMax) {
-    TestCluster cluster = TestCluster.startGroup(3);
+    RaftTestCluster cluster = RaftTestCluster.startGroup(3);
     stallNodes(cluster, List.of(1), 180, 180, 300, 460);
     cluster.world.runFor(Duration.ofMillis(healthyMillis));
 
@@ -130,7 +131,8 @@ class ElectionTest {
   }
 
   /** Runs one loop iteration of the nodes after each stall. */
-  private static void stallNodes(TestCluster cluster, List<Integer> nodeIds, int... stallMillis) {
+  private static void stallNodes(
+      RaftTestCluster cluster, List<Integer> nodeIds, int... stallMillis) {
     for (int millis : stallMillis) {
       nodeIds.forEach(id -> cluster.getNode(id).process.pause());
       cluster.world.runFor(Duration.ofMillis(millis));
@@ -141,7 +143,7 @@ class ElectionTest {
 
   @Test
   void leaderThatReceivesNothingIsReplaced() {
-    TestCluster cluster = TestCluster.startGroup(3);
+    RaftTestCluster cluster = RaftTestCluster.startGroup(3);
 
     cluster.network.drop(envelope -> envelope.to() == 1);
     cluster.world.runFor(Duration.ofSeconds(1));
@@ -151,8 +153,8 @@ class ElectionTest {
 
   @Test
   void leaderWithAStalledDiskCommitsAndThenHandsOver() {
-    TestCluster cluster = TestCluster.startGroup(3);
-    cluster.setTarget(TestCluster.createVoters(1, 2, 3), 1);
+    RaftTestCluster cluster = RaftTestCluster.startGroup(3);
+    cluster.setTarget(RaftTestCluster.createVoters(1, 2, 3), 1);
     cluster.getNode(1).process.getLoop().holdPool(EventLoop.Pool.LOG);
 
     cluster.commitCommands(2);
@@ -163,7 +165,7 @@ class ElectionTest {
 
   @Test
   void electionCompletesWhenFsyncIsSlowerThanTheTimeout() {
-    TestCluster cluster = TestCluster.startGroup(3);
+    RaftTestCluster cluster = RaftTestCluster.startGroup(3);
     cluster.nodes.forEach(
         node ->
             node.process.getLoop().setOffloadLatency(EventLoop.Pool.LOG, Duration.ofSeconds(1)));

@@ -82,7 +82,7 @@ class FileTransferTest {
     List<Envelope> sent = new ArrayList<>();
     world.getNetwork().observe(sent::add);
     MemoryChunks.Source source = startAcceptedTransfer();
-    world.runUntil(() -> source.offset > content.length / 2, TestCluster.TIMEOUT);
+    world.runUntil(() -> source.offset > content.length / 2, RaftTestCluster.TIMEOUT);
 
     receiver.crash();
     SimProcess restarted = world.startNode(2, Site.B);
@@ -105,7 +105,7 @@ class FileTransferTest {
     world.getNetwork().observe(sent::add);
     acceptTransfers();
     startTransfer();
-    world.runUntil(() -> !replies.isEmpty(), TestCluster.TIMEOUT);
+    world.runUntil(() -> !replies.isEmpty(), RaftTestCluster.TIMEOUT);
     receiver.crash();
     SimProcess restarted = world.startNode(2, Site.B);
     MemoryChunks.Sink sink =
@@ -181,7 +181,7 @@ class FileTransferTest {
   private MemoryChunks.Source startAcceptedTransfer() {
     acceptTransfers();
     MemoryChunks.Source source = startTransfer();
-    world.runUntil(() -> source.offset > 0, TestCluster.TIMEOUT);
+    world.runUntil(() -> source.offset > 0, RaftTestCluster.TIMEOUT);
     return source;
   }
 }

@@ -28,10 +28,10 @@ final class HalfBrokenNodeTest {
   void nodeWithAHungFsyncDelaysNoElection(int hungId) {
     Duration worst = Duration.ZERO;
     for (int seed = 0; seed < 50; seed++) {
-      TestCluster cluster = new TestCluster(seed, RaftSettings.DEFAULTS, 3, 1).bootstrap(3);
+      RaftTestCluster cluster = new RaftTestCluster(seed, RaftSettings.DEFAULTS, 3, 1).bootstrap(3);
       cluster.getNode(hungId).process.getLoop().holdPool(EventLoop.Pool.LOG);
       cluster.commitCommands(1);
-      cluster.world.runFor(TestCluster.SETTLE_TIME);
+      cluster.world.runFor(RaftTestCluster.SETTLE_TIME);
       cluster.listNodeIds().forEach(cluster.network::isolate);
       cluster.world.runFor(Duration.ofMillis(700));
       cluster.network.heal();
@@ -45,7 +45,7 @@ final class HalfBrokenNodeTest {
   @ParameterizedTest
   @EnumSource
   void leadershipLeavesASlowNodeUntilItHasRecovered(Defect defect) {
-    TestCluster cluster = startBalancedCluster();
+    RaftTestCluster cluster = startBalancedCluster();
 
     stallRepeatedly(cluster, defect, List.of(1), 5);
     assertThat(listLeaderIds(cluster)).doesNotContain(1).endsWith(2, 3);
@@ -59,7 +59,7 @@ final class HalfBrokenNodeTest {
 
   @Test
   void oneStallMovesNoLeader() {
-    TestCluster cluster = startBalancedCluster();
+    RaftTestCluster cluster = startBalancedCluster();
     long term = cluster.getStatus(1).term();
 
     stallRepeatedly(cluster, Defect.PROCESSOR, List.of(1), 1);
@@ -69,7 +69,7 @@ final class HalfBrokenNodeTest {
 
   @Test
   void overloadOfAllNodesMovesNoLeader() {
-    TestCluster cluster = startBalancedCluster();
+    RaftTestCluster cluster = startBalancedCluster();
     long term = cluster.getStatus(1).term();
 
     stallRepeatedly(cluster, Defect.PROCESSOR, cluster.listNodeIds(), 40);
@@ -78,18 +78,18 @@ final class HalfBrokenNodeTest {
     assertThat(cluster.getStatus(1).term()).isEqualTo(term);
   }
 
-  private static TestCluster startBalancedCluster() {
-    TestCluster cluster = new TestCluster(1, RaftSettings.DEFAULTS, 3, 3).bootstrap(3);
+  private static RaftTestCluster startBalancedCluster() {
+    RaftTestCluster cluster = new RaftTestCluster(1, RaftSettings.DEFAULTS, 3, 3).bootstrap(3);
     cluster.targets.replaceAll(
-        (groupId, target) -> new TestCluster.Target(target.membership(), groupId + 1));
-    cluster.world.runFor(TestCluster.SETTLE_TIME);
+        (groupId, target) -> new RaftTestCluster.Target(target.membership(), groupId + 1));
+    cluster.world.runFor(RaftTestCluster.SETTLE_TIME);
     assertThat(listLeaderIds(cluster)).containsExactly(1, 2, 3);
     return cluster;
   }
 
   /** Takes a third of the nodes' time. */
   private static void stallRepeatedly(
-      TestCluster cluster, Defect defect, List<Integer> nodeIds, int stallCount) {
+      RaftTestCluster cluster, Defect defect, List<Integer> nodeIds, int stallCount) {
     for (int i = 0; i < stallCount; i++) {
       MessageFilter delayed =
           cluster.network.hold(
@@ -109,7 +109,7 @@ final class HalfBrokenNodeTest {
     }
   }
 
-  private static List<Integer> listLeaderIds(TestCluster cluster) {
+  private static List<Integer> listLeaderIds(RaftTestCluster cluster) {
     return IntStream.range(0, cluster.groupCount)
         .mapToObj(groupId -> cluster.findLeader(groupId).orElseThrow().getNodeId())
         .toList();

@@ -1,7 +1,7 @@
 package io.twoshape.raft;
 
-import static io.twoshape.raft.TestCluster.SETTLE_TIME;
-import static io.twoshape.raft.TestCluster.createVoters;
+import static io.twoshape.raft.RaftTestCluster.SETTLE_TIME;
+import static io.twoshape.raft.RaftTestCluster.createVoters;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -9,7 +9,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class MembershipChangeTest {
-  private final TestCluster cluster = new TestCluster(1, RaftSettings.DEFAULTS, 6, 1).bootstrap(3);
+  private final RaftTestCluster cluster =
+      new RaftTestCluster(1, RaftSettings.DEFAULTS, 6, 1).bootstrap(3);
 
   @Test
   void swapsVotersAndLearnersAcrossASlowLink() {
@@ -79,7 +80,7 @@ class MembershipChangeTest {
 
   @Test
   void swapWithTwoFailedLearnersStillToleratesTwoEmptyDisks() {
-    TestCluster sites = new TestCluster(1, RaftSettings.DEFAULTS, 10, 1).bootstrap(5);
+    RaftTestCluster sites = new RaftTestCluster(1, RaftSettings.DEFAULTS, 10, 1).bootstrap(5);
     List<Integer> sourceIds = sites.listNodeIds().subList(0, 5);
     List<Integer> targetIds = sites.listNodeIds().subList(5, 10);
     sites.setTarget(new Membership(sourceIds, targetIds), 0);

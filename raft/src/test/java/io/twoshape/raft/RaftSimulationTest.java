@@ -44,8 +44,8 @@ class RaftSimulationTest {
         RaftSettings.DEFAULTS
             .withLogSize(256 << random.nextInt(6), random.nextInt(2, 8))
             .withArchiveBytesMax(ARCHIVE_BUDGETS[(int) (seed % ARCHIVE_BUDGETS.length)]);
-    TestCluster cluster =
-        new TestCluster(seed, settings, voterCount + random.nextInt(4), random.nextInt(1, 4));
+    RaftTestCluster cluster =
+        new RaftTestCluster(seed, settings, voterCount + random.nextInt(4), random.nextInt(1, 4));
     if (Boolean.getBoolean("raft.trace")) {
       cluster.world.setTracer(System.out::println);
     }
@@ -53,14 +53,14 @@ class RaftSimulationTest {
     cluster.network.setRoundTrips(roundTrip, roundTrip);
     cluster.bootstrap(voterCount);
 
-    FaultInjector faults = new FaultInjector(cluster, voterCount);
+    RaftFaultInjector faults = new RaftFaultInjector(cluster, voterCount);
     int stepsBetweenFaultsMax = 4 << random.nextInt(6);
     for (int i = 0; i < FAULT_COUNT; i++) {
       faults.injectFault();
       runLoad(cluster, random, random.nextInt(stepsBetweenFaultsMax));
     }
     faults.healAll();
-    cluster.world.runFor(TestCluster.SETTLE_TIME);
+    cluster.world.runFor(RaftTestCluster.SETTLE_TIME);
     cluster.awaitConvergence();
     cluster.commitCommands(3);
     cluster.awaitConvergence();
@@ -68,7 +68,7 @@ class RaftSimulationTest {
   }
 
   /** Writes to and reads from every replica that believes that it leads. */
-  private static void runLoad(TestCluster cluster, RandomGenerator random, int stepCount) {
+  private static void runLoad(RaftTestCluster cluster, RandomGenerator random, int stepCount) {
     for (int step = 0; step < stepCount; step++) {
       for (TestNode node : cluster.nodes) {
         for (HashStateMachine replica : node.replicas.values()) {

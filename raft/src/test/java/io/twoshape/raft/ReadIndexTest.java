@@ -1,6 +1,6 @@
 package io.twoshape.raft;
 
-import static io.twoshape.raft.TestCluster.SETTLE_TIME;
+import static io.twoshape.raft.RaftTestCluster.SETTLE_TIME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.runtime.EventLoop;
@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class ReadIndexTest {
-  private final TestCluster cluster = TestCluster.startGroup(3);
+  private final RaftTestCluster cluster = RaftTestCluster.startGroup(3);
   private final HashStateMachine firstLeader = cluster.getReplica(1);
 
   @Test

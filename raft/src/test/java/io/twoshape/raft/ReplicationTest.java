@@ -1,6 +1,6 @@
 package io.twoshape.raft;
 
-import static io.twoshape.raft.TestCluster.SETTLE_TIME;
+import static io.twoshape.raft.RaftTestCluster.SETTLE_TIME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
@@ -23,7 +23,7 @@ class ReplicationTest {
 
   @Test
   void commandCommitsOnlyAfterFsyncOnAMajority() {
-    TestCluster cluster = TestCluster.startGroup(3);
+    RaftTestCluster cluster = RaftTestCluster.startGroup(3);
     cluster
         .nodes
         .subList(0, 2)
@@ -40,9 +40,9 @@ class ReplicationTest {
   /** Figure 8 of the Raft paper. */
   @Test
   void entryOfAnEarlierTermIsNotCommittedByCountingReplicas() {
-    TestCluster cluster = TestCluster.startGroup(3);
+    RaftTestCluster cluster = RaftTestCluster.startGroup(3);
     MessageFilter noOps =
-        cluster.network.drop(TestCluster.matchEntry(entry -> entry.command().length == 0));
+        cluster.network.drop(RaftTestCluster.matchEntry(entry -> entry.command().length == 0));
     cluster.network.isolate(1);
     cluster.getReplica(1).propose(1 << 20); // It fills a frame, so it travels without a no-op.
     cluster.runUntil(() -> cluster.getStatus(2).leaderId() == 2);
@@ -74,7 +74,7 @@ class ReplicationTest {
 
   @Test
   void failedFsyncStopsTheNode() {
-    TestCluster cluster = TestCluster.startGroup(3);
+    RaftTestCluster cluster = RaftTestCluster.startGroup(3);
     cluster.getNode(2).disk.failNextSync();
 
     cluster.commitCommands(3);
@@ -84,7 +84,7 @@ class ReplicationTest {
 
   @Test
   void uncommittedBacklogIsReportedAsOverloadUntilItDrains() {
-    TestCluster cluster = TestCluster.startGroup(3);
+    RaftTestCluster cluster = RaftTestCluster.startGroup(3);
     List<TestNode> followers = cluster.nodes.subList(1, 3);
     followers.forEach(node -> node.process.getLoop().holdPool(EventLoop.Pool.LOG));
     for (int i = 0; i < 5; i++) {
@@ -111,7 +111,7 @@ class ReplicationTest {
   }
 
   private static HashStateMachine catchUpAfterOutage(int missedCommandCount) {
-    TestCluster cluster = new TestCluster(1, SMALL_LOG, 3, 1).bootstrap(3);
+    RaftTestCluster cluster = new RaftTestCluster(1, SMALL_LOG, 3, 1).bootstrap(3);
     cluster.getNode(3).process.crash();
     commitAndExpectBoundedLog(cluster, missedCommandCount);
 
@@ -122,8 +122,8 @@ class ReplicationTest {
 
   @Test
   void groupWithoutQuorumDoesNotPinTheSharedLog() {
-    TestCluster cluster = new TestCluster(1, SMALL_LOG, 5, 2).bootstrap(3);
-    cluster.targets.put(1, new TestCluster.Target(TestCluster.createVoters(1, 4, 5), 1));
+    RaftTestCluster cluster = new RaftTestCluster(1, SMALL_LOG, 5, 2).bootstrap(3);
+    cluster.targets.put(1, new RaftTestCluster.Target(RaftTestCluster.createVoters(1, 4, 5), 1));
     cluster.awaitConvergence();
     cluster.nodes.subList(3, 5).forEach(node -> node.process.crash());
     cluster.getNode(1).replicas.get(1).propose(10);
@@ -146,7 +146,7 @@ class ReplicationTest {
             0,
             1024,
             false);
-    TestCluster cluster = new TestCluster(1, settings, 3, 2).bootstrap(3);
+    RaftTestCluster cluster = new RaftTestCluster(1, settings, 3, 2).bootstrap(3);
     MessageFilter snapshots =
         cluster.network.drop(
             envelope -> envelope.protocol().trafficClass() == Protocol.TrafficClass.BULK);
@@ -165,7 +165,7 @@ class ReplicationTest {
     cluster.awaitConvergence();
   }
 
-  private static void commitAndExpectBoundedLog(TestCluster cluster, int commandCount) {
+  private static void commitAndExpectBoundedLog(RaftTestCluster cluster, int commandCount) {
     cluster.commitCommands(commandCount);
     cluster.world.runFor(SETTLE_TIME);
     assertThat(cluster.getNode(1).listSegmentFiles())
@@ -174,7 +174,7 @@ class ReplicationTest {
 
   @Test
   void leaderThatRequiresASnapshotHandsOverAndInstallsOne() {
-    TestCluster cluster = TestCluster.startGroup(3);
+    RaftTestCluster cluster = RaftTestCluster.startGroup(3);
     HashStateMachine replica = cluster.getReplica(1);
     replica.refuseNextCommand = true;
 
@@ -187,10 +187,10 @@ class ReplicationTest {
 
   @Test
   void leaderThatRequiresASnapshotHandsOverEvenIfItCannotCommit() {
-    TestCluster cluster = new TestCluster(1, SMALL_LOG, 5, 1).bootstrap(5);
+    RaftTestCluster cluster = new RaftTestCluster(1, SMALL_LOG, 5, 1).bootstrap(5);
     MessageFilter entries =
         cluster.network.drop(
-            TestCluster.matchEntry(_ -> true)
+            RaftTestCluster.matchEntry(_ -> true)
                 .or(envelope -> envelope.protocol().trafficClass() == Protocol.TrafficClass.BULK)
                 .and(envelope -> envelope.to() > 3));
     commitAndExpectBoundedLog(cluster, 200);
@@ -210,7 +210,7 @@ class ReplicationTest {
 
   @Test
   void checkpointRequestedDuringACheckpointRunsAfterIt() {
-    TestCluster cluster = TestCluster.startGroup(1);
+    RaftTestCluster cluster = RaftTestCluster.startGroup(1);
     HashStateMachine replica = cluster.getReplica(1);
     replica.group.requestCheckpoint();
     cluster.runUntil(() -> replica.checkpointCount == 1);
@@ -223,7 +223,7 @@ class ReplicationTest {
 
   @Test
   void restartUnderALightLoadAppliesNoOldCommandAgain() {
-    TestCluster cluster = TestCluster.startGroup(3);
+    RaftTestCluster cluster = RaftTestCluster.startGroup(3);
     cluster.commitCommands(3);
     cluster.world.runFor(Duration.ofMinutes(1));
     assertThat(cluster.getReplica(2).checkpointCount).isEqualTo(1);
@@ -235,9 +235,9 @@ class ReplicationTest {
 
   @Test
   void emptyNodeReceivesFourSnapshotsAtATime() {
-    TestCluster cluster = new TestCluster(1, SMALL_LOG, 3, 10).bootstrap(3);
+    RaftTestCluster cluster = new RaftTestCluster(1, SMALL_LOG, 3, 10).bootstrap(3);
     cluster.targets.replaceAll(
-        (groupId, target) -> new TestCluster.Target(target.membership(), 1 + groupId % 2));
+        (groupId, target) -> new RaftTestCluster.Target(target.membership(), 1 + groupId % 2));
     cluster.awaitConvergence();
     for (int round = 0; round < 20; round++) {
       cluster.targets.keySet().forEach(id -> cluster.findLeader(id).orElseThrow().propose(100));
@@ -258,7 +258,7 @@ class ReplicationTest {
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
   void groupIsLostOnlyIfNoVoterCanApplyACommand(int refusingCount) {
-    TestCluster cluster = TestCluster.startGroup(3);
+    RaftTestCluster cluster = RaftTestCluster.startGroup(3);
     for (int nodeId = 1; nodeId <= refusingCount; nodeId++) {
       cluster.getReplica(nodeId).refuseNextCommand = true;
     }

@@ -1,7 +1,7 @@
 package io.twoshape.raft;
 
-import static io.twoshape.raft.TestCluster.SETTLE_TIME;
-import static io.twoshape.raft.TestCluster.createVoters;
+import static io.twoshape.raft.RaftTestCluster.SETTLE_TIME;
+import static io.twoshape.raft.RaftTestCluster.createVoters;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,7 +25,7 @@ class RestartRecoveryTest {
 
   @Test
   void emptyLogsOfPeersThatNoLongerAnswerDoNotProveALostGroup() {
-    TestCluster cluster = TestCluster.startGroup(3);
+    RaftTestCluster cluster = RaftTestCluster.startGroup(3);
     cluster.nodes.forEach(node -> node.restartOn(cluster.world.createDisk()));
     cluster.runUntil(() -> cluster.getStatus(3).lost());
 
@@ -45,12 +45,12 @@ class RestartRecoveryTest {
   @Test
   void admittedReplicaAdoptsThePolledTerm() {
     acknowledgeDeposedLeader(
-        false, TestCluster.matchMessage(RaftMessage.TermMessage.class::isInstance));
+        false, RaftTestCluster.matchMessage(RaftMessage.TermMessage.class::isInstance));
   }
 
   /** Node 2 succeeds node 1, and then loses the messages that match {@code isLost}. */
   private static void acknowledgeDeposedLeader(boolean trustDisk, Predicate<Envelope> isLost) {
-    TestCluster cluster = TestCluster.startGroup(3);
+    RaftTestCluster cluster = RaftTestCluster.startGroup(3);
     SimDisk oldDisk = cluster.getNode(3).disk.copy();
     cluster.pauseAndIsolate(1);
     cluster.commitCommands(1);
@@ -78,7 +78,7 @@ class RestartRecoveryTest {
   }
 
   private static void commitWithForgottenAcknowledgement(boolean trustDisk) {
-    TestCluster cluster = TestCluster.startGroup(5);
+    RaftTestCluster cluster = RaftTestCluster.startGroup(5);
     SimDisk oldDisk = cluster.getNode(2).disk.copy();
     cluster.network.partition(List.of(1), List.of(3, 4, 5));
     cluster.getReplica(1).propose(10);
@@ -99,14 +99,14 @@ class RestartRecoveryTest {
 
   @Test
   void oldDiskDoesNotRecoverFromFormerMembers() {
-    TestCluster cluster = new TestCluster(1, RaftSettings.DEFAULTS, 5, 1).bootstrap(3);
+    RaftTestCluster cluster = new RaftTestCluster(1, RaftSettings.DEFAULTS, 5, 1).bootstrap(3);
     cluster.deletesRemovedReplicas = false;
     returnWithOldMembership(cluster, () -> {});
   }
 
   @Test
   void oldDiskDoesNotRecoverFromFormerMembersThatBootstrapAgain() {
-    TestCluster cluster = new TestCluster(1, RaftSettings.DEFAULTS, 5, 1).bootstrap(3);
+    RaftTestCluster cluster = new RaftTestCluster(1, RaftSettings.DEFAULTS, 5, 1).bootstrap(3);
     returnWithOldMembership(
         cluster,
         () -> {
@@ -118,7 +118,7 @@ class RestartRecoveryTest {
         });
   }
 
-  private static void returnWithOldMembership(TestCluster cluster, Runnable afterChange) {
+  private static void returnWithOldMembership(RaftTestCluster cluster, Runnable afterChange) {
     SimDisk oldDisk = cluster.getNode(3).disk.copy();
     cluster.setTarget(createVoters(3, 4, 5), 0);
     cluster.awaitConvergence();
@@ -138,10 +138,10 @@ class RestartRecoveryTest {
 
   @Test
   void voterWhoseRemovalIsUncommittedMustStillAnswer() {
-    TestCluster cluster = TestCluster.startGroup(3);
+    RaftTestCluster cluster = RaftTestCluster.startGroup(3);
     SimDisk oldDisk = cluster.getNode(2).disk.copy();
     MessageFilter removal =
-        cluster.network.drop(TestCluster.matchEntry(entry -> entry.configuration() != null));
+        cluster.network.drop(RaftTestCluster.matchEntry(entry -> entry.configuration() != null));
     cluster.setTarget(createVoters(1, 2), 0);
     cluster.runUntil(() -> removal.getMatchCount() > 0);
     cluster.pauseAndIsolate(1);
@@ -161,11 +161,11 @@ class RestartRecoveryTest {
 
   @Test
   void voterThatWasAddedToTwoOthersMustAnswer() {
-    TestCluster cluster = new TestCluster(1, RaftSettings.DEFAULTS, 3, 1).bootstrap(2);
+    RaftTestCluster cluster = new RaftTestCluster(1, RaftSettings.DEFAULTS, 3, 1).bootstrap(2);
     SimDisk oldDisk = cluster.getNode(1).disk.copy();
     MessageFilter promotion =
         cluster.network.drop(
-            TestCluster.matchEntry(
+            RaftTestCluster.matchEntry(
                     entry ->
                         entry.configuration() != null
                             && entry.configuration().getVoters().contains(3))
@@ -186,7 +186,7 @@ class RestartRecoveryTest {
 
   @Test
   void allMembersRestartWhileOneOfTwoHoldersHasLostItsDisk() {
-    TestCluster cluster = TestCluster.startGroup(3);
+    RaftTestCluster cluster = RaftTestCluster.startGroup(3);
     cluster.network.isolate(2);
     cluster.commitCommands(5);
     cluster.nodes.forEach(TestNode::losePower);
@@ -201,7 +201,7 @@ class RestartRecoveryTest {
 
   @Test
   void leaderAdmitsARestartedReplicaWhileAnotherIsDead() {
-    TestCluster cluster = TestCluster.startGroup(5);
+    RaftTestCluster cluster = RaftTestCluster.startGroup(5);
     cluster.commitCommands(3);
     cluster.getNode(5).process.crash();
     cluster.getNode(4).restartOn(cluster.world.createDisk());
@@ -215,7 +215,7 @@ class RestartRecoveryTest {
 
   @Test
   void deadMemberBlocksARestartedOneUntilItsDiskIsTrusted() {
-    TestCluster cluster = TestCluster.startGroup(3);
+    RaftTestCluster cluster = RaftTestCluster.startGroup(3);
     cluster.commitCommands(2);
     TestNode restarted = cluster.getNode(2);
     cluster.getNode(3).process.crash();
@@ -231,7 +231,7 @@ class RestartRecoveryTest {
 
   @Test
   void majorityOfEmptyDisksWaitsForTheOperator() {
-    TestCluster cluster = TestCluster.startGroup(3);
+    RaftTestCluster cluster = RaftTestCluster.startGroup(3);
     cluster.commitCommands(2);
     cluster.awaitConvergence();
     cluster.getNode(1).restartOn(cluster.world.createDisk());
@@ -247,7 +247,7 @@ class RestartRecoveryTest {
 
   @Test
   void oneOfTwoVotersRecoversFromAnEmptyDisk() {
-    TestCluster cluster = TestCluster.startGroup(2);
+    RaftTestCluster cluster = RaftTestCluster.startGroup(2);
     cluster.commitCommands(2);
 
     cluster.getNode(1).restartOn(cluster.world.createDisk());
@@ -258,7 +258,7 @@ class RestartRecoveryTest {
 
   @Test
   void wipedVoterThatNeverReopensTheGroupBlocksNoRecovery() {
-    TestCluster cluster = new TestCluster(1, RaftSettings.DEFAULTS, 4, 1).bootstrap(3);
+    RaftTestCluster cluster = new RaftTestCluster(1, RaftSettings.DEFAULTS, 4, 1).bootstrap(3);
     cluster.commitCommands(2);
     cluster.setTarget(createVoters(1, 2, 4), 0);
     cluster.getNode(3).hasStaleMap = false;
@@ -273,7 +273,7 @@ class RestartRecoveryTest {
 
   @Test
   void foundersThatStartSecondsApartElectTheFirstVoter() {
-    TestCluster cluster = new TestCluster(1, RaftSettings.DEFAULTS, 3, 1);
+    RaftTestCluster cluster = new RaftTestCluster(1, RaftSettings.DEFAULTS, 3, 1);
     for (TestNode node : cluster.nodes) {
       cluster.world.runFor(SETTLE_TIME);
       node.start(cluster.settings, createVoters(2, 3, 1));
@@ -284,11 +284,11 @@ class RestartRecoveryTest {
 
   @Test
   void holdersThatLoseAnEntryInTurnDoNotLowerTheFloor() {
-    TestCluster cluster = TestCluster.startGroup(5);
+    RaftTestCluster cluster = RaftTestCluster.startGroup(5);
     List<SimDisk> oldDisks = cluster.nodes.stream().map(node -> node.disk.copy()).toList();
     Set<Integer> laggingIds = new HashSet<>(List.of(4, 5));
     cluster.network.drop(
-        TestCluster.matchEntry(_ -> true).and(envelope -> laggingIds.contains(envelope.to())));
+        RaftTestCluster.matchEntry(_ -> true).and(envelope -> laggingIds.contains(envelope.to())));
     cluster.commitCommands(1);
 
     // Node 3 polls node 2 while that lacks the entry, and node 1 only once it has lost it too.
@@ -299,7 +299,7 @@ class RestartRecoveryTest {
     cluster.world.runFor(EXCHANGE_TIME);
     MessageFilter laterReplies =
         cluster.network.drop(
-            TestCluster.matchMessage(RaftMessage.RecoveryReply.class::isInstance)
+            RaftTestCluster.matchMessage(RaftMessage.RecoveryReply.class::isInstance)
                 .and(envelope -> envelope.from() == 2));
     laggingIds.remove(2);
     cluster.runUntil(cluster.getNode(2)::isRecovered);
@@ -318,20 +318,20 @@ class RestartRecoveryTest {
 
   @Test
   void preVoteFromBeforeARestartDoesNotCountAsAVote() {
-    TestCluster cluster = TestCluster.startGroup(3);
+    RaftTestCluster cluster = RaftTestCluster.startGroup(3);
     SimDisk oldDisk = cluster.getNode(3).disk.copy();
     long nextTerm = cluster.getStatus(3).term() + 1;
     MessageFilter requests =
         cluster.network.drop(
             envelope ->
-                TestCluster.matchMessage(
+                RaftTestCluster.matchMessage(
                         message ->
                             message instanceof RaftMessage.VoteRequest request
                                 && (envelope.from() != 3 || !request.preVote()))
                     .test(envelope));
     MessageFilter preVotes =
         cluster.network.hold(
-            TestCluster.matchMessage(
+            RaftTestCluster.matchMessage(
                 message ->
                     message instanceof RaftMessage.VoteGranted vote && vote.term() == nextTerm));
     cluster.getNode(1).process.pause();
@@ -354,7 +354,7 @@ class RestartRecoveryTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void replacedVoterOnAnOldDiskDoesNotReviveItsMembership(boolean emptyDisk) {
-    TestCluster cluster = new TestCluster(1, RaftSettings.DEFAULTS, 4, 1).bootstrap(3);
+    RaftTestCluster cluster = new RaftTestCluster(1, RaftSettings.DEFAULTS, 4, 1).bootstrap(3);
     SimDisk leaderDisk = emptyDisk ? cluster.world.createDisk() : cluster.getNode(1).disk.copy();
     SimDisk replacedDisk = cluster.getNode(2).disk.copy();
     cluster.network.isolate(3);

@@ -1,6 +1,6 @@
 package io.twoshape.raft;
 
-import static io.twoshape.raft.TestCluster.SETTLE_TIME;
+import static io.twoshape.raft.RaftTestCluster.SETTLE_TIME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.driver.DiskStatus;
@@ -20,7 +20,7 @@ class RetentionTest {
   private static final RaftSettings SETTINGS =
       RaftSettings.DEFAULTS.withLogSize(1024, SEGMENT_COUNT).withArchiveBytesMax(BUDGET_BYTES);
 
-  private TestCluster cluster = new TestCluster(1, SETTINGS, 3, 1);
+  private RaftTestCluster cluster = new RaftTestCluster(1, SETTINGS, 3, 1);
 
   @Test
   void healthyGroupArchivesNothing() {
@@ -67,7 +67,7 @@ class RetentionTest {
 
   @Test
   void catchUpThatACommitWaitsForIsNotPaced() {
-    cluster = new TestCluster(1, RaftSettings.DEFAULTS, 3, 1).bootstrap(3);
+    cluster = new RaftTestCluster(1, RaftSettings.DEFAULTS, 3, 1).bootstrap(3);
     cluster.getNode(3).process.pause();
     writePacedBacklog(0);
     cluster.getNode(3).process.resume();
@@ -82,7 +82,7 @@ class RetentionTest {
 
   @Property(tries = 20, seed = "1")
   void retentionSurvivesPowerLossesOfEveryOtherMember(@ForAll long seed) {
-    cluster = new TestCluster(seed, SETTINGS, 5, 1).bootstrap(5);
+    cluster = new RaftTestCluster(seed, SETTINGS, 5, 1).bootstrap(5);
     cluster.getNode(5).process.crash();
 
     for (TestNode node : cluster.nodes.subList(0, 4)) {
@@ -126,7 +126,7 @@ class RetentionTest {
 
   @Test
   void busyGroupDoesNotEvictTheEntriesOfAQuietOne() {
-    cluster = new TestCluster(1, SETTINGS, 3, 2);
+    cluster = new RaftTestCluster(1, SETTINGS, 3, 2);
     runOutage(0);
     cluster.findLeader(1).orElseThrow().propose(100);
     commitCommands(1200);
@@ -137,7 +137,7 @@ class RetentionTest {
 
   @Test
   void activeReaderOutlastsAnAbsentOneWithASmallerArchive() {
-    cluster = new TestCluster(1, SETTINGS, 1, 2);
+    cluster = new RaftTestCluster(1, SETTINGS, 1, 2);
     cluster.retainedAfterIndex = 1;
     cluster.bootstrap(1);
     CommittedLog activeLog = cluster.awaitLeader().group.getCommittedLog();
@@ -167,7 +167,7 @@ class RetentionTest {
 
   @Property(tries = 20, seed = "1")
   void corruptArchiveIsNeverSent(@ForAll long seed) {
-    cluster = new TestCluster(seed, SETTINGS, 3, 1);
+    cluster = new RaftTestCluster(seed, SETTINGS, 3, 1);
     runOutage(200);
     TestNode leader = cluster.getNode(cluster.awaitLeader().getNodeId());
     for (String name : leader.listArchiveFiles()) {
@@ -215,7 +215,7 @@ class RetentionTest {
     cluster.network.drop(envelope -> envelope.protocol().equals(FetchMessage.PROTOCOL));
     rebuildNode(cluster.getNode(3));
 
-    cluster.setTarget(TestCluster.createVoters(1, 2, 3), 3);
+    cluster.setTarget(RaftTestCluster.createVoters(1, 2, 3), 3);
     cluster.world.runFor(SETTLE_TIME);
 
     assertThat(cluster.awaitLeader().getNodeId()).isNotEqualTo(3);
@@ -269,7 +269,7 @@ class RetentionTest {
   }
 
   private void startPacedCatchUp(double sharedBytesPerSecond) {
-    cluster = new TestCluster(1, RaftSettings.DEFAULTS, 3, 1);
+    cluster = new RaftTestCluster(1, RaftSettings.DEFAULTS, 3, 1);
     runOutage(0);
     writePacedBacklog(sharedBytesPerSecond);
     cluster.getNode(3).start();

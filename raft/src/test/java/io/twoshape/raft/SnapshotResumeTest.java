@@ -13,7 +13,7 @@ class SnapshotResumeTest {
   private static final int SNAPSHOT_BYTES = 400;
   private static final int BYTES_PER_SECOND = 40;
 
-  private TestCluster cluster;
+  private RaftTestCluster cluster;
 
   @Test
   void eachGroupNeedsOneSnapshotDespitePausesAndLeaderChanges() {
@@ -67,7 +67,7 @@ class SnapshotResumeTest {
     startCluster(SETTINGS, groupCount);
     // One leader never offers more snapshots than a follower accepts.
     cluster.targets.replaceAll(
-        (groupId, target) -> new TestCluster.Target(target.membership(), 1 + groupId % 2));
+        (groupId, target) -> new RaftTestCluster.Target(target.membership(), 1 + groupId % 2));
     wipeNode();
     List<GroupHistory> histories =
         IntStream.range(0, groupCount).mapToObj(cluster::getHistory).toList();
@@ -83,7 +83,7 @@ class SnapshotResumeTest {
   }
 
   private void startCluster(RaftSettings settings, int groupCount) {
-    cluster = new TestCluster(1, settings, 3, groupCount).bootstrap(3);
+    cluster = new RaftTestCluster(1, settings, 3, groupCount).bootstrap(3);
     for (int groupId = 0; groupId < groupCount; groupId++) {
       cluster.getHistory(groupId).snapshotContent = new byte[SNAPSHOT_BYTES];
       cluster.world.getRandom().nextBytes(cluster.getHistory(groupId).snapshotContent);

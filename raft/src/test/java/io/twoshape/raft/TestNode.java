@@ -16,14 +16,14 @@ final class TestNode {
 
   final int id;
   final Map<Integer, HashStateMachine> replicas = new TreeMap<>();
-  private final TestCluster cluster;
+  private final RaftTestCluster cluster;
   private final Set<Integer> deletingGroupIds = new HashSet<>();
   boolean hasStaleMap = true;
   SimDisk disk;
   SimProcess process;
   MultiRaft host;
 
-  TestNode(TestCluster cluster, int id) {
+  TestNode(RaftTestCluster cluster, int id) {
     this.cluster = cluster;
     this.id = id;
     disk = cluster.world.createDisk();
@@ -120,7 +120,7 @@ final class TestNode {
     replicas.put(groupId, replica);
   }
 
-  private void reconcileGroup(int groupId, TestCluster.Target target) {
+  private void reconcileGroup(int groupId, RaftTestCluster.Target target) {
     boolean member = target.membership().contains(id);
     if (member && !replicas.containsKey(groupId) && !deletingGroupIds.contains(groupId)) {
       openGroup(groupId, null);

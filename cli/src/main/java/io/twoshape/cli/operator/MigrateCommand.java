@@ -79,14 +79,14 @@ public final class MigrateCommand {
               description = "One of ${COMPLETION-CANDIDATES} (default: the next).")
           @Nullable Phase to,
       @Mixin ForceOptions force,
-      @Mixin SwitchOptions siteSwitch,
+      @Mixin CutoverOptions cutover,
       @Option(
               names = "--accept-loss",
               description = "Let contract delete values that the new shape cannot reproduce.")
           boolean acceptLoss,
       @Mixin StepOptions step) {
     runGoal(
-        new Advance(to, force.force, siteSwitch.allowSaturated, acceptLoss, siteSwitch.decideAt),
+        new Advance(to, force.force, cutover.allowSaturated, acceptLoss, cutover.decideAt),
         step,
         force.isConfirmed());
   }
@@ -101,10 +101,10 @@ public final class MigrateCommand {
               description = "An earlier phase, such as baseline (default: the previous).")
           @Nullable Phase to,
       @Mixin ForceOptions force,
-      @Mixin SwitchOptions siteSwitch,
+      @Mixin CutoverOptions cutover,
       @Mixin StepOptions step) {
     runGoal(
-        new Rollback(to, force.force, siteSwitch.allowSaturated, siteSwitch.decideAt),
+        new Rollback(to, force.force, cutover.allowSaturated, cutover.decideAt),
         step,
         force.isConfirmed());
   }

@@ -31,14 +31,14 @@ class YcsbIT {
       // YCSB's duration is fixed at its start, so a slow machine needs a longer run to span both
       // switches.
       int durationSeconds = 12;
-      while (!runSwitchesUnderLoad(cluster, durationSeconds)) {
+      while (!runCutoversUnderLoad(cluster, durationSeconds)) {
         durationSeconds *= 3;
       }
     }
   }
 
   /** Asserts that no operation failed, and returns whether both workloads spanned both switches. */
-  private boolean runSwitchesUnderLoad(TestCluster cluster, int durationSeconds) throws Exception {
+  private boolean runCutoversUnderLoad(TestCluster cluster, int durationSeconds) throws Exception {
     try (var executor = Executors.newCachedThreadPool()) {
       Map<String, Future<String>> runs = new LinkedHashMap<>();
       for (String workload : List.of("a", "f")) {
@@ -55,13 +55,13 @@ class YcsbIT {
                               .anyMatch(usage -> usage.clientName().equals(clientName))));
       cluster.runCommand(0, "migrate advance --to site-cutover");
       cluster.runCommand(0, "migrate rollback");
-      boolean spannedSwitches = runs.values().stream().noneMatch(Future::isDone);
+      boolean spannedCutovers = runs.values().stream().noneMatch(Future::isDone);
       for (Future<String> run : runs.values()) {
         assertThat(run.get())
             .contains("[UPDATE], Return=OK", "[VERIFY], Return=OK")
             .doesNotContainPattern("Return=(?!OK)");
       }
-      return spannedSwitches;
+      return spannedCutovers;
     }
   }
 

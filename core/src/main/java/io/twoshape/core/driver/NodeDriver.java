@@ -54,7 +54,7 @@ public interface NodeDriver {
   /**
    * Returns the time since the store node's last report, or since the term began if it sent none.
    */
-  Duration getSilence(int nodeId);
+  Duration getHeartbeatAge(int nodeId);
 
   /**
    * Returns how long client requests have recently waited at the store node, in its input queues

@@ -68,7 +68,7 @@ public interface ShardDriver {
   /**
    * Returns for how long no request has used {@code shape}. Time without usage data is not counted.
    */
-  Duration getQuietTime(String table, String shape);
+  Duration getIdleTime(String table, String shape);
 
   /** Returns when each app server last used each shape. Its counts never fall within a term. */
   List<ShapeUsage> getShapeUsage();

@@ -42,7 +42,7 @@ public record Status(
     BackgroundWork work,
     long lagMillis,
     long coveredOutageSeconds,
-    Switches switches,
+    Cutovers switches,
     List<ShardInfo> shards,
     List<NodeHealth> nodes,
     List<ShapeUsage> appServers,
@@ -130,10 +130,10 @@ public record Status(
     }
   }
 
-  /** Site switches over the life of the cluster. */
-  public record Switches(long completedCount, long abortedCount, long heldByLagCount) {
-    public Switches add(int completed, int aborted, int heldByLag) {
-      return new Switches(
+  /** Cutovers over the life of the cluster. */
+  public record Cutovers(long completedCount, long abortedCount, long heldByLagCount) {
+    public Cutovers add(int completed, int aborted, int heldByLag) {
+      return new Cutovers(
           completedCount + completed, abortedCount + aborted, heldByLagCount + heldByLag);
     }
   }

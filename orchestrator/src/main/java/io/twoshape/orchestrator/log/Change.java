@@ -21,8 +21,8 @@ public sealed interface Change
         Change.GoalChange,
         Change.Scope,
         Change.Pacing,
-        Change.SwitchCounts,
-        Change.Receipt,
+        Change.CutoverCounts,
+        Change.DeduplicationEntry,
         Change.Event,
         Change.Usage,
         Change.Timeline,
@@ -56,9 +56,9 @@ public sealed interface Change
   record Pacing(boolean paused, long rowsPerSecondMax, @Since(2) WorkPriority priority)
       implements Change {}
 
-  /** The counts of site switches. */
+  /** The counts of cutovers. */
   @Tag(5)
-  record SwitchCounts(Status.Switches switches) implements Change {}
+  record CutoverCounts(Status.Cutovers switches) implements Change {}
 
   /**
    * The result of a request, kept for its retries.
@@ -66,7 +66,8 @@ public sealed interface Change
    * @param verificationId if not 0, the result is the verdict of this verification instead
    */
   @Tag(6)
-  record Receipt(String requestId, CommandResult result, long verificationId) implements Change {}
+  record DeduplicationEntry(String requestId, CommandResult result, long verificationId)
+      implements Change {}
 
   /** An addition to the history. */
   @Tag(7)

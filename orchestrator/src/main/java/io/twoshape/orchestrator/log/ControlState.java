@@ -15,15 +15,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The committed control state. Only {@link ControlLog} changes it. */
 public final class ControlState {
-  private static final int RECEIPT_COUNT_MAX = 1024;
+  private static final int DEDUPLICATION_ENTRY_COUNT_MAX = 1024;
   private static final int HISTORY_LENGTH_MAX = 4096;
 
-  private final LinkedHashMap<String, Change.Receipt> receipts = new LinkedHashMap<>();
+  private final LinkedHashMap<String, Change.DeduplicationEntry> deduplicationEntries =
+      new LinkedHashMap<>();
   private final List<HistoryEntry> history = new ArrayList<>();
   private final LinkedHashMap<ShapeUsage.Key, Change.Usage> usages = new LinkedHashMap<>();
   private Change.EpochChange epoch = new Change.EpochChange(Epoch.INITIAL, false);
   private Change.Pacing pacing = new Change.Pacing(false, 0, WorkPriority.LATENCY);
-  private Status.Switches switches = new Status.Switches(0, 0, 0);
+  private Status.Cutovers switches = new Status.Cutovers(0, 0, 0);
   private WorkState work = new WorkState(0, 0, 0, 0, null, null, 0);
   private Topology topology;
   private @Nullable Goal goal;
@@ -57,7 +58,7 @@ public final class ControlState {
     return pacing;
   }
 
-  public Status.Switches getSwitches() {
+  public Status.Cutovers getCutovers() {
     return switches;
   }
 
@@ -74,8 +75,8 @@ public final class ControlState {
     return scope;
   }
 
-  public Change.@Nullable Receipt findReceipt(String requestId) {
-    return receipts.get(requestId);
+  public Change.@Nullable DeduplicationEntry findDeduplicationEntry(String requestId) {
+    return deduplicationEntries.get(requestId);
   }
 
   public Change.@Nullable Usage findUsage(ShapeUsage.Key key) {
@@ -110,13 +111,13 @@ public final class ControlState {
       case Change.GoalChange value -> goal = value.goal();
       case Change.Scope value -> scope = value;
       case Change.Pacing value -> pacing = value;
-      case Change.SwitchCounts value -> switches = value.switches();
+      case Change.CutoverCounts value -> switches = value.switches();
       case Topology value -> topology = value;
       case WorkState value -> work = value;
-      case Change.Receipt receipt -> {
-        receipts.put(receipt.requestId(), receipt);
-        if (receipts.size() > RECEIPT_COUNT_MAX) {
-          receipts.pollFirstEntry();
+      case Change.DeduplicationEntry deduplicationEntry -> {
+        deduplicationEntries.put(deduplicationEntry.requestId(), deduplicationEntry);
+        if (deduplicationEntries.size() > DEDUPLICATION_ENTRY_COUNT_MAX) {
+          deduplicationEntries.pollFirstEntry();
         }
       }
       case Change.Usage value -> {
@@ -150,11 +151,11 @@ public final class ControlState {
                 work,
                 topology,
                 new Change.GoalChange(goal),
-                new Change.SwitchCounts(switches)));
+                new Change.CutoverCounts(switches)));
     if (scope != null) {
       changes.add(scope);
     }
-    changes.addAll(receipts.values());
+    changes.addAll(deduplicationEntries.values());
     changes.addAll(usages.values());
     history.forEach(entry -> changes.add(new Change.Event(entry)));
     return changes;

@@ -111,6 +111,7 @@ public record Goal(
 
   /** Returns the changes that end this goal with {@code result}. */
   public List<Change> finishWith(CommandResult result) {
-    return List.of(new Change.GoalChange(null), new Change.Receipt(requestId, result, 0));
+    return List.of(
+        new Change.GoalChange(null), new Change.DeduplicationEntry(requestId, result, 0));
   }
 }

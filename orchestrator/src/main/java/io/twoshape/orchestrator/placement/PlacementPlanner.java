@@ -140,7 +140,9 @@ public final class PlacementPlanner {
             ? List.of()
             : servingIds.stream()
                 .filter(
-                    id -> !nodes.isLive(id) && nodes.getSilence(id).compareTo(deadNodeTimeout) >= 0)
+                    id ->
+                        !nodes.isLive(id)
+                            && nodes.getHeartbeatAge(id).compareTo(deadNodeTimeout) >= 0)
                 .toList();
     // Balancing starts at a wide spread, and then runs until it has nothing left to move.
     if (pass.isSkewed()) {

@@ -42,30 +42,31 @@ public record RecordSplitter(long attempt, List<Role> roles) {
   }
 
   /**
-   * Replaces the contents of {@code main} and {@code companion} with the parts of {@code record}.
+   * Replaces the contents of {@code main} and {@code column group} with the parts of {@code
+   * record}.
    */
-  public void splitRecord(ByteSlice record, ByteWriter main, ByteWriter companion) {
+  public void splitRecord(ByteSlice record, ByteWriter main, ByteWriter columnGroup) {
     main.clear();
-    companion.clear();
-    if (!trySplitCells(record, main, companion)) {
+    columnGroup.clear();
+    if (!trySplitCells(record, main, columnGroup)) {
       main.clear();
-      companion.clear();
-      companion.writeVarInt(0);
-      companion.writeSlice(record);
+      columnGroup.clear();
+      columnGroup.writeVarInt(0);
+      columnGroup.writeSlice(record);
     }
   }
 
   /** Replaces the content of {@code record} with the record that has these parts. */
-  public static void joinParts(ByteSlice main, ByteSlice companion, ByteWriter record) {
+  public static void joinParts(ByteSlice main, ByteSlice columnGroup, ByteWriter record) {
     record.clear();
     int copiedBytes = 0;
-    for (ByteReader input = companion.createReader(); input.hasRemaining(); ) {
+    for (ByteReader input = columnGroup.createReader(); input.hasRemaining(); ) {
       int precedingBytes = input.readVarInt();
       record.writeRaw(
           main.getArray(), main.getOffset() + copiedBytes, precedingBytes - copiedBytes);
       copiedBytes = precedingBytes;
       int length = input.readLength();
-      record.writeRaw(companion.getArray(), input.skip(length), length);
+      record.writeRaw(columnGroup.getArray(), input.skip(length), length);
     }
     record.writeRaw(
         main.getArray(), main.getOffset() + copiedBytes, main.getLength() - copiedBytes);
@@ -78,7 +79,7 @@ public record RecordSplitter(long attempt, List<Role> roles) {
     return columnId < roles.size() ? roles.get(columnId) : Role.UNKNOWN;
   }
 
-  private boolean trySplitCells(ByteSlice record, ByteWriter main, ByteWriter companion) {
+  private boolean trySplitCells(ByteSlice record, ByteWriter main, ByteWriter columnGroup) {
     ByteReader input = record.createReader();
     input.readVarLong(); // The version.
     long recordAttempt = Cells.readFormatAndAttempt(input);
@@ -101,8 +102,8 @@ public record RecordSplitter(long attempt, List<Role> roles) {
       if (role == Role.REMOVED) {
         main.writeRaw(record.getArray(), keptStart, start - keptStart);
         keptStart = input.getOffset();
-        companion.writeVarInt(main.size());
-        companion.writeSlice(ByteSlice.of(record.getArray(), start, keptStart - start));
+        columnGroup.writeVarInt(main.size());
+        columnGroup.writeSlice(ByteSlice.of(record.getArray(), start, keptStart - start));
       }
     }
     main.writeRaw(

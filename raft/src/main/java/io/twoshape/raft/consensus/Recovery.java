@@ -127,7 +127,7 @@ final class Recovery {
 
   void onBarrierCommitted(RaftMessage.BarrierCommitted message) {
     if (message.nonce() == nonce) {
-      admit(message.barrier().term(), message.barrier());
+      recordAdmission(message.barrier().term(), message.barrier());
     }
   }
 
@@ -164,7 +164,7 @@ final class Recovery {
     replies = new TreeMap<>();
     pollId++;
     if (stable) {
-      admit(
+      recordAdmission(
           requiredReplies.stream().mapToLong(RecoveryReply::term).max().orElse(0),
           requiredReplies.stream()
               .map(RecoveryReply::log)
@@ -176,7 +176,7 @@ final class Recovery {
   }
 
   /** Every floor is sufficient by itself, so the lowest is kept. */
-  private void admit(long term, LogPosition newFloor) {
+  private void recordAdmission(long term, LogPosition newFloor) {
     if (floor == null) {
       floor = newFloor;
       replica.onAdmitted(Math.max(term, newFloor.term()));

@@ -38,7 +38,7 @@ final class ResponsivenessMonitor {
   private final long tickNanos;
 
   /** A longer silence is an outage, or two nodes that have nothing to exchange. */
-  private final long silenceNanosMax;
+  private final long heartbeatAgeNanosMax;
 
   private final Map<Integer, PeerHistory> historiesByPeer = new HashMap<>();
   private Responsiveness responsiveness = Responsiveness.UNCERTAIN;
@@ -48,7 +48,7 @@ final class ResponsivenessMonitor {
   ResponsivenessMonitor(EventLoop loop, Timing timing) {
     this.loop = loop;
     tickNanos = timing.tickInterval().toNanos();
-    silenceNanosMax = 2L * timing.electionTicks() * tickNanos;
+    heartbeatAgeNanosMax = 2L * timing.electionTicks() * tickNanos;
   }
 
   void onFrameReceived(int peerId, RaftMessage.Frame frame) {
@@ -108,6 +108,6 @@ final class ResponsivenessMonitor {
   }
 
   private boolean isRecent(PeerHistory history, long nowNanos) {
-    return history.echoNanos != 0 && nowNanos - history.receivedNanos <= silenceNanosMax;
+    return history.echoNanos != 0 && nowNanos - history.receivedNanos <= heartbeatAgeNanosMax;
   }
 }

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A suffix of one group's log, in a ring buffer. */
 final class EntryCache {
-  // The first growth discards compiled code, so the burst after a switch should not cause it.
+  // The first growth discards compiled code, so the burst after a cutover should not cause it.
   private @Nullable Entry[] ring = new Entry[256];
   private long firstIndex = 1;
   private long endIndex = 1;

@@ -2,7 +2,7 @@ package io.twoshape.client;
 
 import io.twoshape.client.routing.AbandonedWrite;
 import io.twoshape.client.routing.CallHandle;
-import io.twoshape.client.routing.Outcome;
+import io.twoshape.client.routing.CallOutcome;
 import io.twoshape.client.routing.RequestRouter;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.rpc.message.Result;
@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param resumedWrite the write that this call continues, if any
  */
 record ClientCall<T>(
-    BiFunction<RequestRouter, Consumer<Outcome>, CallHandle> starter,
-    Function<Outcome, T> converter,
+    BiFunction<RequestRouter, Consumer<CallOutcome>, CallHandle> starter,
+    Function<CallOutcome, T> converter,
     @Nullable AbandonedWrite resumedWrite) {
 
   /** Returns the failure of this call if it never reaches the router. */

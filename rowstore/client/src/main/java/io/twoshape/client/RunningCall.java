@@ -1,7 +1,7 @@
 package io.twoshape.client;
 
 import io.twoshape.client.routing.CallHandle;
-import io.twoshape.client.routing.Outcome;
+import io.twoshape.client.routing.CallOutcome;
 import io.twoshape.client.routing.RequestRouter;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.row.ErrorCode;
@@ -24,7 +24,7 @@ final class RunningCall<T> {
   private Executor completionExecutor;
   private @Nullable CallHandle handle;
 
-  private volatile @Nullable Outcome outcome;
+  private volatile @Nullable CallOutcome outcome;
 
   RunningCall(
       NettyEventLoop loop, RequestRouter router, ClientCall<T> call, Executor completionExecutor) {
@@ -45,7 +45,7 @@ final class RunningCall<T> {
     }
   }
 
-  private void onOutcome(Outcome reported) {
+  private void onOutcome(CallOutcome reported) {
     outcome = reported;
     completionExecutor.execute(this::completeFuture);
   }
@@ -82,7 +82,7 @@ final class RunningCall<T> {
 
   private void setRefusal(ErrorCode code, String reason) {
     outcome =
-        new Outcome(
+        new CallOutcome(
             new Result.Refused(code, reason, 0), Epoch.INITIAL.summarize(), 0, call.resumedWrite());
   }
 

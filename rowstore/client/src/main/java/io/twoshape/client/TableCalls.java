@@ -2,7 +2,7 @@ package io.twoshape.client;
 
 import io.twoshape.client.routing.AbandonedWrite;
 import io.twoshape.client.routing.CallOptions;
-import io.twoshape.client.routing.Outcome;
+import io.twoshape.client.routing.CallOutcome;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Limits;
 import io.twoshape.core.row.Mutation;
@@ -134,7 +134,7 @@ record TableCalls(String table, String shape, AtomicLong definitionId, CallOptio
     }
   }
 
-  private Optional<ReadResult> toReadResult(Outcome outcome) {
+  private Optional<ReadResult> toReadResult(CallOutcome outcome) {
     if (outcome.result() instanceof Result.Refused refused
         && refused.code() == ErrorCode.NOT_FOUND) {
       return Optional.empty();
@@ -150,18 +150,18 @@ record TableCalls(String table, String shape, AtomicLong definitionId, CallOptio
             outcome.epoch().primarySite()));
   }
 
-  private ScanPage toScanPage(Outcome outcome) {
+  private ScanPage toScanPage(CallOutcome outcome) {
     Result.Page page = requireResult(outcome, Result.Page.class);
     bindDefinition(page.shapeDefinitionId());
     return new ScanPage(page.rows(), page.resumeAfterKey());
   }
 
-  private static WriteResult toWriteResult(Outcome outcome) {
+  private static WriteResult toWriteResult(CallOutcome outcome) {
     Result.Written written = requireResult(outcome, Result.Written.class);
     return new WriteResult(written.version(), written.epoch(), written.site());
   }
 
-  private static <R extends Result> R requireResult(Outcome outcome, Class<R> resultType) {
+  private static <R extends Result> R requireResult(CallOutcome outcome, Class<R> resultType) {
     if (outcome.result() instanceof Result.Refused refused) {
       throw outcome.abandonedWrite() == null
           ? TwoshapeException.from(refused)

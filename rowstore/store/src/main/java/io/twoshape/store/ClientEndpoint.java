@@ -16,12 +16,12 @@ import io.twoshape.store.mirror.MirrorLease;
 import io.twoshape.store.mirror.MirrorMessage;
 import io.twoshape.store.mirror.SealNotifier;
 import io.twoshape.store.serving.BatchPreparer;
-import io.twoshape.store.serving.Call;
 import io.twoshape.store.serving.RowPrefetcher;
+import io.twoshape.store.serving.ServerCall;
 import io.twoshape.store.serving.TrafficMeter;
 import io.twoshape.store.serving.WriteScheduler;
-import io.twoshape.store.shard.NodeContext;
 import io.twoshape.store.shard.ShardContext;
+import io.twoshape.store.shard.StoreContext;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +34,7 @@ final class ClientEndpoint {
   /** Below the silence after which a client looks for a relay. */
   private static final long RELAY_BACKLOG_NANOS_MAX = 150_000_000;
 
-  private final NodeContext node;
+  private final StoreContext node;
   private final LocalReplicas replicas;
   private final TrafficMeter traffic;
   private final MirrorLease mirrorLease;
@@ -43,27 +43,27 @@ final class ClientEndpoint {
   private final BatchPreparer preparer = new BatchPreparer();
 
   private final RowPrefetcher prefetcher = new RowPrefetcher();
-  private final Consumer<Call> router = this::routeCall;
-  private final Call.Origin clientOrigin = new Origin(router, this::sendReply);
-  private final Call.Origin mirrorOrigin =
+  private final Consumer<ServerCall> router = this::routeCall;
+  private final ServerCall.Origin clientOrigin = new Origin(router, this::sendReply);
+  private final ServerCall.Origin mirrorOrigin =
       new Origin(this::routeMirroredCall, this::sendMirroredReply);
 
-  private final class Origin implements Call.Origin {
-    private final Consumer<Call> handler;
-    private final BiConsumer<Call, Result> replier;
+  private final class Origin implements ServerCall.Origin {
+    private final Consumer<ServerCall> handler;
+    private final BiConsumer<ServerCall, Result> replier;
 
-    Origin(Consumer<Call> handler, BiConsumer<Call, Result> replier) {
+    Origin(Consumer<ServerCall> handler, BiConsumer<ServerCall, Result> replier) {
       this.handler = handler;
       this.replier = replier;
     }
 
     @Override
-    public void sendReply(Call call, Result result) {
+    public void sendReply(ServerCall call, Result result) {
       replier.accept(call, result);
     }
 
     @Override
-    public void restartAfterPrefetch(Call call) {
+    public void restartAfterPrefetch(ServerCall call) {
       ShardReplica replica = replicas.find(call.request().shard());
       if (replica == null) {
         handler.accept(call);
@@ -73,7 +73,7 @@ final class ClientEndpoint {
     }
   }
 
-  ClientEndpoint(NodeContext node, LocalReplicas replicas, TrafficMeter traffic) {
+  ClientEndpoint(StoreContext node, LocalReplicas replicas, TrafficMeter traffic) {
     this.node = node;
     this.replicas = replicas;
     this.traffic = traffic;
@@ -89,9 +89,10 @@ final class ClientEndpoint {
 
   void onMessage(Peer client, ClientMessage message) {
     if (message instanceof ClientMessage.Request request) {
-      receiveCall(new Call(client, request, node.loop().nanoTime(), clientOrigin));
+      receiveCall(new ServerCall(client, request, node.loop().nanoTime(), clientOrigin));
     } else if (message instanceof ClientMessage.MirroredRequest mirrored) {
-      routeMirroredCall(new Call(client, mirrored.request(), node.loop().nanoTime(), mirrorOrigin));
+      routeMirroredCall(
+          new ServerCall(client, mirrored.request(), node.loop().nanoTime(), mirrorOrigin));
     } else if (message instanceof ClientMessage.MirrorFeedback feedback) {
       mirrorLease.addReport(new MirrorReport(client.name(), feedback.statistics()));
     } else if (message instanceof ClientMessage.SubscribeToSeal) {
@@ -141,7 +142,7 @@ final class ClientEndpoint {
                           sender.id(),
                           MirrorMessage.PROTOCOL,
                           new MirrorMessage.Reply(mirrored.ticket(), result)));
-      routeLeadersCopy(new Call(sender, mirrored.request(), node.loop().nanoTime(), origin));
+      routeLeadersCopy(new ServerCall(sender, mirrored.request(), node.loop().nanoTime(), origin));
     } else if (message instanceof MirrorMessage.Reply reply) {
       ShardLeader leader = replicas.findLeader(reply.ticket().shard());
       if (leader != null) {
@@ -166,7 +167,7 @@ final class ClientEndpoint {
       return;
     }
     receiveCall(
-        new Call(
+        new ServerCall(
             new Peer(relayId, Peer.Role.APP, relayed.clientName()),
             relayed.request(),
             node.loop().nanoTime(),
@@ -181,7 +182,7 @@ final class ClientEndpoint {
                                 relayed.clientId(), finishCall(call, result))))));
   }
 
-  private void receiveCall(Call call) {
+  private void receiveCall(ServerCall call) {
     mirrorLease.recordRequest(call.arrivalNanos());
     if (!(call.request().operation() instanceof Operation.Write write)
         || findLedShard(call) == null) {
@@ -191,24 +192,24 @@ final class ClientEndpoint {
     }
   }
 
-  private void prepareWrite(Call call) {
+  private void prepareWrite(ServerCall call) {
     ShardContext shard = findLedShard(call);
     if (shard == null || !preparer.tryPrepare(shard, call, router)) {
       routeCall(call);
     }
   }
 
-  private @Nullable ShardContext findLedShard(Call call) {
+  private @Nullable ShardContext findLedShard(ServerCall call) {
     ShardReplica replica = replicas.find(call.request().shard());
     return replica == null || replica.getLeader() == null ? null : replica.getContext();
   }
 
-  private void routeCall(Call call) {
+  private void routeCall(ServerCall call) {
     ShardReplica replica = replicas.find(call.request().shard());
     ShardLeader leader = replica == null ? null : replica.getLeader();
     String callerName = call.request().callerName();
     if (leader == null) {
-      if (replica == null || !replica.getElectionHold().tryHoldCall(call, router)) {
+      if (replica == null || !replica.getElectionHold().tryDeferCall(call, router)) {
         redirectCall(call, replica);
       }
     } else if (callerName != null && !ClientNames.isValid(callerName)) {
@@ -225,7 +226,7 @@ final class ClientEndpoint {
     }
   }
 
-  private void routeMirroredCall(Call call) {
+  private void routeMirroredCall(ServerCall call) {
     ShardReplica replica = replicas.find(call.request().shard());
     if (replica == null || replica.getLeader() == null) {
       redirectCall(call, replica);
@@ -234,20 +235,20 @@ final class ClientEndpoint {
     }
   }
 
-  private void routeLeadersCopy(Call call) {
+  private void routeLeadersCopy(ServerCall call) {
     ShardReplica replica = replicas.find(call.request().shard());
     if (replica != null) {
       replica.getMirrorHandler().handleCall(call);
     }
   }
 
-  private static void redirectCall(Call call, @Nullable ShardReplica replica) {
+  private static void redirectCall(ServerCall call, @Nullable ShardReplica replica) {
     call.replyRetry(
         ErrorCode.NOT_LEADER,
         replica == null ? NodeInfo.NO_NODE : replica.getContext().group().getLeaderId());
   }
 
-  private void sendMirroredReply(Call call, Result result) {
+  private void sendMirroredReply(ServerCall call, Result result) {
     ShardLeader leader = replicas.findLeader(call.request().shard());
     node.network()
         .send(
@@ -273,12 +274,12 @@ final class ClientEndpoint {
         || ClusterMap.computeShard(get.key(), shardCount) == request.shard();
   }
 
-  private void sendReply(Call call, Result result) {
+  private void sendReply(ServerCall call, Result result) {
     node.network().send(call.client().id(), ClientMessage.PROTOCOL, finishCall(call, result));
   }
 
   /** Counts the call as answered, and returns its reply. */
-  private ClientMessage.Reply finishCall(Call call, Result result) {
+  private ClientMessage.Reply finishCall(ServerCall call, Result result) {
     ShardReplica replica = replicas.find(call.request().shard());
     ShardLeader leader = replica == null ? null : replica.getLeader();
     EpochSummary epoch =

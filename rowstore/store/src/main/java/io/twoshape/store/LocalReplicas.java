@@ -9,9 +9,9 @@ import io.twoshape.store.replication.CopyHeader;
 import io.twoshape.store.replication.LostGroupReporter;
 import io.twoshape.store.replication.ReplicationServices;
 import io.twoshape.store.replication.StreamMessage;
-import io.twoshape.store.serving.HeldRequests;
-import io.twoshape.store.shard.NodeContext;
+import io.twoshape.store.serving.DeferredCalls;
 import io.twoshape.store.shard.ShardContext;
+import io.twoshape.store.shard.StoreContext;
 import io.twoshape.store.storage.ShardStorage;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -36,11 +36,11 @@ final class LocalReplicas {
    */
   private static final int INBOUND_COPIES_MAX = 8;
 
-  private final NodeContext node;
+  private final StoreContext node;
   private final Disk disk;
   private final ReplicationServices replication;
   private final LostGroupReporter lostGroups;
-  private final HeldRequests heldRequests;
+  private final DeferredCalls deferredCalls;
   private final Semaphore freePatchBytes;
   private final SortedMap<Integer, ShardReplica> replicas = new TreeMap<>();
 
@@ -49,10 +49,10 @@ final class LocalReplicas {
 
   private final Set<Integer> shardsBeingDestroyed = new HashSet<>();
 
-  LocalReplicas(NodeContext node, Disk disk) {
+  LocalReplicas(StoreContext node, Disk disk) {
     this.node = node;
     this.disk = disk;
-    this.heldRequests = new HeldRequests(node.loop());
+    this.deferredCalls = new DeferredCalls(node.loop());
     this.freePatchBytes = new Semaphore(node.settings().getPatchBytesMax());
     this.replication = new ReplicationServices(node, this::onStreamMessage);
     this.lostGroups = new LostGroupReporter(replication.channel());
@@ -165,10 +165,11 @@ final class LocalReplicas {
   }
 
   private void open(int shard, boolean bootstrap) {
-    Membership founders = bootstrap ? new Membership(getPlacement(shard), List.of()) : null;
+    Membership bootstrapMembers = bootstrap ? new Membership(getPlacement(shard), List.of()) : null;
     replicas.put(
         shard,
-        new ShardReplica(shard, node, disk, replication, heldRequests, freePatchBytes, founders));
+        new ShardReplica(
+            shard, node, disk, replication, deferredCalls, freePatchBytes, bootstrapMembers));
     indexReplicas();
   }
 

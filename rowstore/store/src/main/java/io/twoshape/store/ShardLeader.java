@@ -15,13 +15,13 @@ import io.twoshape.store.replication.StreamEnd;
 import io.twoshape.store.replication.StreamMessage;
 import io.twoshape.store.replication.StreamReceiver;
 import io.twoshape.store.replication.StreamSender;
-import io.twoshape.store.serving.Call;
-import io.twoshape.store.serving.HeldRequests;
+import io.twoshape.store.serving.DeferredCalls;
 import io.twoshape.store.serving.RequestGate;
+import io.twoshape.store.serving.ServerCall;
 import io.twoshape.store.serving.SuccessorWarmer;
 import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
-import io.twoshape.store.state.Change;
+import io.twoshape.store.state.ShardChange;
 import io.twoshape.store.state.ShardState;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -63,13 +63,13 @@ final class ShardLeader {
       ReplicationServices replication,
       ReceivedCopy receivedCopy,
       ReplicaWorker worker,
-      HeldRequests heldRequests) {
+      DeferredCalls deferredCalls) {
     this.receivedCopy = receivedCopy;
     this.shard = shard;
     this.retained = retained;
     this.replication = replication;
     this.log = new LeaderLog(shard);
-    this.requests = new RequestGate(shard, log, heldRequests);
+    this.requests = new RequestGate(shard, log, deferredCalls);
     this.successorWarmer = new SuccessorWarmer(shard);
     this.work = new WorkCoordinator(shard, log, worker);
     this.recreator = new StandbyRecreator(shard, log, replication.channel());
@@ -83,7 +83,7 @@ final class ShardLeader {
     return log;
   }
 
-  void handleCall(Call call) {
+  void handleCall(ServerCall call) {
     requestRate.countRequest();
     successorWarmer.mirrorCall(call);
     requests.handle(call);
@@ -100,7 +100,7 @@ final class ShardLeader {
     return previousRoleLasted && !shard.node().hasElapsed(WARM_PERIOD, roleStartNanos);
   }
 
-  void releaseHeldCalls() {
+  void releaseDeferredCalls() {
     requests.releaseHeld();
   }
 
@@ -130,10 +130,10 @@ final class ShardLeader {
     if (log.isPrimary()
         && latest.primarySite() == shard.node().getSite()
         && latest.number() > log.getEpoch().number()) {
-      log.append(new Change.InstallEpoch(latest));
+      log.append(new ShardChange.InstallEpoch(latest));
       if (latest.sealed() && stream instanceof StreamSender sender) {
         // The standby commits these changes while the seal commits here.
-        sender.pump();
+        sender.sendPendingChanges();
       }
     }
     if (log.getEpoch().number() != previousNumber && log.isWritable()) {
@@ -155,7 +155,7 @@ final class ShardLeader {
       requestRate = new RequestRateMeter(shard.node().loop().nanoTime());
     }
     switch (stream) {
-      case StreamSender sender -> sender.pump();
+      case StreamSender sender -> sender.sendPendingChanges();
       case StreamReceiver receiver -> receiver.acknowledge();
     }
     shard.node().control().reportNow();
@@ -189,9 +189,9 @@ final class ShardLeader {
   }
 
   void tick() {
-    requests.expireHeld();
+    requests.expireDeferredCalls();
     if (stream instanceof StreamSender sender) {
-      sender.pump();
+      sender.sendPendingChanges();
       work.advanceWork(sender);
     }
   }

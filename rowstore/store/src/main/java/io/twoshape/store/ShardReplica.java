@@ -19,14 +19,14 @@ import io.twoshape.store.replication.FollowerUploader;
 import io.twoshape.store.replication.ReceivedCopy;
 import io.twoshape.store.replication.ReplicationServices;
 import io.twoshape.store.replication.RetainedChanges;
+import io.twoshape.store.serving.DeferredCalls;
 import io.twoshape.store.serving.ElectionHold;
-import io.twoshape.store.serving.HeldRequests;
 import io.twoshape.store.serving.MirrorHandler;
 import io.twoshape.store.shard.LeaderLog;
-import io.twoshape.store.shard.NodeContext;
 import io.twoshape.store.shard.ShardContext;
-import io.twoshape.store.state.Change;
-import io.twoshape.store.state.Command;
+import io.twoshape.store.shard.StoreContext;
+import io.twoshape.store.state.ShardChange;
+import io.twoshape.store.state.ShardCommand;
 import io.twoshape.store.state.ShardImage;
 import io.twoshape.store.state.ShardState;
 import io.twoshape.store.storage.CopyCompression;
@@ -54,7 +54,7 @@ public final class ShardReplica implements StateMachine {
   private final ShardState state;
   private final ShardContext shard;
   private final ReplicationServices replication;
-  private final HeldRequests heldRequests;
+  private final DeferredCalls deferredCalls;
   private final ElectionHold electionHold;
   private final RetainedChanges retained;
   private final ReplicaWorker worker;
@@ -67,13 +67,13 @@ public final class ShardReplica implements StateMachine {
 
   ShardReplica(
       int index,
-      NodeContext node,
+      StoreContext node,
       Disk disk,
       ReplicationServices replication,
-      HeldRequests heldRequests,
+      DeferredCalls deferredCalls,
       Semaphore freePatchBytes,
       @Nullable Membership bootstrap) {
-    this.heldRequests = heldRequests;
+    this.deferredCalls = deferredCalls;
     this.replication = replication;
     this.storage = new ShardStorage(index, node.stores(), disk, node.loop());
     Checkpoint checkpoint = loadCheckpoint();
@@ -87,7 +87,7 @@ public final class ShardReplica implements StateMachine {
         checkpoint == null ? RetainedChanges.Image.EMPTY : checkpoint.retained,
         state.getPosition());
     this.receivedCopy = new ReceivedCopy(shard);
-    this.electionHold = new ElectionHold(shard, heldRequests);
+    this.electionHold = new ElectionHold(shard, deferredCalls);
     this.uploader = new FollowerUploader(shard, replication);
     this.worker = new ReplicaWorker(shard, freePatchBytes);
     this.mirrorHandler = new MirrorHandler(shard);
@@ -111,28 +111,28 @@ public final class ShardReplica implements StateMachine {
   @Override
   public void apply(long index, byte[] encodedCommand) {
     Epoch previousEpoch = state.getEpoch();
-    Command command = Command.CODEC.decode(encodedCommand);
+    ShardCommand command = ShardCommand.CODEC.decode(encodedCommand);
     switch (command) {
-      case Command.Changes changes -> {
+      case ShardCommand.Changes changes -> {
         applyChanges(index, changes);
         eraseLogIfPurged(previousEpoch, state.getEpoch());
       }
-      case Command.HandOver _ -> {
+      case ShardCommand.HandOver _ -> {
         state.handOver();
         retained.reset(state.getPosition());
       }
-      case Command.InstallCopy install -> activateCopy(install.image());
+      case ShardCommand.InstallCopy install -> activateCopy(install.image());
     }
     if (leader != null
         && (state.getEpoch().number() != previousEpoch.number()
-            || command instanceof Command.InstallCopy)) {
+            || command instanceof ShardCommand.InstallCopy)) {
       leader.onEpochCommitted();
     }
   }
 
   @Override
   public void onLeadershipGained(long term) {
-    leader = new ShardLeader(shard, retained, replication, receivedCopy, worker, heldRequests);
+    leader = new ShardLeader(shard, retained, replication, receivedCopy, worker, deferredCalls);
     leader.onEpochCommitted();
     electionHold.releaseCalls();
   }
@@ -289,7 +289,7 @@ public final class ShardReplica implements StateMachine {
     shard.node().raft().deleteGroup(shard.index(), () -> storage.destroy(onDestroyed));
   }
 
-  private void applyChanges(long index, Command.Changes command) {
+  private void applyChanges(long index, ShardCommand.Changes command) {
     if (command.firstPosition() != state.getPosition() + 1) {
       throw new IllegalStateException(
           "shard "
@@ -302,7 +302,7 @@ public final class ShardReplica implements StateMachine {
     retained.trimThrough(command.trimThrough());
     for (ByteSlice encoded : command.changes()) {
       if (leader == null) {
-        applyChange(index, Change.CODEC.decode(encoded), encoded);
+        applyChange(index, ShardChange.CODEC.decode(encoded), encoded);
       } else {
         LeaderLog.Entry entry = leader.getLog().removeCommitted();
         applyChange(index, entry.change(), entry.encoded());
@@ -311,7 +311,7 @@ public final class ShardReplica implements StateMachine {
     }
   }
 
-  private void applyChange(long index, Change change, ByteSlice encoded) {
+  private void applyChange(long index, ShardChange change, ByteSlice encoded) {
     state.applyChange(change);
     boolean primary = state.getEpoch().primarySite() == shard.node().getSite();
     if (primary && state.getEpoch().replicating()) {

@@ -21,8 +21,8 @@ import io.twoshape.store.pacing.CatchUpRate;
 import io.twoshape.store.pacing.LatencyGovernor;
 import io.twoshape.store.serving.TrafficMeter;
 import io.twoshape.store.shard.MedianClock;
-import io.twoshape.store.shard.NodeContext;
 import io.twoshape.store.shard.ShardContext;
+import io.twoshape.store.shard.StoreContext;
 import io.twoshape.store.shard.StoreSettings;
 import io.twoshape.store.state.Catalog;
 import io.twoshape.store.storage.SortedStores;
@@ -38,7 +38,7 @@ import java.util.Optional;
  * A store node: its shard replicas, wired to clients, peers and the control log. Create and use it
  * on the event loop.
  */
-public final class StoreNode implements ControlLink.Node, NodeContext.Control {
+public final class StoreNode implements ControlLink.Node, StoreContext.Control {
   /**
    * How a node starts.
    *
@@ -79,8 +79,8 @@ public final class StoreNode implements ControlLink.Node, NodeContext.Control {
     mapFile = new ClusterMapFile(disk, loop, config.initialMap);
     network.updateNodes(mapFile.getMap().nodes());
     clock = new MedianClock(config.self, loop, network, mapFile::getMap);
-    NodeContext node =
-        new NodeContext(
+    StoreContext node =
+        new StoreContext(
             config.self,
             config.settings,
             loop,
@@ -134,7 +134,7 @@ public final class StoreNode implements ControlLink.Node, NodeContext.Control {
     replicas.listLeaders().forEach(ShardLeader::followControlEpoch);
     clients.onEpoch(committed);
     if (firstEpoch) {
-      replicas.listLeaders().forEach(ShardLeader::releaseHeldCalls);
+      replicas.listLeaders().forEach(ShardLeader::releaseDeferredCalls);
     }
   }
 

@@ -91,7 +91,8 @@ final class Connection extends ByteToMessageDecoder {
     channel
         .config()
         .setOption(
-            EpollChannelOption.TCP_USER_TIMEOUT, (int) LivenessMonitor.SILENCE_TIMEOUT.toMillis());
+            EpollChannelOption.TCP_USER_TIMEOUT,
+            (int) LivenessMonitor.HEARTBEAT_TIMEOUT.toMillis());
     group.addConnection(this);
     // Deferred, so that no listener runs inside the send that found the socket closed.
     channel.closeFuture().addListener(future -> group.loop.execute(this::onClosed));

@@ -18,7 +18,7 @@ final class LivenessMonitor {
   private static final int IDLE_TICK_COUNT_MAX = 40;
 
   /** How long sent data may stay unanswered. */
-  static final Duration SILENCE_TIMEOUT = TICK_INTERVAL.multipliedBy(SILENT_TICK_COUNT_MAX);
+  static final Duration HEARTBEAT_TIMEOUT = TICK_INTERVAL.multipliedBy(SILENT_TICK_COUNT_MAX);
 
   /** What the connection must do after a tick. */
   enum Action {

@@ -46,6 +46,6 @@ class ConnectionTest extends NetworkFixture {
     loop.getNettyLoop().register(channel).syncUninterruptibly();
 
     assertThat(channel.config().getOption(EpollChannelOption.TCP_USER_TIMEOUT).longValue())
-        .isEqualTo(LivenessMonitor.SILENCE_TIMEOUT.toMillis());
+        .isEqualTo(LivenessMonitor.HEARTBEAT_TIMEOUT.toMillis());
   }
 }

@@ -49,13 +49,13 @@ public record ClusterConfig(
   }
 
   public ClusterMap createInitialMap() {
-    List<NodeInfo> founders =
+    List<NodeInfo> bootstrapMembers =
         Stream.concat(nodes.stream(), removedNodes.stream())
             .filter(node -> node.id() <= foundingNodeCount)
             .sorted(Comparator.comparingInt(NodeEntry::id))
             .map(NodeEntry::toNodeInfo)
             .toList();
-    return ClusterMap.createInitial(founders, shardCount, replicationFactor);
+    return ClusterMap.createInitial(bootstrapMembers, shardCount, replicationFactor);
   }
 
   /** Counts the nodes on the host of {@code node}, itself included. */

@@ -58,7 +58,7 @@ public record NodeSettings(
           ControlSettings.DEFAULTS.quietPeriod().toMillis(),
           ControlSettings.DEFAULTS.cutoverLagMax().toMillis(),
           ControlSettings.DEFAULTS.drainTimeout().toMillis(),
-          ControlSettings.DEFAULTS.switchInterval().toMillis(),
+          ControlSettings.DEFAULTS.cutoverInterval().toMillis(),
           RaftSettings.DEFAULTS.electionTimeout().toMillis(),
           ControlSettings.DEFAULTS.deadNodeTimeout().toMillis(),
           0,

@@ -9,7 +9,7 @@ import java.nio.channels.FileChannel;
 
 /** The start of a file, mapped read-only. A disk error in a read throws {@link InternalError}. */
 final class FileMapping implements Disk.Mapping {
-  /** Unmaps the files of a rehearsal, whose nodes are discarded without being closed. */
+  /** Unmaps the files of a JIT warm-up, whose nodes are discarded without being closed. */
   private static final Cleaner CLEANER = Cleaner.create();
 
   private final MemorySegment segment;

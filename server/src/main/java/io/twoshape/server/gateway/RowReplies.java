@@ -4,7 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.twoshape.client.routing.Outcome;
+import io.twoshape.client.routing.CallOutcome;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.VersionedRow;
@@ -47,7 +47,7 @@ final class RowReplies {
     exchange.setResponseHeader(HttpHeaderNames.ETAG, "\"" + version + "\"");
   }
 
-  static void sendRefusal(HttpExchange exchange, Outcome outcome) {
+  static void sendRefusal(HttpExchange exchange, CallOutcome outcome) {
     Result.Refused refused = (Result.Refused) outcome.result();
     if (refused.code() == ErrorCode.VERSION_MISMATCH && refused.detail() != Mutation.ABSENT) {
       setVersionHeader(exchange, refused.detail());

@@ -1,7 +1,7 @@
 package io.twoshape.server.gateway;
 
 import io.twoshape.client.routing.CallOptions;
-import io.twoshape.client.routing.Outcome;
+import io.twoshape.client.routing.CallOutcome;
 import io.twoshape.client.routing.RequestRouter;
 import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.core.row.ErrorCode;
@@ -63,7 +63,7 @@ final class RowRequest {
         exchange,
         () -> {
           Row columns;
-          Consumer<Outcome> onOutcome = this::sendOutcome;
+          Consumer<CallOutcome> onOutcome = this::sendOutcome;
           try {
             columns =
                 kind == Mutation.Kind.DELETE
@@ -88,7 +88,7 @@ final class RowRequest {
   }
 
   /** Reports {@code invalidBody} only once the shard has proved that no attempt applies. */
-  private void sendOutcomeOrRefuse(Outcome outcome, RefusalException invalidBody) {
+  private void sendOutcomeOrRefuse(CallOutcome outcome, RefusalException invalidBody) {
     if (outcome.result() instanceof Result.Refused refused
         && !UNDECIDED_CODES.contains(refused.code())) {
       exchange.sendError(invalidBody.getCode(), invalidBody.getMessage());
@@ -109,7 +109,7 @@ final class RowRequest {
     return output.toByteArray();
   }
 
-  private void sendOutcome(Outcome outcome) {
+  private void sendOutcome(CallOutcome outcome) {
     switch (outcome.result()) {
       case Result.Found found -> {
         RowReplies.setVersionHeader(exchange, found.version());

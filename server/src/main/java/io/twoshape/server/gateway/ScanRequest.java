@@ -1,7 +1,7 @@
 package io.twoshape.server.gateway;
 
 import io.twoshape.client.routing.CallOptions;
-import io.twoshape.client.routing.Outcome;
+import io.twoshape.client.routing.CallOutcome;
 import io.twoshape.client.routing.RequestRouter;
 import io.twoshape.core.codec.Codec;
 import io.twoshape.core.codec.Codecs;
@@ -107,7 +107,7 @@ final class ScanRequest {
         this::addPage);
   }
 
-  private void addPage(Outcome outcome) {
+  private void addPage(CallOutcome outcome) {
     if (!(outcome.result() instanceof Result.Page page)) {
       RowReplies.sendRefusal(exchange, outcome);
       return;

@@ -37,14 +37,12 @@ record ClusterMetrics(@Nullable Status status) implements MetricSource {
             ? Double.POSITIVE_INFINITY
             : status.lagMillis() / 1000.0);
     metrics.addCounter(
-        "switches.completed", "Completed site switches.", status.switches().completedCount());
+        "switches.completed", "Completed cutovers.", status.switches().completedCount());
     metrics.addCounter(
-        "switches.aborted",
-        "Site switches aborted after the seal.",
-        status.switches().abortedCount());
+        "switches.aborted", "Cutovers aborted after the seal.", status.switches().abortedCount());
     metrics.addCounter(
         "switches.held",
-        "Site switches that waited for lag to fall.",
+        "Cutovers that waited for lag to fall.",
         status.switches().heldByLagCount());
   }
 

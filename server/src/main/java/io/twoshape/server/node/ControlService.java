@@ -18,11 +18,11 @@ final class ControlService implements NodeService {
 
   ControlService(NodeRuntime runtime) {
     this.runtime = runtime;
-    ControlNode.Genesis genesis =
-        new ControlNode.Genesis(
+    ControlNode.BootstrapConfig bootstrapConfig =
+        new ControlNode.BootstrapConfig(
             runtime.createInitialMap(),
             SchemaFile.load(runtime.directory().getSchemaFile()),
-            runtime.founding());
+            runtime.bootstrap());
     control =
         runtime
             .loop()
@@ -30,7 +30,7 @@ final class ControlService implements NodeService {
                 () -> {
                   StoreShardDriver driver = new StoreShardDriver(runtime.loop(), runtime.network());
                   return new ControlNode(
-                      genesis,
+                      bootstrapConfig,
                       runtime.config().settings().toControlSettings(),
                       runtime.loop(),
                       runtime.openStateDisk(),

@@ -25,7 +25,7 @@ import io.twoshape.server.http.EpochView;
 import io.twoshape.server.http.HttpExchange;
 import io.twoshape.server.http.HttpRoutes;
 import io.twoshape.server.http.HttpServer;
-import io.twoshape.server.rehearsal.RehearsalTrigger;
+import io.twoshape.server.warmup.WarmUpTrigger;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -68,13 +68,13 @@ public final class Node {
     // A change since the first load could not be delivered over HTTP.
     runtime.links().loadConditions();
     NodeEntry self = runtime.self();
-    new RehearsalTrigger(
+    new WarmUpTrigger(
             runtime.data().createSubdirectory("rehearsal"),
             self.role(),
             runtime.config().allowsLinkEmulation())
         .startWhenReady(
             runtime.loop(),
-            runtime.founding(),
+            runtime.bootstrap(),
             () -> node.service.findUnreadyReason().isEmpty(),
             node.service::setWarmingUp,
             node::pinThreads);
@@ -108,14 +108,14 @@ public final class Node {
     links.addNetwork(loop, transport);
     Network network = loop.call(() -> new RelayingNetwork(nodeId, loop, transport));
 
-    boolean founding = data.hasMarker(DataDirectory.Marker.BOOTSTRAP);
+    boolean bootstrap = data.hasMarker(DataDirectory.Marker.BOOTSTRAP);
     // This marker goes before the node sends anything, so no later copy of its disk has it.
     boolean trustDisk = data.consumeMarker(DataDirectory.Marker.TRUST_DISK);
     LOG.info(
         "starting node {} of cluster {}: founding={}, trustDisk={}",
         nodeId,
         config.clusterId(),
-        founding,
+        bootstrap,
         trustDisk);
     RaftSettings raftSettings = config.settings().toRaftSettings(trustDisk);
     MultiRaft raft =
@@ -146,7 +146,7 @@ public final class Node {
         self,
         credentials,
         data,
-        founding,
+        bootstrap,
         loop,
         transport,
         network,

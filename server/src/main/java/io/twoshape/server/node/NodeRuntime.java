@@ -16,7 +16,7 @@ import io.twoshape.server.disk.FileDisk;
 /**
  * What a node of either role runs on.
  *
- * @param founding whether this is the first start of a new cluster's node
+ * @param bootstrap whether this is the first start of a new cluster's node
  */
 record NodeRuntime(
     ClusterDirectory directory,
@@ -24,7 +24,7 @@ record NodeRuntime(
     NodeEntry self,
     NodeCredentials credentials,
     DataDirectory data,
-    boolean founding,
+    boolean bootstrap,
     NettyEventLoop loop,
     NettyNetwork transport,
     Network network,

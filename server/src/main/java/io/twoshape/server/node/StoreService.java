@@ -40,7 +40,7 @@ final class StoreService implements NodeService {
         new StoreNode.Config(
             runtime.self().toNodeInfo(),
             runtime.createInitialMap(),
-            runtime.founding(),
+            runtime.bootstrap(),
             StoreSettings.forHardware(
                 memory.heapBytes(),
                 processorCount,

@@ -37,7 +37,7 @@ export function renderSummary(status, sample) {
     ["Writes", formatRate("writes"), "per second"],
     ["Reads", formatRate("reads"), "per second"],
     ["Rows", formatCount(work.row_count), `~${formatBytes(work.estimated_bytes)}`],
-    ["Site switches", switches.completed_count, `${switches.aborted_count} aborted`],
+    ["Cutovers", switches.completed_count, `${switches.aborted_count} aborted`],
   ];
   const createFigure = ([name, value, detail]) =>
     createElement(

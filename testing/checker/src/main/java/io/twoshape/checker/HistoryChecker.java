@@ -97,7 +97,7 @@ public final class HistoryChecker {
         Counter.EPOCHS_WITH_WRITES,
         history.getEpochWrites().stream().mapToLong(EpochWrites::epoch).distinct().count());
     evidence.addValue(Counter.AUDITS, history.getAuditsById().size());
-    evidence.addValue(Counter.SWITCHES, timeline.getSwitches().getCount());
+    evidence.addValue(Counter.SWITCHES, timeline.getCutovers().getCount());
     evidence.addValue(Counter.ROLLBACKS, timeline.getRollbacks().getCount());
     return evidence.createReport(history.getPartitions(), findings);
   }

@@ -1,6 +1,6 @@
 package io.twoshape.checker;
 
-import io.twoshape.checker.format.Entry;
+import io.twoshape.checker.format.EncodedEvent;
 import io.twoshape.checker.format.History;
 import io.twoshape.checker.history.Event;
 import io.twoshape.checker.history.Outcome;
@@ -45,7 +45,7 @@ final class PartitionPass {
   }
 
   Evidence checkKeys(int partition, int passIndex, int passCount) throws IOException {
-    Map<TableModel, Map<String, List<Entry>>> entriesByTable = new LinkedHashMap<>();
+    Map<TableModel, Map<String, List<EncodedEvent>>> entriesByTable = new LinkedHashMap<>();
     history.readPartition(
         partition,
         (key, entry) -> {
@@ -68,26 +68,26 @@ final class PartitionPass {
   }
 
   private void checkKey(
-      TableModel table, String key, List<Entry> entries, List<Event.Audit> audits) {
+      TableModel table, String key, List<EncodedEvent> entries, List<Event.Audit> audits) {
     evidence.countEvent(Counter.KEYS);
     RowHistory row = new RowHistory();
     List<Event.Audit> auditsWithoutRow = new ArrayList<>(audits);
-    for (Entry entry : entries) {
+    for (EncodedEvent entry : entries) {
       switch (entry) {
-        case Entry.Observation read -> {
+        case EncodedEvent.Observation read -> {
           evidence.countEvent(Counter.READS);
           addObservation(row, read);
         }
-        case Entry.Write write -> {
+        case EncodedEvent.Write write -> {
           checkWrite(key, write);
           row.addWrite(write);
         }
-        case Entry.Load load -> {
+        case EncodedEvent.Load load -> {
           evidence.countEvent(Counter.LOADED_ROWS);
           row.addLoad(load);
         }
-        case Entry.AuditRow auditRow -> addAuditRow(key, row, auditRow, auditsWithoutRow);
-        case Entry.RefusedRead read -> fenceChecker.checkRefusedRead(key, read);
+        case EncodedEvent.AuditRow auditRow -> addAuditRow(key, row, auditRow, auditsWithoutRow);
+        case EncodedEvent.RefusedRead read -> fenceChecker.checkRefusedRead(key, read);
       }
     }
     for (Event.Audit audit : auditsWithoutRow) {
@@ -97,7 +97,10 @@ final class PartitionPass {
   }
 
   private void addAuditRow(
-      String key, RowHistory row, Entry.AuditRow auditRow, List<Event.Audit> auditsWithoutRow) {
+      String key,
+      RowHistory row,
+      EncodedEvent.AuditRow auditRow,
+      List<Event.Audit> auditsWithoutRow) {
     Event.Audit audit = history.getAuditsById().get(auditRow.auditId());
     if (audit == null || !getShape(audit).equals(auditRow.shape())) {
       findings.addUndecided(
@@ -125,8 +128,8 @@ final class PartitionPass {
   private void addAuditResult(RowHistory row, Event.Audit audit, long version, long digest) {
     addObservation(
         row,
-        new Entry.Observation(
-            Entry.Observation.Source.AUDIT,
+        new EncodedEvent.Observation(
+            EncodedEvent.Observation.Source.AUDIT,
             getShape(audit),
             audit.auditId(),
             audit.sentMicros(),
@@ -139,14 +142,14 @@ final class PartitionPass {
     return history.getModel().getShape(audit.table(), audit.shape());
   }
 
-  private void addObservation(RowHistory row, Entry.Observation observation) {
+  private void addObservation(RowHistory row, EncodedEvent.Observation observation) {
     row.addObservation(observation);
     if (timeline.getRollbacks().overlapsInterval(Long.MIN_VALUE, observation.sentMicros())) {
       evidence.countEvent(Counter.READS_AFTER_ROLLBACK);
     }
   }
 
-  private void checkWrite(String key, Entry.Write write) {
+  private void checkWrite(String key, EncodedEvent.Write write) {
     evidence.countEvent(Counter.WRITES);
     switch (write.outcome()) {
       case Outcome.Acknowledged reply -> {
@@ -164,11 +167,11 @@ final class PartitionPass {
     checkPause(key, write);
   }
 
-  private void checkPause(String key, Entry.Write write) {
+  private void checkPause(String key, EncodedEvent.Write write) {
     long pauseEndMicros = write.completedMicros() - write.resolutionDelayMicros();
     long intendedMicros = Math.min(write.sentMicros(), pauseEndMicros - write.pauseMicros());
-    if (write.pauseMicros() == Entry.Write.FROZEN
-        || !timeline.getSwitches().overlapsInterval(intendedMicros, pauseEndMicros)) {
+    if (write.pauseMicros() == EncodedEvent.Write.FROZEN
+        || !timeline.getCutovers().overlapsInterval(intendedMicros, pauseEndMicros)) {
       return;
     }
     // A probe goes to one node and is never retried, so its timeout says nothing about the pause.
@@ -181,7 +184,7 @@ final class PartitionPass {
       findings.addViolation(
           Violation.Kind.LONG_PAUSE,
           List.of(Promise.P5),
-          "%s: %s overlapped a switch and took %d us from its intended send; the limit is %d us"
+          "%s: %s overlapped a cutover and took %d us from its intended send; the limit is %d us"
               .formatted(
                   write.shape().getTable().describeRow(key),
                   write.describeOperation(),

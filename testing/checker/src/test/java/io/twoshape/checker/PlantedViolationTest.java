@@ -43,7 +43,7 @@ class PlantedViolationTest {
     script.advanceTo(Phase.BACKFILL);
     script.addWrite("v2", createPatch("status", "sent"), 5);
     script.advanceTo(Phase.READ_FLIP);
-    addWriteAcrossSwitch(30, false);
+    addWriteAcrossCutover(30, false);
     script.addStep(Event.Step.Kind.ROLLBACK, Phase.READ_FLIP);
     script.addAudit("v1", new VersionedRow("k", 9, createSource("held")));
     script.addAudit(
@@ -251,7 +251,7 @@ class PlantedViolationTest {
 
   @Test
   void rejectsLongPause() {
-    addWriteAcrossSwitch(2_000_001, false);
+    addWriteAcrossCutover(2_000_001, false);
     script.assertViolation(Promise.P5, Kind.LONG_PAUSE);
     assertThat(script.checkHistory().getCount(Counter.WORST_PAUSE_MICROS)).isEqualTo(2_000_001);
   }
@@ -273,31 +273,31 @@ class PlantedViolationTest {
   @Test
   void judgesThePauseOfAResolvedWriteOnlyUntilItsTimeout() {
     addResolvedWrite(100, 3_000_000);
-    addSwitch(5_000_000, 6_000_000);
+    addCutover(5_000_000, 6_000_000);
     script.assertPassed();
-    addSwitch(2_000_000, 4_000_000);
+    addCutover(2_000_000, 4_000_000);
     script.assertViolation(Promise.P5, Kind.LONG_PAUSE);
   }
 
   @Test
-  void acceptsASwitchAfterTheTimeoutOfAWriteThatWasSentLate() {
+  void acceptsACutoverAfterTheTimeoutOfAWriteThatWasSentLate() {
     addResolvedWrite(10_000_000, 13_000_000);
-    addSwitch(13_000_101, 14_000_000);
+    addCutover(13_000_101, 14_000_000);
     script.assertPassed();
-    addSwitch(13_000_100, 14_000_000);
+    addCutover(13_000_100, 14_000_000);
     script.assertViolation(Promise.P5, Kind.LONG_PAUSE);
   }
 
   @Test
-  void rejectsAResolvedWriteWhoseSendDelayOverlapsASwitch() {
+  void rejectsAResolvedWriteWhoseSendDelayOverlapsACutover() {
     addResolvedWrite(10_000_000, 13_000_000);
-    addSwitch(5_000_000, 6_000_000);
+    addCutover(5_000_000, 6_000_000);
     script.assertViolation(Promise.P5, Kind.LONG_PAUSE);
   }
 
   @Test
   void acceptsLongPauseOfAFrozenClient() {
-    addWriteAcrossSwitch(30_000_000, true);
+    addWriteAcrossCutover(30_000_000, true);
     script.assertPassed();
   }
 
@@ -327,13 +327,13 @@ class PlantedViolationTest {
             pauseMicros));
   }
 
-  private void addSwitch(long sentMicros, long completedMicros) {
+  private void addCutover(long sentMicros, long completedMicros) {
     EpochSummary epoch = new EpochSummary(3, Phase.DUAL_SHAPE, Site.A, false);
     script.addEvent(
         new Event.Step(Event.Step.Kind.OTHER, sentMicros, completedMicros, true, epoch, epoch));
   }
 
-  private void addWriteAcrossSwitch(long pauseMicros, boolean frozen) {
+  private void addWriteAcrossCutover(long pauseMicros, boolean frozen) {
     long intendedMicros = script.advanceClock();
     script.advanceTo(Phase.SITE_CUTOVER);
     script.addEvent(

@@ -7,19 +7,19 @@ import io.twoshape.core.schema.Table;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.simruntime.SimWorld;
 import io.twoshape.simulator.cluster.ClusterSettings;
-import io.twoshape.simulator.cluster.Draws;
+import io.twoshape.simulator.cluster.RandomChoices;
 import io.twoshape.simulator.cluster.SimCluster;
 import io.twoshape.simulator.cluster.SimNode;
-import io.twoshape.simulator.fault.FaultInjector;
 import io.twoshape.simulator.fault.PermanentFault;
+import io.twoshape.simulator.fault.SimFaultInjector;
 import io.twoshape.simulator.invariant.Invariant;
 import io.twoshape.simulator.invariant.VoterInvariants;
 import io.twoshape.simulator.workload.AppClient;
-import io.twoshape.simulator.workload.MigrationOperator;
 import io.twoshape.simulator.workload.NodeReplacer;
 import io.twoshape.simulator.workload.PlanVariants;
 import io.twoshape.simulator.workload.RandomLoad;
 import io.twoshape.simulator.workload.Shipments;
+import io.twoshape.simulator.workload.SimOperator;
 import io.twoshape.simulator.workload.Submission;
 import java.time.Duration;
 import java.util.List;
@@ -88,7 +88,7 @@ public final class Simulation {
 
   private void runStages() {
     harness.loadRows(load.drawInitialRows());
-    Duration meanInterval = Draws.drawDuration(random, 25, 120);
+    Duration meanInterval = RandomChoices.drawDuration(random, 25, 120);
     List.of(Site.A, Site.A, Site.B)
         .forEach(site -> load.addClient(harness.startClient(site), meanInterval));
     if (random.nextInt(3) == 0) {
@@ -116,18 +116,18 @@ public final class Simulation {
 
   private void runWithFaults() {
     SimCluster cluster = harness.cluster;
-    FaultInjector faults =
-        new FaultInjector(
+    SimFaultInjector faults =
+        new SimFaultInjector(
             cluster,
             load.getClients().stream().map(AppClient::getProcess).toList(),
             harness.raft,
             harness.epochs,
             harness.coverage);
-    MigrationOperator operator =
-        new MigrationOperator(
+    SimOperator operator =
+        new SimOperator(
             cluster, harness.epochs, harness.coverage, harness.plans.subList(0, planCount));
     NodeReplacer replacer = new NodeReplacer(cluster, harness.coverage);
-    int replacementCount = Draws.pickOne(random, List.of(0, 0, 1, 2));
+    int replacementCount = RandomChoices.pickOne(random, List.of(0, 0, 1, 2));
     if (singleFault) {
       harness.history.enablePauseLimit();
       PermanentFault fault = new PermanentFault(cluster, harness.coverage);
@@ -142,8 +142,8 @@ public final class Simulation {
     operator.start();
     replacer.start(replacementCount);
     harness.world.tryRunUntil(
-        () -> contractedPlanCount == planCount, Draws.drawDuration(random, 3000, 20_000));
-    harness.world.runFor(Draws.drawDuration(random, 300, 3000));
+        () -> contractedPlanCount == planCount, RandomChoices.drawDuration(random, 3000, 20_000));
+    harness.world.runFor(RandomChoices.drawDuration(random, 300, 3000));
     faults.heal();
     operator.stop();
     replacer.stop();

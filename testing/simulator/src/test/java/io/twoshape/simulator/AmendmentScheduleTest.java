@@ -15,7 +15,7 @@ import io.twoshape.rpc.message.Result;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.workload.Shipments;
 import io.twoshape.simulator.workload.Submission;
-import io.twoshape.store.state.Change;
+import io.twoshape.store.state.ShardChange;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -85,7 +85,7 @@ class AmendmentScheduleTest extends ScriptedCluster {
 
     harness.runCommand(new Command.Resume());
     harness.awaitSuccess(contract);
-    assertThat(listChanges(0, Change.FinishVerification.class)).hasSize(2);
+    assertThat(listChanges(0, ShardChange.FinishVerification.class)).hasSize(2);
 
     Submission lateAmendment = harness.submitCommand(AMEND);
     waitUntil(lateAmendment::isFinished);

@@ -18,7 +18,7 @@ import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.workload.Shipments;
 import io.twoshape.simulator.workload.Submission;
 import io.twoshape.store.maintenance.MaintenanceMessage;
-import io.twoshape.store.state.Change;
+import io.twoshape.store.state.ShardChange;
 import io.twoshape.store.storage.TableStorage;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -71,7 +71,7 @@ class BackfillScheduleTest extends ScriptedCluster {
     leader.getStores().failScanAfter(10);
     Submission readFlip = submitAdvance(Phase.READ_FLIP);
     waitUntil(() -> !leader.getProcess().isAlive());
-    assertThat(listChanges(0, Change.FinishRewrite.class)).isEmpty();
+    assertThat(listChanges(0, ShardChange.FinishRewrite.class)).isEmpty();
     cluster.restartNode(leader);
     harness.awaitSuccess(readFlip);
     assertThat(harness.scanTable("v2")).hasSize(ROW_COUNT);
@@ -203,10 +203,10 @@ class BackfillScheduleTest extends ScriptedCluster {
     waitUntil(() -> first.equals(cluster.findLeader(group)));
     rollBackTo(Phase.BASELINE);
     Runnable releaseStep = holdFirstStep();
-    int finishedCount = listChanges(0, Change.FinishRewrite.class).size();
+    int finishedCount = listChanges(0, ShardChange.FinishRewrite.class).size();
     results.release();
     runMillis(1000);
-    assertThat(listChanges(0, Change.FinishRewrite.class)).hasSize(finishedCount);
+    assertThat(listChanges(0, ShardChange.FinishRewrite.class)).hasSize(finishedCount);
     releaseStep.run();
   }
 
@@ -218,7 +218,7 @@ class BackfillScheduleTest extends ScriptedCluster {
     waitUntil(() -> getShardEpoch(Site.B, 0).phase() == Phase.CONTRACT);
     waitForLeader(Group.CONTROL).losePower();
     runMillis(3000);
-    assertThat(listChanges(0, Change.BeginRewrite.class)).as("the backfill alone").hasSize(1);
+    assertThat(listChanges(0, ShardChange.BeginRewrite.class)).as("the backfill alone").hasSize(1);
     orders.release();
   }
 
@@ -240,6 +240,6 @@ class BackfillScheduleTest extends ScriptedCluster {
   }
 
   private ShardStatus.Rewrite getLastRewrite(int shard) {
-    return listChanges(shard, Change.FinishRewrite.class).getLast().result();
+    return listChanges(shard, ShardChange.FinishRewrite.class).getLast().result();
   }
 }

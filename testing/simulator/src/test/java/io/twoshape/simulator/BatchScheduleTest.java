@@ -16,7 +16,7 @@ import io.twoshape.rpc.message.Result;
 import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simulator.workload.Shipments;
 import io.twoshape.store.control.ControlMessage;
-import io.twoshape.store.state.Change;
+import io.twoshape.store.state.ShardChange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -154,8 +154,8 @@ class BatchScheduleTest extends ScriptedCluster {
     return result;
   }
 
-  private List<Change.Write> listBatches() {
-    return listChanges(0, Change.Write.class).stream()
+  private List<ShardChange.Write> listBatches() {
+    return listChanges(0, ShardChange.Write.class).stream()
         .filter(write -> write.rows().size() > 1)
         .toList();
   }

@@ -59,7 +59,7 @@ class BrokenLinkScheduleTest extends ScriptedCluster {
   @MethodSource("listCuts")
   void migrationFinishesAndStatusNamesTheLink(
       List<Integer> senderIds, List<Integer> receiverIds, String expectedProblem) {
-    // Groups bootstrap only once all founding nodes have answered, and the rows load before that.
+    // Groups bootstrap only once all bootstrap nodes have answered, and the rows load before that.
     List.of(0, 1).forEach(shard -> waitForLeader(Site.B, shard));
     startLoad();
     cutLinks(senderIds, receiverIds);

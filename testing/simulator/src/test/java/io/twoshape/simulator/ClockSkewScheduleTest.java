@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.rpc.message.Result;
 import io.twoshape.simulator.workload.AppClient;
-import io.twoshape.store.state.Change;
+import io.twoshape.store.state.ShardChange;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -32,7 +32,7 @@ final class ClockSkewScheduleTest extends ScriptedCluster {
 
     assertThat(writeInNewSessions(client, SESSION_COUNT))
         .hasOnlyElementsOfType(Result.Written.class);
-    assertThat(listChanges(0, Change.ExpireSessions.class)).isNotEmpty();
+    assertThat(listChanges(0, ShardChange.ExpireSessions.class)).isNotEmpty();
   }
 
   @Test

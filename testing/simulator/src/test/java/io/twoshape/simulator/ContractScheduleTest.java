@@ -12,7 +12,7 @@ import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.invariant.StoredRowChecks;
 import io.twoshape.simulator.workload.Shipments;
 import io.twoshape.simulator.workload.Submission;
-import io.twoshape.store.state.Change;
+import io.twoshape.store.state.ShardChange;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -88,9 +88,9 @@ class ContractScheduleTest extends ScriptedCluster {
       case ONE_SHARD_CONTRACTED -> shards.anyMatch(this::isContracted);
       case EVERY_SHARD_CONTRACTED -> shards.allMatch(this::isContracted);
       case PURGE_STARTED, PURGE_HALF_FINISHED ->
-          shards.anyMatch(shard -> listChanges(shard, Change.BeginRewrite.class).size() > 1);
+          shards.anyMatch(shard -> listChanges(shard, ShardChange.BeginRewrite.class).size() > 1);
       case ONE_SHARD_PURGED ->
-          shards.anyMatch(shard -> listChanges(shard, Change.FinishRewrite.class).size() > 1);
+          shards.anyMatch(shard -> listChanges(shard, ShardChange.FinishRewrite.class).size() > 1);
     };
   }
 

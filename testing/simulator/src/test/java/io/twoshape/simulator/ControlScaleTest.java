@@ -3,7 +3,7 @@ package io.twoshape.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.client.routing.CallOptions;
-import io.twoshape.client.routing.Outcome;
+import io.twoshape.client.routing.CallOutcome;
 import io.twoshape.client.routing.RequestRouter;
 import io.twoshape.client.routing.RouterSettings;
 import io.twoshape.core.cluster.NodeInfo;
@@ -48,12 +48,12 @@ class ControlScaleTest {
   private record Measurement(
       Cost idleSecond,
       Cost epochChange,
-      Cost siteSwitch,
+      Cost cutover,
       Cost nodeRepair,
       long connectionCount,
       long writePauseMillis) {
     List<Cost> listCosts() {
-      return List.of(idleSecond, epochChange, siteSwitch, nodeRepair);
+      return List.of(idleSecond, epochChange, cutover, nodeRepair);
     }
   }
 
@@ -80,7 +80,7 @@ class ControlScaleTest {
    */
   @Test
   @EnabledIfSystemProperty(named = "twoshape.scale", matches = ".+")
-  void switchesAndRepairsAtTheRequestedSizes() {
+  void cutoversAndRepairsAtTheRequestedSizes() {
     for (String size : System.getProperty("twoshape.scale").split(",", -1)) {
       String[] counts = size.split(":", -1);
       System.out.println(
@@ -117,7 +117,7 @@ class ControlScaleTest {
                       defaults.quietPeriod(),
                       defaults.cutoverLagMax(),
                       defaults.drainTimeout(),
-                      defaults.switchInterval(),
+                      defaults.cutoverInterval(),
                       DEAD_NODE_TIMEOUT)),
               Shipments.TABLES);
       client = world.startClient(Site.A, Peer.Role.APP, "app");
@@ -140,7 +140,7 @@ class ControlScaleTest {
           measureCost(isHeartbeat.negate(), () -> runCommand(new Command.Advance(null, false)));
       writing = true;
       client.getLoop().execute(this::sendWrites);
-      Cost siteSwitch =
+      Cost cutover =
           measureCost(isHeartbeat.negate(), () -> runCommand(new Command.Advance(null, false)));
       writing = false;
       world.runUntil(() -> outstandingWriteCount == 0, TIMEOUT);
@@ -149,7 +149,7 @@ class ControlScaleTest {
       return new Measurement(
           idleSecond,
           epochChange,
-          siteSwitch,
+          cutover,
           nodeRepair,
           world.getNetwork().getTraffic(ControlMessage.PROTOCOL.id()).getConnectionCount(),
           TimeUnit.NANOSECONDS.toMillis(latencyNanosMax));
@@ -204,7 +204,7 @@ class ControlScaleTest {
           "v1",
           List.of(put),
           CallOptions.DEFAULT,
-          (Outcome outcome) -> {
+          (CallOutcome outcome) -> {
             assertThat(outcome.result()).isInstanceOf(Result.Written.class);
             outstandingWriteCount--;
             latencyNanosMax = Math.max(latencyNanosMax, world.nanoTime() - startNanos);

@@ -8,7 +8,7 @@ import io.twoshape.orchestrator.api.Status;
 import io.twoshape.simruntime.Envelope;
 import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simulator.cluster.SimNode;
-import io.twoshape.store.state.Change;
+import io.twoshape.store.state.ShardChange;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
@@ -147,7 +147,7 @@ class CopyResumeScheduleTest extends LargeShardCluster {
   private double finishCopy() {
     pollUntil(() -> getStatus().work().copy().state() == Status.Progress.State.DONE);
     advanceTo(Phase.SITE_CUTOVER);
-    assertThat(listChanges(0, Change.FinishVerification.class))
+    assertThat(listChanges(0, ShardChange.FinishVerification.class))
         .isNotEmpty()
         .allMatch(finish -> finish.result().mismatch().isEmpty());
     return (double) linkBytes / SHARD_BYTES;

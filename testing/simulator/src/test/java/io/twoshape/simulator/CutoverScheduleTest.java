@@ -38,7 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CutoverScheduleTest extends ScriptedCluster {
   private static final String KEY = findKey(0);
 
-  /** The moments of a switch. At those that name a shard, the other shard has not got as far. */
+  /** The moments of a cutover. At those that name a shard, the other shard has not got as far. */
   enum Step {
     SEAL_COMMITTED,
     ONE_SOURCE_SEALED,
@@ -79,7 +79,7 @@ class CutoverScheduleTest extends ScriptedCluster {
 
   @ParameterizedTest
   @MethodSource("listCrashes")
-  void switchFinishesWithoutRepairAfterPowerLoss(Step step, boolean everyNode) {
+  void cutoverFinishesWithoutRepairAfterPowerLoss(Step step, boolean everyNode) {
     // It knows the old routes, but has no session yet, which the load's backlog could evict.
     AppClient writer = harness.startClient(Site.A);
     CompletableFuture<Result> read = new CompletableFuture<>();
@@ -219,7 +219,7 @@ class CutoverScheduleTest extends ScriptedCluster {
   }
 
   @Test
-  void immediateSwitchBackAbortsAcrossACutLink() {
+  void immediateCutoverBackAbortsAcrossACutLink() {
     advanceTo(Phase.SITE_CUTOVER);
     harness.submitCommand(new Command.Rollback(Phase.READ_FLIP, true).withDecisionSite(decideAt));
     waitUntil(() -> getShardEpoch(Site.B, 0).sealed());
@@ -244,7 +244,7 @@ class CutoverScheduleTest extends ScriptedCluster {
    */
   @ParameterizedTest
   @EnumSource
-  void immediateSwitchBackLeavesOneSiteWritableAcrossACutLink(Site expectedSite) {
+  void immediateCutoverBackLeavesOneSiteWritableAcrossACutLink(Site expectedSite) {
     advanceTo(Phase.SITE_CUTOVER);
     AppClient writer = harness.startClient(expectedSite);
     awaitResult(startWrite(writer, createPut(KEY, "status", "before")), Result.Written.class);

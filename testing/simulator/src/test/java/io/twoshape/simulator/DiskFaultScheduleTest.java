@@ -9,7 +9,7 @@ import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.workload.Submission;
-import io.twoshape.store.state.Change;
+import io.twoshape.store.state.ShardChange;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,10 +96,10 @@ class DiskFaultScheduleTest extends ScriptedCluster {
     rollBackTo(Phase.READ_FLIP);
 
     assertThat(getEpoch().primarySite()).isEqualTo(Site.A);
-    assertThat(listChanges(0, Change.FinishVerification.class)).hasSize(1);
+    assertThat(listChanges(0, ShardChange.FinishVerification.class)).hasSize(1);
     releaseDigests.run();
     runMillis(10_000);
-    assertThat(listChanges(0, Change.FinishVerification.class)).hasSize(2);
+    assertThat(listChanges(0, ShardChange.FinishVerification.class)).hasSize(2);
   }
 
   private void restartAndRecover(SimNode node) {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.simulator.cluster.SimNode;
-import io.twoshape.store.state.Change;
+import io.twoshape.store.state.ShardChange;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,7 +50,7 @@ class HungDiskScheduleTest extends ScriptedCluster {
   }
 
   private List<List<Integer>> listSkippedNodeIdsByRound() {
-    return listChanges(0, Change.FinishVerification.class).stream()
+    return listChanges(0, ShardChange.FinishVerification.class).stream()
         .map(finish -> finish.result().skippedNodeIds())
         .toList();
   }

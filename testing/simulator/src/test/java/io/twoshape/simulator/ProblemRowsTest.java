@@ -15,12 +15,12 @@ import io.twoshape.rpc.message.Operation;
 import io.twoshape.rpc.message.Result;
 import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simruntime.SimWorld;
-import io.twoshape.simulator.cluster.Draws;
 import io.twoshape.simulator.cluster.Group;
+import io.twoshape.simulator.cluster.RandomChoices;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.workload.Submission;
 import io.twoshape.store.control.ControlMessage;
-import io.twoshape.store.state.Change;
+import io.twoshape.store.state.ShardChange;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -81,7 +81,7 @@ class ProblemRowsTest {
     writeCode("v1", "deleted", null);
     harness.runCommand(CONTRACT);
     assertThat(harness.changes.getChanges(0))
-        .filteredOn(Change.BeginVerification.class::isInstance)
+        .filteredOn(ShardChange.BeginVerification.class::isInstance)
         .hasSize(1);
   }
 
@@ -257,7 +257,8 @@ class ProblemRowsTest {
           if (node != null) {
             node.losePower();
             harness.world.schedule(
-                Draws.drawDuration(random, 10, 1000), () -> harness.cluster.restartNode(node));
+                RandomChoices.drawDuration(random, 10, 1000),
+                () -> harness.cluster.restartNode(node));
           }
         });
   }

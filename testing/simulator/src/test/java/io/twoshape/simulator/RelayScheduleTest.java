@@ -69,13 +69,13 @@ class RelayScheduleTest extends ScriptedCluster {
 
   @ParameterizedTest
   @EnumSource
-  void switchBetweenUnreachableLeadersKeepsThePauseBound(LostMessages lost) {
+  void cutoverBetweenUnreachableLeadersKeepsThePauseBound(LostMessages lost) {
     assertBoundedPause(List.of(waitForLeader(Site.A, 0), waitForLeader(Site.B, 0)), lost);
   }
 
   @ParameterizedTest
   @EnumSource
-  void switchToAnUnreachableSiteKeepsThePauseBound(LostMessages lost) {
+  void cutoverToAnUnreachableSiteKeepsThePauseBound(LostMessages lost) {
     assertBoundedPause(getStoreNodes(Site.B), lost);
   }
 
@@ -150,7 +150,7 @@ class RelayScheduleTest extends ScriptedCluster {
   }
 
   @Test
-  void healthySwitchUsesNoRelay() {
+  void healthyCutoverUsesNoRelay() {
     startLoad();
     advanceTo(Phase.SITE_CUTOVER);
     runMillis(1000);

@@ -24,7 +24,7 @@ import io.twoshape.simulator.invariant.StoredRowChecks;
 import io.twoshape.simulator.workload.Shipments;
 import io.twoshape.store.replication.StreamChannel;
 import io.twoshape.store.shard.ShardContext;
-import io.twoshape.store.state.Change;
+import io.twoshape.store.state.ShardChange;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -94,7 +94,7 @@ class ReplicationScheduleTest extends ScriptedCluster {
     cluster.getNodes().forEach(SimNode::losePower);
     cluster.getNodes().forEach(cluster::restartNode);
     advanceTo(Phase.SITE_CUTOVER);
-    assertThat(listChanges(0, Change.FinishVerification.class))
+    assertThat(listChanges(0, ShardChange.FinishVerification.class))
         .isNotEmpty()
         .allMatch(finish -> finish.result().mismatch().isEmpty());
   }
@@ -210,10 +210,11 @@ class ReplicationScheduleTest extends ScriptedCluster {
   void rollsBackAHalfFinishedVerification() {
     startLoad();
     advanceTo(Phase.BACKFILL);
-    waitUntil(() -> harness.changes.getChanges(0).getLast() instanceof Change.BeginVerification);
+    waitUntil(
+        () -> harness.changes.getChanges(0).getLast() instanceof ShardChange.BeginVerification);
     Runnable releaseDigests = holdPool(Site.B, EventLoop.Pool.BACKGROUND);
     rollBackTo(Phase.BASELINE);
-    assertThat(listChanges(0, Change.FinishVerification.class)).isEmpty();
+    assertThat(listChanges(0, ShardChange.FinishVerification.class)).isEmpty();
     releaseDigests.run();
   }
 

@@ -17,7 +17,7 @@ import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.workload.AppClient;
 import io.twoshape.store.control.ControlMessage;
-import io.twoshape.store.state.Change;
+import io.twoshape.store.state.ShardChange;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -103,7 +103,7 @@ class RequestScheduleTest extends ScriptedCluster {
     MessageFilter replies = dropRepliesToClient();
     CompletableFuture<Result> write = startWrite(client, createPut(KEY, "status", "once"));
     AppClient other = harness.startClient(Site.A);
-    while (listChanges(0, Change.ExpireSessions.class).size() < 2) {
+    while (listChanges(0, ShardChange.ExpireSessions.class).size() < 2) {
       runMillis(2);
       other.probeWrite(
           waitForLeader(Site.A, 0),

@@ -33,7 +33,7 @@ import io.twoshape.simulator.workload.Shipments;
 import io.twoshape.simulator.workload.Submission;
 import io.twoshape.store.control.ControlMessage;
 import io.twoshape.store.shard.StoreSettings;
-import io.twoshape.store.state.Change;
+import io.twoshape.store.state.ShardChange;
 import io.twoshape.store.storage.TableStorage;
 import java.time.Duration;
 import java.util.List;
@@ -136,7 +136,7 @@ abstract class ScriptedCluster {
                             && info.shard() == 0
                             && info.status() != null
                             && info.status().work().rewrite().scannedCount() >= 5));
-    assertThat(listChanges(0, Change.FinishRewrite.class)).isEmpty();
+    assertThat(listChanges(0, ShardChange.FinishRewrite.class)).isEmpty();
   }
 
   /** Returns the table's storage in the replica of shard 0 on {@code node}. */
@@ -190,7 +190,7 @@ abstract class ScriptedCluster {
                 && getEpoch().phase() == Phase.CONTRACT);
   }
 
-  <T extends Change> List<T> listChanges(int shard, Class<T> type) {
+  <T extends ShardChange> List<T> listChanges(int shard, Class<T> type) {
     return harness.changes.getChanges(shard).stream()
         .filter(type::isInstance)
         .map(type::cast)

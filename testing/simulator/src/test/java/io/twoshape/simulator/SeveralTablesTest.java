@@ -17,8 +17,8 @@ import io.twoshape.rpc.message.Operation;
 import io.twoshape.rpc.message.Result;
 import io.twoshape.simruntime.SimWorld;
 import io.twoshape.simulator.cluster.ClusterSettings;
-import io.twoshape.simulator.cluster.Draws;
 import io.twoshape.simulator.cluster.Group;
+import io.twoshape.simulator.cluster.RandomChoices;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.workload.Submission;
 import java.time.Duration;
@@ -85,10 +85,11 @@ class SeveralTablesTest {
     startCluster(seed);
     createTable("orders");
     for (int round = 0; round < 5; round++) {
-      startMigration(Draws.pickOne(random, List.copyOf(labelsByTable.keySet())));
+      startMigration(RandomChoices.pickOne(random, List.copyOf(labelsByTable.keySet())));
       runCommand(
           new Command.Advance(
-              Draws.pickOne(random, List.of(Phase.EXPAND, Phase.BACKFILL, Phase.SITE_CUTOVER)),
+              RandomChoices.pickOne(
+                  random, List.of(Phase.EXPAND, Phase.BACKFILL, Phase.SITE_CUTOVER)),
               true));
       if (round == 0 || random.nextInt(3) == 0) {
         createTable("table-" + round);
@@ -146,7 +147,7 @@ class SeveralTablesTest {
           "to: v%d, target_site: %s, operations: [%s]"
               .formatted(
                   number + 1,
-                  Draws.pickOne(random, List.of(Site.values())),
+                  RandomChoices.pickOne(random, List.of(Site.values())),
                   operations.formatted(number, number + 1));
     }
     runCommand(
@@ -156,12 +157,12 @@ class SeveralTablesTest {
 
   /** Runs {@code command} while a store node loses power, and then writes to every table. */
   private void runCommand(Command command) {
-    SimNode node = Draws.pickOne(random, harness.cluster.getNodes(NodeInfo.Role.STORE));
+    SimNode node = RandomChoices.pickOne(random, harness.cluster.getNodes(NodeInfo.Role.STORE));
     Submission submission = harness.submitCommand(command);
-    harness.world.runFor(Draws.drawDuration(random, 1, 500));
+    harness.world.runFor(RandomChoices.drawDuration(random, 1, 500));
     node.losePower();
     harness.world.schedule(
-        Draws.drawDuration(random, 10, 2000), () -> harness.cluster.restartNode(node));
+        RandomChoices.drawDuration(random, 10, 2000), () -> harness.cluster.restartNode(node));
     harness.awaitSuccess(submission);
     // The other rows stay unconverted until a backfill.
     writeBatches(KEY_COUNT / 2);
@@ -191,7 +192,8 @@ class SeveralTablesTest {
       }
     }
     if (!batch.isEmpty()) {
-      String shape = Draws.pickOne(random, getEpoch().findTable(table).getWritableShapes()).name();
+      String shape =
+          RandomChoices.pickOne(random, getEpoch().findTable(table).getWritableShapes()).name();
       Result result =
           harness.awaitCallback(onResult -> client.write(table, shape, batch, onResult));
       assertThat(result).isInstanceOf(Result.Written.class);

@@ -13,7 +13,7 @@ import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.store.replication.StreamChannel;
 import io.twoshape.store.replication.StreamMessage;
-import io.twoshape.store.state.Change;
+import io.twoshape.store.state.ShardChange;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -157,7 +157,7 @@ class SiteLossScheduleTest extends ScriptedCluster {
     // The paused leader of shard 0 could refill the others after they have reported the loss.
     nodes.getFirst().getProcess().pause();
     reprovisionNodes(nodes.subList(1, 3));
-    waitUntil(() -> !listChanges(0, Change.RecreateStandby.class).isEmpty());
+    waitUntil(() -> !listChanges(0, ShardChange.RecreateStandby.class).isEmpty());
     nodes.getFirst().getProcess().resume();
     moveToStandby();
     writeRow(createPut(KEY, "status", "booked"));

@@ -1,7 +1,7 @@
 package io.twoshape.simulator;
 
 import io.twoshape.client.routing.CallOptions;
-import io.twoshape.client.routing.Outcome;
+import io.twoshape.client.routing.CallOutcome;
 import io.twoshape.client.routing.RequestRouter;
 import io.twoshape.client.routing.RouterSettings;
 import io.twoshape.core.cluster.Site;
@@ -55,7 +55,7 @@ final class UnrecordedClient {
   }
 
   Result.Page scanPage(String table, String shape, int shard, Operation.Scan scan) {
-    Outcome outcome =
+    CallOutcome outcome =
         harness.awaitCallback(
             onOutcome -> router.scan(table, shape, shard, scan, CallOptions.DEFAULT, onOutcome));
     return (Result.Page) outcome.result();

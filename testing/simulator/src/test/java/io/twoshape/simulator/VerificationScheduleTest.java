@@ -9,7 +9,7 @@ import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandResult;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.workload.Submission;
-import io.twoshape.store.state.Change;
+import io.twoshape.store.state.ShardChange;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -62,7 +62,7 @@ class VerificationScheduleTest extends ScriptedCluster {
   }
 
   private int getInspectorId() {
-    return listChanges(0, Change.BeginVerification.class).getLast().inspectorId();
+    return listChanges(0, ShardChange.BeginVerification.class).getLast().inspectorId();
   }
 
   private String runVerification() {

@@ -49,7 +49,7 @@ final class Call extends IntrusiveList.Element<Call> implements CallHandle {
   /** The first attempt, while {@link RequestMirror} times this call. */
   @Nullable Attempt timedAttempt;
 
-  private final BiConsumer<Call, Outcome> onOutcome;
+  private final BiConsumer<Call, CallOutcome> onOutcome;
   private long deadlineNanos;
   private long firstSentNanos;
   private @Nullable Attempt latestAttempt;
@@ -68,7 +68,7 @@ final class Call extends IntrusiveList.Element<Call> implements CallHandle {
       CallOptions options,
       long startNanos,
       Duration timeout,
-      BiConsumer<Call, Outcome> onOutcome) {
+      BiConsumer<Call, CallOutcome> onOutcome) {
     this.table = table;
     this.shape = shape;
     this.payload = payload;
@@ -87,10 +87,10 @@ final class Call extends IntrusiveList.Element<Call> implements CallHandle {
   }
 
   void reportOutcome(Result result, EpochSummary epoch) {
-    reportOutcome(new Outcome(result, epoch, attemptCount, null));
+    reportOutcome(new CallOutcome(result, epoch, attemptCount, null));
   }
 
-  private void reportOutcome(Outcome outcome) {
+  private void reportOutcome(CallOutcome outcome) {
     // A cancellation can precede the refusal of a call that has not started.
     if (!ended) {
       ended = true;
@@ -102,7 +102,7 @@ final class Call extends IntrusiveList.Element<Call> implements CallHandle {
    * Returns the epoch to send while the shard is at {@code shardEpoch}. A seal is followed by its
    * decision.
    */
-  long computeStamp(EpochSummary shardEpoch) {
+  long computeRequestEpoch(EpochSummary shardEpoch) {
     if (options.hasFixedEpoch()) {
       return options.fixedEpoch();
     }
@@ -223,7 +223,7 @@ final class Call extends IntrusiveList.Element<Call> implements CallHandle {
             ? new Result.Refused(code, message, 0)
             : new Result.Refused(
                 ErrorCode.OUTCOME_UNKNOWN, message + "; the write may have applied", 0);
-    reportOutcome(new Outcome(result, epoch, attemptCount, write));
+    reportOutcome(new CallOutcome(result, epoch, attemptCount, write));
   }
 
   private @Nullable AbandonedWrite findSentWrite() {

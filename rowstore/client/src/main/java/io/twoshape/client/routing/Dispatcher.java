@@ -25,7 +25,7 @@ final class Dispatcher {
 
   private final EventLoop loop;
   private final ClusterView cluster;
-  private final Messenger messenger;
+  private final RpcClient rpcClient;
   private final FailureDetector detector;
   private final RequestMirror mirror;
 
@@ -37,10 +37,10 @@ final class Dispatcher {
   private boolean tickScheduled;
   private boolean frozen;
 
-  Dispatcher(EventLoop loop, Network network, ClusterView cluster, Messenger messenger) {
+  Dispatcher(EventLoop loop, Network network, ClusterView cluster, RpcClient rpcClient) {
     this.loop = loop;
     this.cluster = cluster;
-    this.messenger = messenger;
+    this.rpcClient = rpcClient;
     detector = new FailureDetector(cluster);
     mirror = new RequestMirror(loop, network);
     network.register(ClientMessage.PROTOCOL, this::onMessage);
@@ -72,7 +72,7 @@ final class Dispatcher {
     frozen = true;
   }
 
-  void thaw(long deadlineNanos) {
+  void resume(long deadlineNanos) {
     frozen = false;
     forEachActiveShard(shard -> shard.resetDeadlines(deadlineNanos));
     forEachActiveShard(ShardRouter::dispatchCalls);
@@ -97,7 +97,7 @@ final class Dispatcher {
   }
 
   private void onReply(Peer sender, Reply reply) {
-    PendingRequest request = messenger.removeRequest(reply.callId());
+    PendingRequest request = rpcClient.removeRequest(reply.callId());
     NodeState node =
         request instanceof Attempt attempt
             ? attempt.node
@@ -180,7 +180,7 @@ final class Dispatcher {
     }
     ShardRouter shard = shards[index];
     if (shard == null) {
-      shard = new ShardRouter(loop, cluster, messenger, detector, mirror, index, activeShards);
+      shard = new ShardRouter(loop, cluster, rpcClient, detector, mirror, index, activeShards);
       shards[index] = shard;
     }
     return shard;

@@ -39,7 +39,7 @@ final class LeaderLocator {
   private static final int OUTSTANDING_PROBE_COUNT_MAX = 32;
 
   private final ClusterView cluster;
-  private final Messenger messenger;
+  private final RpcClient rpcClient;
   private final int shard;
   private final Site site;
   private final BiConsumer<NodeState, Reply> onProbeReply;
@@ -57,12 +57,12 @@ final class LeaderLocator {
 
   LeaderLocator(
       ClusterView cluster,
-      Messenger messenger,
+      RpcClient rpcClient,
       int shard,
       Site site,
       BiConsumer<NodeState, Reply> onProbeReply) {
     this.cluster = cluster;
-    this.messenger = messenger;
+    this.rpcClient = rpcClient;
     this.shard = shard;
     this.site = site;
     this.onProbeReply = onProbeReply;
@@ -227,10 +227,10 @@ final class LeaderLocator {
 
   void sendProbe(NodeState nextHop, NodeState node, Call call, long nowNanos) {
     if (probeCallIds.size() == OUTSTANDING_PROBE_COUNT_MAX) {
-      messenger.removeRequest(probeCallIds.remove());
+      rpcClient.removeRequest(probeCallIds.remove());
     }
     probeCallIds.add(
-        messenger.sendRequest(
+        rpcClient.sendRequest(
             nextHop.id,
             node.id,
             callId -> call.createProbe(callId, shard),

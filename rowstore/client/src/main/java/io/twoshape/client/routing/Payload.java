@@ -86,7 +86,7 @@ sealed interface Payload {
   /** A write, bound to one session and sequence for all its attempts. */
   final class Write implements Payload {
     private List<Mutation> mutations;
-    private @Nullable Session session;
+    private @Nullable ClientSession session;
     private long sequence;
 
     Write(List<Mutation> mutations) {
@@ -111,12 +111,12 @@ sealed interface Payload {
       return mutations;
     }
 
-    void joinSession(Session joined) {
+    void joinSession(ClientSession joined) {
       session = joined;
       sequence = joined.allocateSequence();
     }
 
-    Session getSession() {
+    ClientSession getSession() {
       return Objects.requireNonNull(session, "the write has no session");
     }
 

@@ -32,7 +32,7 @@ public final class RequestRouter {
   private final EventLoop loop;
   private final RouterSettings settings;
   private final ClusterView cluster;
-  private final Messenger messenger;
+  private final RpcClient rpcClient;
   private final Dispatcher dispatcher;
   private final WriteFence fence;
   private int outstandingCallCount;
@@ -47,9 +47,9 @@ public final class RequestRouter {
     this.loop = loop;
     this.settings = settings;
     cluster = new ClusterView(loop, network, seeds);
-    messenger = new Messenger(network, loop.getRandom());
-    dispatcher = new Dispatcher(loop, network, cluster, messenger);
-    fence = new WriteFence(loop, messenger, dispatcher);
+    rpcClient = new RpcClient(network, loop.getRandom());
+    dispatcher = new Dispatcher(loop, network, cluster, rpcClient);
+    fence = new WriteFence(loop, rpcClient, dispatcher);
   }
 
   /** Returns the newest epoch seen, which is number 0 before the first reply. */
@@ -75,7 +75,7 @@ public final class RequestRouter {
       @Nullable String shape,
       String key,
       CallOptions options,
-      Consumer<Outcome> onOutcome) {
+      Consumer<CallOutcome> onOutcome) {
     return submitCall(table, shape, new Payload.Get(key), options, onOutcome);
   }
 
@@ -86,7 +86,7 @@ public final class RequestRouter {
       int shard,
       Operation.Scan scan,
       CallOptions options,
-      Consumer<Outcome> onOutcome) {
+      Consumer<CallOutcome> onOutcome) {
     return submitCall(table, shape, new Payload.Scan(shard, scan), options, onOutcome);
   }
 
@@ -96,7 +96,7 @@ public final class RequestRouter {
       String shape,
       List<Mutation> mutations,
       CallOptions options,
-      Consumer<Outcome> onOutcome) {
+      Consumer<CallOutcome> onOutcome) {
     return submitCall(table, shape, new Payload.Write(mutations), options, onOutcome);
   }
 
@@ -104,7 +104,7 @@ public final class RequestRouter {
    * Retries {@code write} with its request id. If it already has an answer, that is the outcome.
    */
   public CallHandle resumeWrite(
-      AbandonedWrite write, CallOptions options, Consumer<Outcome> onOutcome) {
+      AbandonedWrite write, CallOptions options, Consumer<CallOutcome> onOutcome) {
     return submitCall(
         write.table(),
         write.shape(),
@@ -115,7 +115,7 @@ public final class RequestRouter {
 
   /** As {@link #resumeWrite}, but a write that has no answer yet is refused with CANCELLED. */
   public CallHandle abortWrite(
-      AbandonedWrite write, CallOptions options, Consumer<Outcome> onOutcome) {
+      AbandonedWrite write, CallOptions options, Consumer<CallOutcome> onOutcome) {
     return resumeWrite(write.toAbort(), options, onOutcome);
   }
 
@@ -146,7 +146,7 @@ public final class RequestRouter {
       Duration timeout,
       Consumer<Optional<Reply>> onReply) {
     long sentCallId =
-        messenger.sendRequest(
+        rpcClient.sendRequest(
             nodeId,
             nodeId,
             callId ->
@@ -164,14 +164,14 @@ public final class RequestRouter {
     loop.schedule(
         timeout,
         () -> {
-          if (messenger.removeRequest(sentCallId) != null) {
+          if (rpcClient.removeRequest(sentCallId) != null) {
             onReply.accept(Optional.empty());
           }
         });
   }
 
   /**
-   * Emulates a paused process: until {@link #thaw}, the router accepts calls but sends and learns
+   * Emulates a paused process: until {@link #resume}, the router accepts calls but sends and learns
    * nothing.
    */
   public void freeze() {
@@ -182,8 +182,8 @@ public final class RequestRouter {
    * Sends the held calls, stamped with the epoch from before {@link #freeze}, and restarts their
    * timeouts.
    */
-  public void thaw() {
-    dispatcher.thaw(computeDeadlineNanos());
+  public void resume() {
+    dispatcher.resume(computeDeadlineNanos());
   }
 
   /** Ends the outstanding calls as a timeout would, and refuses new ones. */
@@ -199,7 +199,7 @@ public final class RequestRouter {
       @Nullable String shape,
       Payload payload,
       CallOptions options,
-      Consumer<Outcome> onOutcome) {
+      Consumer<CallOutcome> onOutcome) {
     outstandingCallCount++;
     Call call =
         new Call(

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SessionAllocator {
   private final EventLoop loop;
-  private @Nullable Session current;
+  private @Nullable ClientSession current;
   private long watermarkMillis;
 
   SessionAllocator(EventLoop loop) {
@@ -25,14 +25,16 @@ final class SessionAllocator {
    */
   void assignSession(Payload.Write write, @Nullable SessionId callerSession) {
     write.joinSession(
-        callerSession == null ? getUsableSession() : new Session(callerSession, loop.nanoTime()));
+        callerSession == null
+            ? getUsableSession()
+            : new ClientSession(callerSession, loop.nanoTime()));
   }
 
-  private Session getUsableSession() {
+  private ClientSession getUsableSession() {
     long now = loop.nanoTime();
     if (current == null || !current.isUsable(now)) {
       long createdMillis = Math.max(loop.currentTimeMillis(), watermarkMillis + 1);
-      current = new Session(new SessionId(createdMillis, loop.getRandom().nextLong()), now);
+      current = new ClientSession(new SessionId(createdMillis, loop.getRandom().nextLong()), now);
     }
     return current;
   }

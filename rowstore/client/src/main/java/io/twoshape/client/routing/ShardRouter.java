@@ -23,7 +23,7 @@ final class ShardRouter {
 
   private final EventLoop loop;
   private final ClusterView cluster;
-  private final Messenger messenger;
+  private final RpcClient rpcClient;
   private final FailureDetector detector;
   private final RequestMirror mirror;
   private final int shard;
@@ -45,19 +45,19 @@ final class ShardRouter {
   ShardRouter(
       EventLoop loop,
       ClusterView cluster,
-      Messenger messenger,
+      RpcClient rpcClient,
       FailureDetector detector,
       RequestMirror mirror,
       int shard,
       BitSet activeShards) {
     this.loop = loop;
     this.cluster = cluster;
-    this.messenger = messenger;
+    this.rpcClient = rpcClient;
     this.detector = detector;
     this.mirror = mirror;
     this.shard = shard;
     this.activeShards = activeShards;
-    view = new ShardView(loop, cluster, messenger, shard, this::dispatchCalls);
+    view = new ShardView(loop, cluster, rpcClient, shard, this::dispatchCalls);
     sessions = new SessionAllocator(loop);
   }
 
@@ -134,7 +134,7 @@ final class ShardRouter {
       return;
     }
     EpochSummary epoch = view.getEpoch();
-    long stamp = call.computeStamp(epoch);
+    long stamp = call.computeRequestEpoch(epoch);
     boolean awaitsDecision = epoch.sealed() && stamp > epoch.number();
     if (!awaitsDecision || !cluster.isSealRecent()) {
       dispatchToSite(call, epoch.primarySite(), stamp, awaitsDecision, now);
@@ -169,10 +169,10 @@ final class ShardRouter {
     }
     if (due) {
       Attempt attempt =
-          new Attempt(messenger.allocateCallId(), this, call, leader, stamp, nowNanos);
+          new Attempt(rpcClient.allocateCallId(), this, call, leader, stamp, nowNanos);
       call.addAttempt(attempt);
       detector.monitorAttempt(attempt);
-      messenger.sendAttempt(attempt, call.createRequest(attempt));
+      rpcClient.sendAttempt(attempt, call.createRequest(attempt));
       if (leader.mirrorLatencyMaxMillis > 0 && !awaitsDecision) {
         startMirrorSample(attempt);
       }
@@ -220,7 +220,7 @@ final class ShardRouter {
     Call call = attempt.call;
     EpochSummary epoch = view.getEpoch();
     boolean siteChanged = !epoch.sealed() && attempt.node.site != epoch.primarySite();
-    if (siteChanged || call.computeStamp(epoch) != attempt.epoch) {
+    if (siteChanged || call.computeRequestEpoch(epoch) != attempt.epoch) {
       call.resetRedirectCount();
       return false;
     }
@@ -260,7 +260,7 @@ final class ShardRouter {
     for (Attempt attempt = call.getLatestAttempt(); attempt != null; attempt = attempt.earlier) {
       if (!attempt.answered) {
         attempt.node.attempts.remove(attempt);
-        messenger.removeRequest(attempt.callId());
+        rpcClient.removeRequest(attempt.callId());
       }
     }
   }

@@ -27,7 +27,7 @@ final class ShardView {
 
   private final EventLoop loop;
   private final ClusterView cluster;
-  private final Messenger messenger;
+  private final RpcClient rpcClient;
   private final int shard;
   private final Runnable onProbeChangedLeader;
   private final LeaderLocator locatorA;
@@ -42,17 +42,17 @@ final class ShardView {
   ShardView(
       EventLoop loop,
       ClusterView cluster,
-      Messenger messenger,
+      RpcClient rpcClient,
       int shard,
       Runnable onProbeChangedLeader) {
     this.loop = loop;
     this.cluster = cluster;
-    this.messenger = messenger;
+    this.rpcClient = rpcClient;
     this.shard = shard;
     this.onProbeChangedLeader = onProbeChangedLeader;
     nextFollowerWarmUpNanos = loop.nanoTime();
-    locatorA = new LeaderLocator(cluster, messenger, shard, Site.A, this::onProbeReply);
-    locatorB = new LeaderLocator(cluster, messenger, shard, Site.B, this::onProbeReply);
+    locatorA = new LeaderLocator(cluster, rpcClient, shard, Site.A, this::onProbeReply);
+    locatorB = new LeaderLocator(cluster, rpcClient, shard, Site.B, this::onProbeReply);
   }
 
   EpochSummary getEpoch() {
@@ -139,7 +139,7 @@ final class ShardView {
 
   private void openConnection(NodeState node) {
     if (node.warmUp == NodeState.WarmUp.DONE) {
-      messenger.openConnection(node.id);
+      rpcClient.openConnection(node.id);
     } else if (node.warmUp == NodeState.WarmUp.NOT_STARTED) {
       node.warmUp = NodeState.WarmUp.SCHEDULED;
       loop.schedule(
@@ -165,7 +165,7 @@ final class ShardView {
             Duration.ofMillis(loop.getRandom().nextLong(windowMillis, 3 * windowMillis)),
             () -> {
               node.followerWarmUpScheduled = false;
-              messenger.openConnection(nodeId);
+              rpcClient.openConnection(nodeId);
             });
       }
     }

@@ -51,20 +51,20 @@ final class WriteFence {
   }
 
   private final EventLoop loop;
-  private final Messenger messenger;
+  private final RpcClient rpcClient;
   private final Dispatcher dispatcher;
   private final Map<RequestId, Entry> entries = new LinkedHashMap<>();
   private final Map<RowId, Set<Entry>> entriesByRow = new HashMap<>();
   private int rowCount;
   private boolean closed;
 
-  WriteFence(EventLoop loop, Messenger messenger, Dispatcher dispatcher) {
+  WriteFence(EventLoop loop, RpcClient rpcClient, Dispatcher dispatcher) {
     this.loop = loop;
-    this.messenger = messenger;
+    this.rpcClient = rpcClient;
     this.dispatcher = dispatcher;
   }
 
-  void onCallEnded(Call call, Outcome outcome) {
+  void onCallEnded(Call call, CallOutcome outcome) {
     // A caller that supplies the session retries by itself, perhaps through another router.
     if (outcome.abandonedWrite() != null && call.options.session() == null) {
       addWrite(outcome.abandonedWrite(), call.getLatestAttempt());
@@ -80,7 +80,7 @@ final class WriteFence {
       return;
     }
     if (unanswered != null) {
-      messenger.expectReply(
+      rpcClient.expectReply(
           unanswered.callId(),
           unanswered.nodeId(),
           reply -> {
@@ -104,7 +104,7 @@ final class WriteFence {
       return;
     }
     if (entry.unansweredCallId != null) {
-      messenger.removeRequest(entry.unansweredCallId);
+      rpcClient.removeRequest(entry.unansweredCallId);
     }
     rowCount -= entry.rows.size();
     for (RowId row : entry.rows) {
@@ -153,7 +153,7 @@ final class WriteFence {
             (abort, outcome) -> onAbortEnded(entry, outcome)));
   }
 
-  private void onAbortEnded(Entry entry, Outcome outcome) {
+  private void onAbortEnded(Entry entry, CallOutcome outcome) {
     if (outcome.abandonedWrite() == null) {
       releaseCalls(entry);
       return;

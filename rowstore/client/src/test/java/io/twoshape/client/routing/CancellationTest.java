@@ -21,7 +21,7 @@ class CancellationTest extends RouterFixture {
 
   @Test
   void stopsRetryingACancelledWrite() {
-    Outcome outcome = sendAndCancel(MUTATIONS, CallOptions.DEFAULT);
+    CallOutcome outcome = sendAndCancel(MUTATIONS, CallOptions.DEFAULT);
     runForMillis(5000);
 
     assertThat(getRefusalCode(outcome)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
@@ -110,12 +110,12 @@ class CancellationTest extends RouterFixture {
     assertThat(getRefusalCode(awaitOutcome())).isEqualTo(ErrorCode.UNAVAILABLE);
 
     router.resumeWrite(write, CallOptions.DEFAULT, outcomes::add);
-    Outcome outcome = awaitOutcome();
+    CallOutcome outcome = awaitOutcome();
     assertThat(getRefusalCode(outcome)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
     assertThat(outcome.abandonedWrite()).isEqualTo(write);
   }
 
-  private Outcome sendAndCancel(List<Mutation> mutations, CallOptions options) {
+  private CallOutcome sendAndCancel(List<Mutation> mutations, CallOptions options) {
     CallHandle call = router.write("orders", "v1", mutations, options, outcomes::add);
     runForMillis(5);
     router.cancelCall(call, "cancelled");

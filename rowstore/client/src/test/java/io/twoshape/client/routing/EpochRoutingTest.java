@@ -38,7 +38,7 @@ class EpochRoutingTest extends RouterFixture {
     installEpoch(7, decidedSite, false);
     runForMillis(24);
     assertThat(outcomes)
-        .extracting(Outcome::result)
+        .extracting(CallOutcome::result)
         .containsExactly(new Result.Written(1, 7, decidedSite));
     assertThat(deliveries).hasSize(decidedSite == Site.B ? 2 : 3);
   }
@@ -52,7 +52,7 @@ class EpochRoutingTest extends RouterFixture {
     installEpoch(7, Site.A, false);
     runForMillis(310);
     assertThat(outcomes)
-        .extracting(Outcome::result)
+        .extracting(CallOutcome::result)
         .containsExactly(new Result.Written(1, 7, Site.A));
   }
 
@@ -75,7 +75,7 @@ class EpochRoutingTest extends RouterFixture {
         .containsExactly(tuple(1, 5L), tuple(5, 7L), tuple(1, 7L));
 
     installEpoch(7, decidedSite, false);
-    Outcome outcome = awaitOutcome();
+    CallOutcome outcome = awaitOutcome();
     assertThat(outcome.result()).isEqualTo(new Result.Written(1, 7, decidedSite));
     assertThat(outcome.attemptCount()).isEqualTo(3);
   }
@@ -88,7 +88,7 @@ class EpochRoutingTest extends RouterFixture {
     installEpoch(7, Site.B, false);
     runForMillis(24);
     assertThat(outcomes)
-        .extracting(Outcome::result)
+        .extracting(CallOutcome::result)
         .containsExactly(new Result.Written(1, 7, Site.B));
   }
 
@@ -140,7 +140,7 @@ class EpochRoutingTest extends RouterFixture {
     runForMillis(30_000);
     assertThat(deliveries).isEmpty();
 
-    router.thaw();
+    router.resume();
     awaitOutcome();
     assertThat(deliveries)
         .extracting(delivery -> delivery.request().epoch())

@@ -51,8 +51,8 @@ class FailoverTest extends RouterFixture {
     runForMillis(355);
     leaderIds.put(Site.A, 2);
     runForMillis(35);
-    assertThat(outcomes).hasSize(100).extracting(Outcome::result).containsOnly(WRITTEN);
-    assertThat(outcomes).extracting(Outcome::attemptCount).containsOnly(2);
+    assertThat(outcomes).hasSize(100).extracting(CallOutcome::result).containsOnly(WRITTEN);
+    assertThat(outcomes).extracting(CallOutcome::attemptCount).containsOnly(2);
     assertThat(deliveries.size() - getWriteDeliveries().size()).as("probe count").isLessThan(25);
   }
 
@@ -64,7 +64,7 @@ class FailoverTest extends RouterFixture {
     submitWrite(CallOptions.DEFAULT);
     nodes.get(1).resume();
     runForMillis(10);
-    assertThat(outcomes).extracting(Outcome::attemptCount).containsExactly(1, 1);
+    assertThat(outcomes).extracting(CallOutcome::attemptCount).containsExactly(1, 1);
   }
 
   @Test
@@ -164,7 +164,7 @@ class FailoverTest extends RouterFixture {
     runForMillis(11_000);
     assertThat(outcomes)
         .hasSize(1000)
-        .extracting(Outcome::result)
+        .extracting(CallOutcome::result)
         .hasOnlyElementsOfType(Result.Written.class);
   }
 }

@@ -21,7 +21,7 @@ class OutcomeTest extends RouterFixture {
     world.getNetwork().hold(envelope -> envelope.to() == 1);
     leaderIds.put(Site.A, 2);
     scriptedResult = new Result.Retry(ErrorCode.OVERLOADED, 2);
-    Outcome outcome = runWrite(CallOptions.DEFAULT);
+    CallOutcome outcome = runWrite(CallOptions.DEFAULT);
     assertThat(getRefusalCode(outcome)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
     assertThat(outcome.attemptCount()).isGreaterThan(1);
   }

@@ -50,7 +50,7 @@ class OverloadTest extends RouterFixture {
   private void assertAllWritten() {
     assertThat(outcomes)
         .hasSize(BACKLOG_CALL_COUNT)
-        .extracting(Outcome::result)
+        .extracting(CallOutcome::result)
         .hasOnlyElementsOfType(Result.Written.class);
   }
 }

@@ -46,7 +46,7 @@ abstract class RouterFixture {
   final Map<Integer, SimProcess> nodes = new HashMap<>();
   final Map<Site, Integer> leaderIds = new EnumMap<>(Map.of(Site.A, 1, Site.B, 5));
   final List<Delivery> deliveries = new ArrayList<>();
-  final List<Outcome> outcomes = new ArrayList<>();
+  final List<CallOutcome> outcomes = new ArrayList<>();
   final SimProcess client = world.startClient(Site.A, Peer.Role.APP, "app");
   final RequestRouter router =
       new RequestRouter(
@@ -121,12 +121,12 @@ abstract class RouterFixture {
     router.write("orders", "v1", MUTATIONS, options, outcomes::add);
   }
 
-  Outcome runWrite(CallOptions options) {
+  CallOutcome runWrite(CallOptions options) {
     submitWrite(options);
     return awaitOutcome();
   }
 
-  Outcome awaitOutcome() {
+  CallOutcome awaitOutcome() {
     world.runUntil(() -> !outcomes.isEmpty(), Duration.ofSeconds(11));
     return outcomes.remove(0);
   }
@@ -141,7 +141,7 @@ abstract class RouterFixture {
         .toList();
   }
 
-  static ErrorCode getRefusalCode(Outcome outcome) {
+  static ErrorCode getRefusalCode(CallOutcome outcome) {
     return ((Result.Refused) outcome.result()).code();
   }
 

@@ -77,7 +77,7 @@ public final class ControlLink {
   private final EventLoop loop;
   private final Network network;
   private final Node node;
-  private final ReportBuilder reports;
+  private final NodeReportBuilder reports;
   private final PlanPreloader planPreloader;
 
   private ClusterMap map;
@@ -96,7 +96,7 @@ public final class ControlLink {
     this.loop = loop;
     this.network = network;
     this.node = node;
-    reports = new ReportBuilder(self.site(), loop, network, node);
+    reports = new NodeReportBuilder(self.site(), loop, network, node);
     planPreloader = new PlanPreloader(loop, network);
     nextFetchNanos = loop.nanoTime();
     network.register(ControlMessage.PROTOCOL, this::onMessage);

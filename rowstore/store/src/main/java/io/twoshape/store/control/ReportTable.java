@@ -88,13 +88,13 @@ final class ReportTable {
     return Optional.ofNullable(nodes.get(nodeId)).map(NodeEntry::heartbeat);
   }
 
-  Duration getSilence(int nodeId) {
+  Duration getHeartbeatAge(int nodeId) {
     NodeEntry entry = nodes.get(nodeId);
     return Duration.ofNanos(loop.nanoTime() - (entry == null ? startNanos : entry.arrivalNanos()));
   }
 
   boolean isOverdue(int nodeId) {
-    return getSilence(nodeId).compareTo(REPORT_AGE_MAX) >= 0;
+    return getHeartbeatAge(nodeId).compareTo(REPORT_AGE_MAX) >= 0;
   }
 
   Duration getTimeSinceLeaderChange(Site site) {

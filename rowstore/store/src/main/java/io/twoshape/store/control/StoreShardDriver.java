@@ -149,21 +149,22 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
   }
 
   @Override
-  public Duration getQuietTime(String table, String shape) {
+  public Duration getIdleTime(String table, String shape) {
     List<Duration> leaderSilences = new ArrayList<>();
     for (int shard = 0; shard < map.getShardCount(); shard++) {
       ShardStatus status = getStatus(epoch.primarySite(), shard);
       if (status == null) {
         return Duration.ZERO;
       }
-      leaderSilences.add(getSilence(status.leaderId()));
+      leaderSilences.add(getHeartbeatAge(status.leaderId()));
     }
     Duration idle = getTerm().usage().getIdleTime(table, shape);
     // A node that has been silent since a leader change may have served unreported requests until
     // then.
     Duration stable = getReports().getTimeSinceLeaderChange(epoch.primarySite());
     if (stable.compareTo(idle) < 0
-        && storeNodes.stream().anyMatch(node -> getSilence(node.id()).compareTo(stable) >= 0)) {
+        && storeNodes.stream()
+            .anyMatch(node -> getHeartbeatAge(node.id()).compareTo(stable) >= 0)) {
       idle = stable;
     }
     Duration quiet = idle.minus(Collections.max(leaderSilences));
@@ -244,8 +245,8 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
   }
 
   @Override
-  public Duration getSilence(int nodeId) {
-    return getReports().getSilence(nodeId);
+  public Duration getHeartbeatAge(int nodeId) {
+    return getReports().getHeartbeatAge(nodeId);
   }
 
   @Override

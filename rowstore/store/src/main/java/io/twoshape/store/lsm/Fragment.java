@@ -12,11 +12,11 @@ import org.jspecify.annotations.Nullable;
 /** One key range of a {@link Run}: immutable sections of one file, with at least one entry. */
 final class Fragment {
   /**
-   * The companion parts of a fragment's values, under the same keys. See {@link RecordSplitter}.
+   * The column group parts of a fragment's values, under the same keys. See {@link RecordSplitter}.
    *
    * @param hasWholeValue whether a value may have an empty main part
    */
-  record Companion(Fragment fragment, boolean hasWholeValue) {}
+  record ColumnGroup(Fragment fragment, boolean hasWholeValue) {}
 
   private static final ThreadLocal<ByteWriter> JOIN_BUFFER =
       ThreadLocal.withInitial(ByteWriter::new);
@@ -24,7 +24,7 @@ final class Fragment {
   private final RunFile file;
   private final Section[] sections;
   private final SectionLocator locator;
-  private final @Nullable Companion companion;
+  private final @Nullable ColumnGroup columnGroup;
 
   /** The entries up to this key have been merged into an older run, and are ignored. */
   private final byte @Nullable [] lowerBound;
@@ -41,10 +41,10 @@ final class Fragment {
   private Fragment(
       RunFile file,
       List<Section> sections,
-      @Nullable Companion companion,
+      @Nullable ColumnGroup columnGroup,
       byte @Nullable [] lowerBound) {
     this.lowerBound = lowerBound;
-    this.companion = companion;
+    this.columnGroup = columnGroup;
     this.file = file;
     this.sections = sections.toArray(Section[]::new);
     locator = new SectionLocator(this.sections);
@@ -56,20 +56,21 @@ final class Fragment {
   }
 
   /** Combines two results of {@link RunWriter#finishFragments}. */
-  static List<Fragment> attachCompanion(
-      List<Fragment> main, List<Fragment> companion, boolean hasWholeValue) {
-    return companion.isEmpty()
+  static List<Fragment> attachColumnGroup(
+      List<Fragment> main, List<Fragment> columnGroup, boolean hasWholeValue) {
+    return columnGroup.isEmpty()
         ? main
         : List.of(
-            main.getFirst().withCompanion(new Companion(companion.getFirst(), hasWholeValue)));
+            main.getFirst()
+                .withColumnGroup(new ColumnGroup(columnGroup.getFirst(), hasWholeValue)));
   }
 
   static long sumDataBytes(List<Fragment> fragments) {
     return fragments.stream().mapToLong(Fragment::getDataBytes).sum();
   }
 
-  Fragment withCompanion(@Nullable Companion newCompanion) {
-    return new Fragment(file, listSections(), newCompanion, lowerBound);
+  Fragment withColumnGroup(@Nullable ColumnGroup newColumnGroup) {
+    return new Fragment(file, listSections(), newColumnGroup, lowerBound);
   }
 
   /** Returns this fragment without its keys up to {@code key}, or none if it has no other. */
@@ -77,10 +78,10 @@ final class Fragment {
     if (!hasKeyAfter(key)) {
       return List.of();
     }
-    return attachCompanion(
+    return attachColumnGroup(
         List.of(new Fragment(file, listSectionsAfter(key), null, applyLowerBound(key))),
-        companion == null ? List.of() : companion.fragment.dropThrough(key),
-        hasWholeValueInCompanion());
+        columnGroup == null ? List.of() : columnGroup.fragment.dropThrough(key),
+        hasWholeValueInColumnGroup());
   }
 
   /** Returns the key's value, {@link StoreVersion#TOMBSTONE}, or null if it has no entry. */
@@ -89,18 +90,18 @@ final class Fragment {
       return null;
     }
     byte[] main = findStoredValue(key, lookup);
-    if (companion == null
+    if (columnGroup == null
         || main == null
         || StoreVersion.isTombstone(main)
         || (lookup.mainPartOnly && main.length > 0)) {
       return main;
     }
-    byte[] companionPart = companion.fragment.findStoredValue(key, lookup);
-    if (companionPart == null) {
+    byte[] columnGroupPart = columnGroup.fragment.findStoredValue(key, lookup);
+    if (columnGroupPart == null) {
       return main;
     }
     ByteWriter joined = JOIN_BUFFER.get();
-    RecordSplitter.joinParts(ByteSlice.of(main), ByteSlice.of(companionPart), joined);
+    RecordSplitter.joinParts(ByteSlice.of(main), ByteSlice.of(columnGroupPart), joined);
     return joined.toByteArray();
   }
 
@@ -108,28 +109,31 @@ final class Fragment {
     byte[] start = applyLowerBound(afterKey);
     Cursor main =
         new RunCursor(SectionReader.iterateSections(file, listSectionsAfter(start)), start);
-    return companion == null ? main : new JoinCursor(main, companion.fragment.openCursor(start));
+    return columnGroup == null
+        ? main
+        : new JoinCursor(main, columnGroup.fragment.openCursor(start));
   }
 
   /** Returns whether the first section that ends after {@code key} is valid in another store. */
   boolean isMovableAfter(byte[] key) {
     Section section = listSectionsAfter(key).getFirst();
     return !section.getExtent().isVersion2()
-        && (companion == null || section.getExtent().aligned())
+        && (columnGroup == null || section.getExtent().aligned())
         && (lowerBound == null || !section.equals(sections[0]));
   }
 
   /** Reads the movable sections that start after {@code key}, which is a section boundary. */
-  SectionGroup readGroupAfter(byte[] key, SectionReader mainReader, SectionReader companionReader) {
+  SectionGroup readGroupAfter(
+      byte[] key, SectionReader mainReader, SectionReader columnGroupReader) {
     SectionContent main = mainReader.readSection(file, listSectionsAfter(key).getFirst());
     SectionContent parts = null;
-    if (companion != null && companion.fragment.hasKeyAfter(key)) {
-      Section next = companion.fragment.listSectionsAfter(key).getFirst();
+    if (columnGroup != null && columnGroup.fragment.hasKeyAfter(key)) {
+      Section next = columnGroup.fragment.listSectionsAfter(key).getFirst();
       if (Arrays.compareUnsigned(next.getExtent().lastKey(), main.extent().lastKey()) <= 0) {
-        parts = companionReader.readSection(companion.fragment.file, next);
+        parts = columnGroupReader.readSection(columnGroup.fragment.file, next);
       }
     }
-    return new SectionGroup(main, parts, parts != null && hasWholeValueInCompanion());
+    return new SectionGroup(main, parts, parts != null && hasWholeValueInColumnGroup());
   }
 
   /** Reads every entry and index, and throws if one is corrupt. */
@@ -158,12 +162,12 @@ final class Fragment {
     return sections[sections.length - 1].getExtent().lastKey();
   }
 
-  @Nullable Companion getCompanion() {
-    return companion;
+  @Nullable ColumnGroup getColumnGroup() {
+    return columnGroup;
   }
 
-  boolean hasWholeValueInCompanion() {
-    return companion != null && companion.hasWholeValue;
+  boolean hasWholeValueInColumnGroup() {
+    return columnGroup != null && columnGroup.hasWholeValue;
   }
 
   Stream<RunFile> streamFiles() {
@@ -193,12 +197,12 @@ final class Fragment {
   }
 
   long getStoredBytes() {
-    return storedBytes + (companion == null ? 0 : companion.fragment.storedBytes);
+    return storedBytes + (columnGroup == null ? 0 : columnGroup.fragment.storedBytes);
   }
 
   /** Returns the uncompressed size, on which the work of a compaction depends. */
   long getDataBytes() {
-    return dataBytes + (companion == null ? 0 : companion.fragment.dataBytes);
+    return dataBytes + (columnGroup == null ? 0 : columnGroup.fragment.dataBytes);
   }
 
   long getEntryCount() {
@@ -223,7 +227,7 @@ final class Fragment {
   }
 
   private Stream<Fragment> streamParts() {
-    return companion == null ? Stream.of(this) : Stream.of(this, companion.fragment);
+    return columnGroup == null ? Stream.of(this) : Stream.of(this, columnGroup.fragment);
   }
 
   private byte @Nullable [] findStoredValue(byte[] key, Lookup lookup) {

@@ -3,18 +3,18 @@ package io.twoshape.store.lsm;
 import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.plan.record.RecordSplitter;
 
-/** Joins the values of a run with their companion parts. */
+/** Joins the values of a run with their column group parts. */
 final class JoinCursor extends Cursor {
   private final Cursor main;
-  private final Cursor companion;
+  private final Cursor columnGroup;
   private final ByteWriter joined = new ByteWriter();
-  private boolean hasCompanionEntry;
+  private boolean hasColumnGroupEntry;
 
-  /** Each key of {@code companion} must be a key of {@code main}. */
-  JoinCursor(Cursor main, Cursor companion) {
+  /** Each key of {@code column group} must be a key of {@code main}. */
+  JoinCursor(Cursor main, Cursor columnGroup) {
     this.main = main;
-    this.companion = companion;
-    hasCompanionEntry = companion.advance();
+    this.columnGroup = columnGroup;
+    hasColumnGroupEntry = columnGroup.advance();
   }
 
   @Override
@@ -23,10 +23,10 @@ final class JoinCursor extends Cursor {
       return false;
     }
     wrapEntry(main);
-    if (hasCompanionEntry && Keys.compare(key, companion.key) == 0) {
-      RecordSplitter.joinParts(main.value, companion.value, joined);
+    if (hasColumnGroupEntry && Keys.compare(key, columnGroup.key) == 0) {
+      RecordSplitter.joinParts(main.value, columnGroup.value, joined);
       value.wrap(joined.getBuffer(), 0, joined.size());
-      hasCompanionEntry = companion.advance();
+      hasColumnGroupEntry = columnGroup.advance();
     }
     return true;
   }

@@ -9,7 +9,7 @@ enum Lookup {
   CACHED_WHOLE_VALUE(false, true),
   CACHED_MAIN_PART(true, true);
 
-  /** Skips the companion, unless the main part is empty. */
+  /** Skips the column group, unless the main part is empty. */
   final boolean mainPartOnly;
 
   /** Throws {@link NotCachedException} instead of waiting for the disk. */

@@ -101,7 +101,7 @@ final class LsmStore implements SortedStore {
   }
 
   @Override
-  public boolean dropCompanions() {
+  public boolean dropColumnGroups() {
     if (files.getSplitter() == null) {
       return false;
     }
@@ -109,7 +109,7 @@ final class LsmStore implements SortedStore {
     try {
       synchronized (flushLock) {
         flush();
-        return detachCompanions();
+        return detachColumnGroups();
       }
     } finally {
       reservations.resumeCompactions();
@@ -117,8 +117,8 @@ final class LsmStore implements SortedStore {
     }
   }
 
-  boolean hasDroppedCompanion() {
-    return files.hasDroppedCompanion();
+  boolean hasDroppedColumnGroup() {
+    return files.hasDroppedColumnGroup();
   }
 
   @Override
@@ -238,14 +238,14 @@ final class LsmStore implements SortedStore {
     }
   }
 
-  private boolean detachCompanions() {
+  private boolean detachColumnGroups() {
     List<Run> runs = current.peekVersion().runs;
-    if (runs.stream().anyMatch(Run::hasWholeValueInCompanion)) {
+    if (runs.stream().anyMatch(Run::hasWholeValueInColumnGroup)) {
       return false;
     }
     // A later spill would write a snapshot's whole values to a main file.
     snapshots.spillSnapshots();
-    current.replaceRuns(runs, runs.stream().map(Run::dropCompanions).toList());
+    current.replaceRuns(runs, runs.stream().map(Run::dropColumnGroups).toList());
     files.setSplitter(null);
     files.saveRunList(current);
     return true;

@@ -76,7 +76,7 @@ public final class LsmStores implements SortedStores {
   public boolean hasDeletedData(String namePrefix) {
     return directory.runFiles.hasOrigin(namePrefix)
         || loadedStores.subMap(namePrefix, namePrefix + Character.MAX_VALUE).values().stream()
-            .anyMatch(LsmStore::hasDroppedCompanion);
+            .anyMatch(LsmStore::hasDroppedColumnGroup);
   }
 
   @Override

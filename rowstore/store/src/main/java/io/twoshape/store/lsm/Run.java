@@ -96,12 +96,12 @@ final class Run {
     return fragments.stream().flatMap(Fragment::streamFiles);
   }
 
-  boolean hasWholeValueInCompanion() {
-    return fragments.stream().anyMatch(Fragment::hasWholeValueInCompanion);
+  boolean hasWholeValueInColumnGroup() {
+    return fragments.stream().anyMatch(Fragment::hasWholeValueInColumnGroup);
   }
 
-  Run dropCompanions() {
-    return new Run(fragments.stream().map(fragment -> fragment.withCompanion(null)).toList());
+  Run dropColumnGroups() {
+    return new Run(fragments.stream().map(fragment -> fragment.withColumnGroup(null)).toList());
   }
 
   boolean hasKeyAfter(byte[] key) {

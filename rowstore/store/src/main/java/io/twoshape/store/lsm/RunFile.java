@@ -14,10 +14,10 @@ import java.util.function.Consumer;
  * is deleted when its last reference is released.
  */
 final class RunFile {
-  /** Whether a file holds a run or its companion. */
+  /** Whether a file holds a run or its column group. */
   enum Kind {
     MAIN(".run"),
-    COMPANION(".companion.run");
+    COLUMN_GROUP(".companion.run");
 
     final String suffix;
 

@@ -64,8 +64,8 @@ final class RunFileWriter implements SectionAppender {
 
   @Override
   public void appendGroup(SectionGroup group) {
-    if (group.companion() != null) {
-      throw new IllegalArgumentException("the group has a companion, but not " + file.getName());
+    if (group.columnGroup() != null) {
+      throw new IllegalArgumentException("the group has a column group, but not " + file.getName());
     }
     appendSection(group.main());
   }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * synced.
  *
  * @param hashSeed random, so that no client can choose keys that collide
- * @param splitter null unless new runs get companions
+ * @param splitter null unless new runs get column groups
  * @param fragments those of the newest run first, and each run's in key order
  * @param checkpointIds the last checkpoints that these runs continue, oldest first
  */
@@ -32,16 +32,16 @@ record RunList(
    */
   record StoredFragment(
       StoredFile main,
-      @Nullable StoredFile companion,
+      @Nullable StoredFile columnGroup,
       boolean hasWholeValue,
       @Since(3) boolean continuesRun,
       @Since(3) byte @Nullable [] lowerBound) {
     static StoredFragment of(Fragment fragment, Run run) {
-      Fragment.Companion companion = fragment.getCompanion();
+      Fragment.ColumnGroup columnGroup = fragment.getColumnGroup();
       return new StoredFragment(
           StoredFile.of(fragment),
-          companion == null ? null : StoredFile.of(companion.fragment()),
-          fragment.hasWholeValueInCompanion(),
+          columnGroup == null ? null : StoredFile.of(columnGroup.fragment()),
+          fragment.hasWholeValueInColumnGroup(),
           !fragment.equals(run.getFragments().getFirst()),
           fragment.getLowerBound());
     }

@@ -19,7 +19,7 @@ final class Section extends FifoCache.Slot<int[]> {
    *     section. It is 0 in format version 2, which derives it from the file number.
    * @param hashSeed that of the store that first wrote the section
    * @param uncompressedBytes the sum of {@link EntryFormat#computeEntryBytes}
-   * @param aligned whether the companion parts of its entries are one whole section, or none
+   * @param aligned whether the column group parts of its entries are one whole section, or none
    */
   record Extent(
       long position,

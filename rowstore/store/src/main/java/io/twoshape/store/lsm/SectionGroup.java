@@ -11,22 +11,22 @@ import org.jspecify.annotations.Nullable;
  * @param hasWholeValue see {@link Fragment.Companion}
  */
 record SectionGroup(
-    SectionContent main, @Nullable SectionContent companion, boolean hasWholeValue) {
+    SectionContent main, @Nullable SectionContent columnGroup, boolean hasWholeValue) {
   static final Codec<SectionGroup> CODEC = Codecs.derive(SectionGroup.class);
 
   boolean isIntact() {
-    return main.isIntact() && (companion == null || companion.isIntact());
+    return main.isIntact() && (columnGroup == null || columnGroup.isIntact());
   }
 
   int computeUncompressedBytes() {
     return main.extent().uncompressedBytes()
-        + (companion == null ? 0 : companion.extent().uncompressedBytes());
+        + (columnGroup == null ? 0 : columnGroup.extent().uncompressedBytes());
   }
 
   Cursor openCursor() {
-    return companion == null
+    return columnGroup == null
         ? openCursor(main)
-        : new JoinCursor(openCursor(main), openCursor(companion));
+        : new JoinCursor(openCursor(main), openCursor(columnGroup));
   }
 
   private static Cursor openCursor(SectionContent section) {

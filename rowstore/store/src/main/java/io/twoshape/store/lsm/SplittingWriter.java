@@ -7,24 +7,27 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the main parts of values to a run, and the companion parts to its companion. Their
+ * Writes the main parts of values to a run, and the column group parts to its column group. Their
  * sections end together, so each pair is a {@link SectionGroup}.
  */
 final class SplittingWriter implements SectionAppender {
   private final RecordSplitter splitter;
   private final RunFileWriter main;
-  private final RunFileWriter companion;
+  private final RunFileWriter columnGroup;
   private final ByteWriter mainPart = new ByteWriter();
-  private final ByteWriter companionPart = new ByteWriter();
+  private final ByteWriter columnGroupPart = new ByteWriter();
   private final ByteSlice part = new ByteSlice();
   private boolean hasWholeValue;
 
-  /** {@code hasWholeValue} describes the entries that {@code companion} already has. */
+  /** {@code hasWholeValue} describes the entries that {@code column group} already has. */
   SplittingWriter(
-      RecordSplitter splitter, RunFileWriter main, RunFileWriter companion, boolean hasWholeValue) {
+      RecordSplitter splitter,
+      RunFileWriter main,
+      RunFileWriter columnGroup,
+      boolean hasWholeValue) {
     this.splitter = splitter;
     this.main = main;
-    this.companion = companion;
+    this.columnGroup = columnGroup;
     this.hasWholeValue = hasWholeValue;
   }
 
@@ -35,7 +38,7 @@ final class SplittingWriter implements SectionAppender {
     } else {
       addParts(key, value);
     }
-    if (main.isSectionFull() || companion.isSectionFull()) {
+    if (main.isSectionFull() || columnGroup.isSectionFull()) {
       finishSections();
     }
   }
@@ -44,8 +47,8 @@ final class SplittingWriter implements SectionAppender {
   public void appendGroup(SectionGroup group) {
     finishSections();
     main.appendSection(group.main());
-    if (group.companion() != null) {
-      companion.appendSection(group.companion());
+    if (group.columnGroup() != null) {
+      columnGroup.appendSection(group.columnGroup());
     }
     hasWholeValue |= group.hasWholeValue();
   }
@@ -53,27 +56,27 @@ final class SplittingWriter implements SectionAppender {
   @Override
   public List<Fragment> finishFragments() {
     finishSections();
-    return Fragment.attachCompanion(
-        main.finishFragments(), companion.finishFragments(), hasWholeValue);
+    return Fragment.attachColumnGroup(
+        main.finishFragments(), columnGroup.finishFragments(), hasWholeValue);
   }
 
   @Override
   public void close() {
     main.close();
-    companion.close();
+    columnGroup.close();
   }
 
   private void finishSections() {
     main.finishSection(true);
-    companion.finishSection(false);
+    columnGroup.finishSection(false);
   }
 
   private void addParts(ByteSlice key, ByteSlice value) {
-    splitter.splitRecord(value, mainPart, companionPart);
+    splitter.splitRecord(value, mainPart, columnGroupPart);
     hasWholeValue |= mainPart.size() == 0;
     addPart(main, key, mainPart);
-    if (companionPart.size() > 0) {
-      addPart(companion, key, companionPart);
+    if (columnGroupPart.size() > 0) {
+      addPart(columnGroup, key, columnGroupPart);
     }
   }
 

@@ -26,7 +26,7 @@ final class StoreExport implements SortedStore.Export {
   private final ByteWriter chunk = new ByteWriter();
   private final ByteWriter newerEntries = new ByteWriter();
   private final SectionReader mainReader = new SectionReader();
-  private final SectionReader companionReader = new SectionReader();
+  private final SectionReader columnGroupReader = new SectionReader();
 
   /** The keys up to this one have been exported. */
   private byte[] exportedKey;
@@ -123,7 +123,7 @@ final class StoreExport implements SortedStore.Export {
       return false;
     }
     SectionGroup.CODEC.write(
-        chunk, fragment.readGroupAfter(exportedKey, mainReader, companionReader));
+        chunk, fragment.readGroupAfter(exportedKey, mainReader, columnGroupReader));
     exportedKey = extent.lastKey();
     entries = null;
     return true;

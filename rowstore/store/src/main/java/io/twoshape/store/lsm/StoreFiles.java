@@ -98,11 +98,11 @@ final class StoreFiles {
     headerSaved = false;
   }
 
-  /** Returns, without blocking, whether a dropped companion has yet to be deleted. */
-  boolean hasDroppedCompanion() {
+  /** Returns, without blocking, whether a dropped column group has yet to be deleted. */
+  boolean hasDroppedColumnGroup() {
     return splitter == null
         && directory.runFiles.listFiles(storeName).stream()
-            .anyMatch(name -> name.endsWith(RunFile.Kind.COMPANION.suffix));
+            .anyMatch(name -> name.endsWith(RunFile.Kind.COLUMN_GROUP.suffix));
   }
 
   synchronized List<Run> getDurableRuns() {
@@ -139,14 +139,14 @@ final class StoreFiles {
     if (bulkLoad) {
       directory.runFiles.reuseSpare(file.getName());
     }
-    return addCompanionWriter(createWriter(file, List.of(), bulkLoad), null, bulkLoad);
+    return addColumnGroupWriter(createWriter(file, List.of(), bulkLoad), null, bulkLoad);
   }
 
   /** Begins a fragment that starts with the entries of {@code fragment}, in the same files. */
   SectionAppender continueFragment(Fragment fragment, boolean bulkLoad) {
-    return addCompanionWriter(
+    return addColumnGroupWriter(
         continueFile(fragment, fragment.listSections(), bulkLoad),
-        fragment.getCompanion(),
+        fragment.getColumnGroup(),
         bulkLoad);
   }
 
@@ -154,13 +154,13 @@ final class StoreFiles {
   List<Run> truncateRun(Run run, byte[] lastKey) {
     int index = run.findFragmentIndex(lastKey);
     Fragment cut = run.getFragments().get(index);
-    Fragment.Companion companion = cut.getCompanion();
+    Fragment.ColumnGroup columnGroup = cut.getColumnGroup();
     List<Fragment> kept = new ArrayList<>(run.getFragments().subList(0, index));
     for (Fragment truncated :
-        Fragment.attachCompanion(
-            truncateFile(cut.withCompanion(null), lastKey),
-            companion == null ? List.of() : truncateFile(companion.fragment(), lastKey),
-            cut.hasWholeValueInCompanion())) {
+        Fragment.attachColumnGroup(
+            truncateFile(cut.withColumnGroup(null), lastKey),
+            columnGroup == null ? List.of() : truncateFile(columnGroup.fragment(), lastKey),
+            cut.hasWholeValueInColumnGroup())) {
       kept.add(restoreLowerBound(truncated, cut.getLowerBound()));
     }
     return Run.joinFragments(kept);
@@ -235,14 +235,14 @@ final class StoreFiles {
     }
   }
 
-  private SectionAppender addCompanionWriter(
-      RunFileWriter main, Fragment.@Nullable Companion existing, boolean bulkLoad) {
+  private SectionAppender addColumnGroupWriter(
+      RunFileWriter main, Fragment.@Nullable ColumnGroup existing, boolean bulkLoad) {
     RecordSplitter current = splitter;
     if (current == null) {
       return main;
     }
     return existing == null
-        ? new SplittingWriter(current, main, beginFile(RunFile.Kind.COMPANION, bulkLoad), false)
+        ? new SplittingWriter(current, main, beginFile(RunFile.Kind.COLUMN_GROUP, bulkLoad), false)
         : new SplittingWriter(
             current,
             main,
@@ -281,12 +281,12 @@ final class StoreFiles {
     for (RunList.StoredFragment stored : runList.fragments()) {
       Fragment fragment =
           directory.openFragment(storeName, RunFile.Kind.MAIN, stored.main(), runList.hashSeed());
-      if (stored.companion() != null) {
-        Fragment companion =
+      if (stored.columnGroup() != null) {
+        Fragment columnGroup =
             directory.openFragment(
-                storeName, RunFile.Kind.COMPANION, stored.companion(), runList.hashSeed());
+                storeName, RunFile.Kind.COLUMN_GROUP, stored.columnGroup(), runList.hashSeed());
         fragment =
-            fragment.withCompanion(new Fragment.Companion(companion, stored.hasWholeValue()));
+            fragment.withColumnGroup(new Fragment.ColumnGroup(columnGroup, stored.hasWholeValue()));
       }
       if (!stored.continuesRun()) {
         runs.add(new ArrayList<>());

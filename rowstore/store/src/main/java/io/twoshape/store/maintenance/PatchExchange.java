@@ -3,8 +3,8 @@ package io.twoshape.store.maintenance;
 import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.core.runtime.Protocol;
-import io.twoshape.store.shard.NodeContext;
 import io.twoshape.store.shard.ShardContext;
+import io.twoshape.store.shard.StoreContext;
 import io.twoshape.store.storage.RewritePatch;
 import io.twoshape.store.storage.StepPatches;
 import io.twoshape.store.storage.TableStorage;
@@ -31,7 +31,7 @@ public final class PatchExchange {
   private static final Duration PATCH_TIMEOUT = Duration.ofMillis(500);
 
   private final ShardContext shard;
-  private final NodeContext node;
+  private final StoreContext node;
   private final Semaphore freeBytes;
   private final Deque<RewritePatch> patches = new ArrayDeque<>();
   private long receivedNanos;

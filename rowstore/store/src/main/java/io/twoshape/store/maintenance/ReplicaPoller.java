@@ -1,7 +1,7 @@
 package io.twoshape.store.maintenance;
 
-import io.twoshape.store.shard.NodeContext;
 import io.twoshape.store.shard.ShardContext;
+import io.twoshape.store.shard.StoreContext;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects the progress of a shard's replicas at both sites, for the primary's leader. */
 final class ReplicaPoller {
-  private record Answer(MaintenanceMessage.Progress progress, long arrivalNanos) {}
+  private record CachedResponse(MaintenanceMessage.Progress progress, long arrivalNanos) {}
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -24,8 +24,8 @@ final class ReplicaPoller {
   private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(3);
 
   private final ShardContext shard;
-  private final NodeContext node;
-  private final Map<Integer, Answer> answers = new TreeMap<>();
+  private final StoreContext node;
+  private final Map<Integer, CachedResponse> answers = new TreeMap<>();
   private final RoundTripEstimator link;
   private long lastPollNanos;
   private long pollingSinceNanos;
@@ -63,7 +63,7 @@ final class ReplicaPoller {
   }
 
   void onProgress(int senderId, MaintenanceMessage.Progress progress) {
-    answers.put(senderId, new Answer(progress, node.loop().nanoTime()));
+    answers.put(senderId, new CachedResponse(progress, node.loop().nanoTime()));
     if (shard.getRemoteReplicas().contains(senderId)) {
       link.addSample(progress.pollSentNanos(), node.loop().nanoTime());
     }
@@ -81,7 +81,7 @@ final class ReplicaPoller {
     return getLocalReplicas().stream()
         .map(answers::get)
         .filter(answer -> answer != null && !node.hasElapsed(ANSWER_TIMEOUT, answer.arrivalNanos))
-        .map(Answer::progress)
+        .map(CachedResponse::progress)
         .mapToLong(
             progress ->
                 progress.position() < shard.state().getRewritePosition()
@@ -98,11 +98,11 @@ final class ReplicaPoller {
    * Returns the answers of {@code nodeIds}, by node id, once all that answer are {@code finished}
    * and they are a majority; otherwise null.
    */
-  @Nullable Map<Integer, MaintenanceMessage.Progress> collectAnswers(
+  @Nullable Map<Integer, MaintenanceMessage.Progress> collectResponses(
       List<Integer> nodeIds, Predicate<MaintenanceMessage.Progress> finished) {
     Map<Integer, MaintenanceMessage.Progress> collected = new TreeMap<>();
     for (int nodeId : nodeIds) {
-      Answer answer = answers.get(nodeId);
+      CachedResponse answer = answers.get(nodeId);
       if (answer != null && finished.test(answer.progress)) {
         collected.put(nodeId, answer.progress);
       } else if (!node.hasElapsed(

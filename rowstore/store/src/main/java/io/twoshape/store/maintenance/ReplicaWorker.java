@@ -2,9 +2,9 @@ package io.twoshape.store.maintenance;
 
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.store.pacing.DutyCycle;
-import io.twoshape.store.shard.NodeContext;
 import io.twoshape.store.shard.ShardContext;
-import io.twoshape.store.state.Change;
+import io.twoshape.store.shard.StoreContext;
+import io.twoshape.store.state.ShardChange;
 import io.twoshape.store.storage.TableStorage;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
@@ -47,7 +47,7 @@ public final class ReplicaWorker {
   private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(5);
 
   private final ShardContext shard;
-  private final NodeContext node;
+  private final StoreContext node;
   private final VerificationCoverage coverage;
   private final PatchExchange patches;
   private int coordinatorId = NodeInfo.NO_NODE;
@@ -80,9 +80,9 @@ public final class ReplicaWorker {
   }
 
   /** Reacts to a change that was just applied. */
-  public void onChangeApplied(Change change) {
+  public void onChangeApplied(ShardChange change) {
     switch (change) {
-      case Change.BeginVerification mark -> {
+      case ShardChange.BeginVerification mark -> {
         dropDigest();
         // Before that position, some copied rows are from after this mark.
         if (shard.state().getPosition()
@@ -92,17 +92,17 @@ public final class ReplicaWorker {
         }
         digestNeededNanos = node.loop().nanoTime();
       }
-      case Change.FinishVerification finish -> {
+      case ShardChange.FinishVerification finish -> {
         coverage.onResultApplied(finish.result(), getDigest());
         dropDigest();
       }
-      case Change.InstallEpoch _ -> dropDigest();
-      case Change.Write _,
-          Change.ExpireSessions _,
-          Change.RecreateStandby _,
-          Change.BeginRewrite _,
-          Change.FinishRewrite _,
-          Change.SetLossFence _ -> {}
+      case ShardChange.InstallEpoch _ -> dropDigest();
+      case ShardChange.Write _,
+          ShardChange.ExpireSessions _,
+          ShardChange.RecreateStandby _,
+          ShardChange.BeginRewrite _,
+          ShardChange.FinishRewrite _,
+          ShardChange.SetLossFence _ -> {}
     }
   }
 

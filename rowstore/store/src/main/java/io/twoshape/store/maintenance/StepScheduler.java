@@ -3,7 +3,7 @@ package io.twoshape.store.maintenance;
 import io.twoshape.store.pacing.CheckpointPacer;
 import io.twoshape.store.pacing.DutyCycle;
 import io.twoshape.store.pacing.LatencyGovernor;
-import io.twoshape.store.shard.NodeContext;
+import io.twoshape.store.shard.StoreContext;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -22,7 +22,7 @@ public final class StepScheduler {
   /** The space estimate of {@code migrate start} allows for this many replicas on disk twice. */
   private static final int ACTIVE_REWRITE_COUNT_MAX = 3;
 
-  private final NodeContext node;
+  private final StoreContext node;
   private final LatencyGovernor governor;
   private final Supplier<Stream<ReplicaWorker>> workers;
   private final DoubleFunction<LatencyGovernor.Sample> latencySampler;
@@ -35,7 +35,7 @@ public final class StepScheduler {
 
   /** {@code latencySampler} takes the loop's delay, and covers the time since its previous call. */
   public StepScheduler(
-      NodeContext node,
+      StoreContext node,
       DoubleFunction<LatencyGovernor.Sample> latencySampler,
       Supplier<Stream<ReplicaWorker>> workers) {
     this.node = node;

@@ -4,8 +4,8 @@ import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transitions;
-import io.twoshape.store.shard.NodeContext;
 import io.twoshape.store.shard.ShardContext;
+import io.twoshape.store.shard.StoreContext;
 import java.time.Duration;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +23,7 @@ public final class VerificationCoverage {
   private static final Duration NOTICE_TIMEOUT = Duration.ofSeconds(3);
 
   private final ShardContext shard;
-  private final NodeContext node;
+  private final StoreContext node;
   private boolean locallyVerified;
   private long resultPosition;
   private long noticeSentNanos;

@@ -3,7 +3,7 @@ package io.twoshape.store.maintenance;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
-import io.twoshape.store.state.Change;
+import io.twoshape.store.state.ShardChange;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -69,7 +69,7 @@ final class VerificationRound {
     Digest inspected = inspectorId == shard.node().self().id() ? own : null;
     for (List<Integer> nodeIds : sites) {
       Map<Integer, MaintenanceMessage.Progress> answers =
-          poller.collectAnswers(nodeIds, this::isFinished);
+          poller.collectResponses(nodeIds, this::isFinished);
       if (answers == null) {
         return;
       }
@@ -121,7 +121,7 @@ final class VerificationRound {
         mismatch.isEmpty() && inspected.untranslatable().count() == 0 ? "is clean" : "failed");
     concluded = true;
     log.append(
-        new Change.FinishVerification(
+        new ShardChange.FinishVerification(
             new ShardStatus.Verification(
                 id,
                 true,
@@ -153,7 +153,7 @@ final class VerificationRound {
 
   private void appendMark(int newInspectorId) {
     inspectorId = newInspectorId;
-    log.append(new Change.BeginVerification(inspectorId));
+    log.append(new ShardChange.BeginVerification(inspectorId));
     position = log.getPosition();
   }
 

@@ -7,7 +7,7 @@ import io.twoshape.core.epoch.Transitions;
 import io.twoshape.store.replication.StreamSender;
 import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
-import io.twoshape.store.state.Change;
+import io.twoshape.store.state.ShardChange;
 import io.twoshape.store.state.ShardState;
 import io.twoshape.store.storage.RewriteCounts;
 import io.twoshape.store.storage.TableStorage;
@@ -112,14 +112,14 @@ public final class WorkCoordinator {
         && log.isWritable()
         && order.epoch() == log.getEpoch().number()
         && lastAppendedPosition <= state.getPosition()) {
-      append(new Change.SetLossFence(order.lossFenceId()));
+      append(new ShardChange.SetLossFence(order.lossFenceId()));
     }
   }
 
   private void advanceRewrite(WorkOrder order) {
     if (state.getRewrite().id() != order.rewriteId()) {
       if (!order.paused()) {
-        append(new Change.BeginRewrite(order.rewriteId(), order.tableId()));
+        append(new ShardChange.BeginRewrite(order.rewriteId(), order.tableId()));
       }
       return;
     }
@@ -132,7 +132,7 @@ public final class WorkCoordinator {
         && isRewritten(poller.getLocalReplicas())
         && (!state.getEpoch().replicating() || isRewritten(shard.getRemoteReplicas()))) {
       LOG.info("the replicas of shard {} have finished the rewrite", shard.index());
-      append(new Change.FinishRewrite(describeRewrite(true)));
+      append(new ShardChange.FinishRewrite(describeRewrite(true)));
     }
   }
 
@@ -170,7 +170,7 @@ public final class WorkCoordinator {
   }
 
   private boolean isRewritten(List<Integer> nodeIds) {
-    return poller.collectAnswers(
+    return poller.collectResponses(
             nodeIds,
             progress -> progress.position() >= state.getRewritePosition() && progress.rewritten())
         != null;
@@ -207,7 +207,7 @@ public final class WorkCoordinator {
         counts.failure());
   }
 
-  private void append(Change change) {
+  private void append(ShardChange change) {
     log.append(change, shard.node().control()::reportNow);
     lastAppendedPosition = log.getPosition();
   }

@@ -4,7 +4,7 @@ import io.twoshape.core.runtime.ChunkSource;
 import io.twoshape.raft.FileTransfer;
 import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
-import io.twoshape.store.state.Command;
+import io.twoshape.store.state.ShardCommand;
 import io.twoshape.store.state.ShardImage;
 import io.twoshape.store.storage.CopyCursor;
 import io.twoshape.store.storage.CopyImport;
@@ -168,7 +168,7 @@ final class InboundCopy {
     if (2 * stagedCount > voterIds.size() && isNewer(image)) {
       cancelRelays();
       proposedPosition = image.position();
-      log.propose(new Command.InstallCopy(image));
+      log.propose(new ShardCommand.InstallCopy(image));
     }
   }
 

@@ -3,8 +3,8 @@ package io.twoshape.store.replication;
 import io.twoshape.core.driver.WorkOrder;
 import io.twoshape.core.runtime.ChunkSource;
 import io.twoshape.raft.FileTransfer;
-import io.twoshape.store.shard.NodeContext;
 import io.twoshape.store.shard.ShardContext;
+import io.twoshape.store.shard.StoreContext;
 import io.twoshape.store.state.ShardState;
 import io.twoshape.store.storage.CopyCompression;
 import io.twoshape.store.storage.CopyCursor;
@@ -22,7 +22,7 @@ final class LocalUpload {
   private static final Logger LOG = LoggerFactory.getLogger(LocalUpload.class);
 
   private final ShardContext shard;
-  private final NodeContext node;
+  private final StoreContext node;
   private final ReplicationServices services;
   private final Consumer<UploadProgress> onProgress;
   private final FileTransfer.Handle transfer;

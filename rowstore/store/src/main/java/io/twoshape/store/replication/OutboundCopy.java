@@ -1,8 +1,8 @@
 package io.twoshape.store.replication;
 
 import io.twoshape.store.shard.LeaderLog;
-import io.twoshape.store.shard.NodeContext;
 import io.twoshape.store.shard.ShardContext;
+import io.twoshape.store.shard.StoreContext;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,7 +37,7 @@ final class OutboundCopy {
   private static final Duration START_DELAY = Duration.ofMillis(500);
 
   private final ShardContext shard;
-  private final NodeContext node;
+  private final StoreContext node;
   private final RetainedChanges retained;
   private final ReplicationServices services;
   private final Runnable onSent;

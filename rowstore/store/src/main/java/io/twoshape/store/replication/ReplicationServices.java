@@ -1,7 +1,7 @@
 package io.twoshape.store.replication;
 
 import io.twoshape.store.pacing.CopyRateLimiter;
-import io.twoshape.store.shard.NodeContext;
+import io.twoshape.store.shard.StoreContext;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 
@@ -18,7 +18,7 @@ public record ReplicationServices(
     CopyRateLimiter copyRate) {
   private static final int CONCURRENT_COPY_COUNT = 2;
 
-  public ReplicationServices(NodeContext node, BiConsumer<Integer, StreamMessage> receiver) {
+  public ReplicationServices(StoreContext node, BiConsumer<Integer, StreamMessage> receiver) {
     this(
         new StreamChannel(node, receiver),
         new SendWindow.Budget(node.settings().sendWindowBytesMax()),

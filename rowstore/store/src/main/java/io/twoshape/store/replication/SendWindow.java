@@ -2,7 +2,7 @@ package io.twoshape.store.replication;
 
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.raft.CommittedLog;
-import io.twoshape.store.state.Command;
+import io.twoshape.store.state.ShardCommand;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -144,7 +144,7 @@ public final class SendWindow {
         return;
       }
       if (encoded.length > 0
-          && Command.CODEC.decode(encoded) instanceof Command.Changes command
+          && ShardCommand.CODEC.decode(encoded) instanceof ShardCommand.Changes command
           && !addChanges(command)) {
         return;
       }
@@ -153,7 +153,7 @@ public final class SendWindow {
   }
 
   /** Returns whether the window has reached the end of {@code command}. */
-  private boolean addChanges(Command.Changes command) {
+  private boolean addChanges(ShardCommand.Changes command) {
     long position = command.firstPosition();
     if (position > getEndPosition()) {
       throw new IllegalStateException(

@@ -4,7 +4,7 @@ import io.twoshape.core.epoch.Epoch;
 import io.twoshape.store.replication.StreamMessage.BootstrapPermit;
 import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
-import io.twoshape.store.state.Change;
+import io.twoshape.store.state.ShardChange;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +58,7 @@ public final class StandbyRecreator {
             && latest.number() == log.getEpoch().number();
     if (recreating) {
       Map<Integer, Long> requestIds = new TreeMap<>(requestIdsByNodeId);
-      log.append(new Change.RecreateStandby(), () -> sendPermits(requestIds));
+      log.append(new ShardChange.RecreateStandby(), () -> sendPermits(requestIds));
     }
   }
 

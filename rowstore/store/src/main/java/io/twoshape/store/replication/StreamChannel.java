@@ -3,7 +3,7 @@ package io.twoshape.store.replication;
 import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.core.runtime.Protocol;
-import io.twoshape.store.shard.NodeContext;
+import io.twoshape.store.shard.StoreContext;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,11 +27,11 @@ public final class StreamChannel {
           Peer.Role.NODE,
           Protocol.TrafficClass.REPLICATION);
 
-  private final NodeContext node;
+  private final StoreContext node;
   private final Map<Integer, List<StreamMessage>> outbox = new LinkedHashMap<>();
   private int queuedBytes;
 
-  public StreamChannel(NodeContext node, BiConsumer<Integer, StreamMessage> receiver) {
+  public StreamChannel(StoreContext node, BiConsumer<Integer, StreamMessage> receiver) {
     this.node = node;
     node.network()
         .register(

@@ -4,8 +4,8 @@ import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.driver.ShardStatus.Replication;
 import io.twoshape.raft.CatchUpLimiter;
 import io.twoshape.store.shard.LeaderLog;
-import io.twoshape.store.shard.NodeContext;
 import io.twoshape.store.shard.ShardContext;
+import io.twoshape.store.shard.StoreContext;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +36,7 @@ public final class StreamSender implements StreamEnd {
   private record PendingProbe(long id, long term, long position) {}
 
   private final ShardContext shard;
-  private final NodeContext node;
+  private final StoreContext node;
   private final LeaderLog log;
   private final RetainedChanges retained;
   private final SendWindow window;
@@ -84,7 +84,7 @@ public final class StreamSender implements StreamEnd {
   }
 
   /** Sends what is due. It runs on every tick, and at once when an epoch commits. */
-  public void pump() {
+  public void sendPendingChanges() {
     if (!shard.state().getEpoch().replicating()) {
       acknowledgedPosition = UNKNOWN;
       copy.cancel();

@@ -1,8 +1,8 @@
 package io.twoshape.store.replication;
 
 import io.twoshape.store.shard.LeaderLog;
-import io.twoshape.store.shard.NodeContext;
 import io.twoshape.store.shard.ShardContext;
+import io.twoshape.store.shard.StoreContext;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +19,7 @@ final class UploadDelegator {
   private static final double SHARE_RATIO_MIN = 2;
 
   private final ShardContext shard;
-  private final NodeContext node;
+  private final StoreContext node;
   private final LeaderLog log;
   private final StreamChannel channel;
   private final Consumer<UploadProgress> onProgress;

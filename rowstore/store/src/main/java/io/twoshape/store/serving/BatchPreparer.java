@@ -19,7 +19,7 @@ public final class BatchPreparer {
   private int pendingCallCount;
 
   /** Returns true if the call is passed to {@code onPrepared} later. */
-  public boolean tryPrepare(ShardContext shard, Call call, Consumer<Call> onPrepared) {
+  public boolean tryPrepare(ShardContext shard, ServerCall call, Consumer<ServerCall> onPrepared) {
     if (!(call.request().operation() instanceof Operation.Write write)
         || write.mutations().size() < ROW_COUNT_MIN
         || pendingCallCount == PENDING_CALL_COUNT_MAX) {

@@ -15,22 +15,22 @@ public final class ElectionHold {
   /** Well below the silence after which a client suspects this node. */
   private static final Duration HOLD_TIMEOUT = Duration.ofMillis(120);
 
-  private record HeldCall(HeldRequests.Entry entry, Consumer<Call> router) {}
+  private record DeferredCall(DeferredCalls.Entry entry, Consumer<ServerCall> router) {}
 
   private final ShardContext shard;
-  private final HeldRequests nodeRequests;
-  private final Queue<HeldCall> calls = new ArrayDeque<>();
+  private final DeferredCalls nodeRequests;
+  private final Queue<DeferredCall> calls = new ArrayDeque<>();
 
-  public ElectionHold(ShardContext shard, HeldRequests nodeRequests) {
+  public ElectionHold(ShardContext shard, DeferredCalls nodeRequests) {
     this.shard = shard;
     this.nodeRequests = nodeRequests;
   }
 
   /** Returns whether {@code call} is held. A later task then passes it to {@code router}. */
-  public boolean tryHoldCall(Call call, Consumer<Call> router) {
-    HeldRequests.Entry entry =
+  public boolean tryDeferCall(ServerCall call, Consumer<ServerCall> router) {
+    DeferredCalls.Entry entry =
         shard.group().isElecting() && !isExpired(call) ? nodeRequests.tryReserve(call) : null;
-    return entry != null && calls.add(new HeldCall(entry, router));
+    return entry != null && calls.add(new DeferredCall(entry, router));
   }
 
   public void releaseCalls() {
@@ -46,11 +46,11 @@ public final class ElectionHold {
   }
 
   private void releaseOldestCall() {
-    HeldCall held = calls.remove();
+    DeferredCall held = calls.remove();
     nodeRequests.releaseCall(held.entry, held.router);
   }
 
-  private boolean isExpired(Call call) {
+  private boolean isExpired(ServerCall call) {
     return shard.node().hasElapsed(HOLD_TIMEOUT, call.arrivalNanos());
   }
 }

@@ -28,7 +28,7 @@ public final class MirrorHandler {
     reads = new ReadHandler(shard);
   }
 
-  public void handleCall(Call call) {
+  public void handleCall(ServerCall call) {
     // The request's epoch is ignored: one that the application has fixed says nothing about this
     // replica.
     if (shard.state().getEpoch().number() == 0) {
@@ -46,7 +46,7 @@ public final class MirrorHandler {
   /**
    * As {@link #handleCall}, after the round trip to a quorum that a real request would wait for.
    */
-  public void handleCallAsLeader(Call call) {
+  public void handleCallAsLeader(ServerCall call) {
     if (unconfirmedBytes >= UNCONFIRMED_BYTES_MAX || (call.isWrite() && log.isOverloaded())) {
       refuseCall(call, ErrorCode.OVERLOADED);
       return;
@@ -66,7 +66,7 @@ public final class MirrorHandler {
             });
   }
 
-  private void evaluateWrite(Call call, Operation.Write write) {
+  private void evaluateWrite(ServerCall call, Operation.Write write) {
     if (!writes.answerDuplicate(call, write)) {
       writes.execute(call, write);
     }
@@ -75,7 +75,7 @@ public final class MirrorHandler {
     }
   }
 
-  private void refuseCall(Call call, ErrorCode code) {
+  private void refuseCall(ServerCall call, ErrorCode code) {
     call.replyRetry(code, shard.group().getLeaderId());
   }
 }

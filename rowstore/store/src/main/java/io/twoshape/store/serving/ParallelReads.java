@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * confirmation and its reply. So it is linearizable, unless the epoch has changed meanwhile.
  */
 final class ParallelReads {
-  private record Read(Call call, Target target, String key) {}
+  private record Read(ServerCall call, Target target, String key) {}
 
   private record Batch(TableReader table, Runnable release, long epochNumber, List<Read> reads) {}
 
@@ -37,13 +37,13 @@ final class ParallelReads {
 
   private final ShardContext shard;
   private final LeaderLog log;
-  private final Consumer<Call> onInvalidated;
+  private final Consumer<ServerCall> onInvalidated;
   private final LoopBudget budget;
   private final Map<TableReader, Batch> openBatches = new LinkedHashMap<>();
   private int pendingReadCount;
 
   /** {@code onInvalidated} receives the gets that must be admitted and read again. */
-  ParallelReads(ShardContext shard, LeaderLog log, Consumer<Call> onInvalidated) {
+  ParallelReads(ShardContext shard, LeaderLog log, Consumer<ServerCall> onInvalidated) {
     this.shard = shard;
     this.log = log;
     this.onInvalidated = onInvalidated;
@@ -52,7 +52,7 @@ final class ParallelReads {
   }
 
   /** Returns false if the caller must execute the admitted {@code call} itself. */
-  boolean tryOffload(Call call) {
+  boolean tryOffload(ServerCall call) {
     if (!(call.request().operation() instanceof Operation.Get get)
         || tryChargeLoop()
         || pendingReadCount == PENDING_READ_COUNT_MAX
@@ -124,7 +124,7 @@ final class ParallelReads {
     pendingReadCount -= batch.reads.size();
     boolean valid = log.isOpen() && shard.state().getEpoch().number() == batch.epochNumber;
     for (int index = 0; index < batch.reads.size(); index++) {
-      Call call = batch.reads.get(index).call;
+      ServerCall call = batch.reads.get(index).call;
       if (valid && index < results.size() && !isCongested(call)) {
         ReadHandler.finishGet(call, results.get(index));
       } else {
@@ -133,7 +133,7 @@ final class ParallelReads {
     }
   }
 
-  private boolean isCongested(Call call) {
+  private boolean isCongested(ServerCall call) {
     return shard.node().network().isCongested(call.client().id());
   }
 }

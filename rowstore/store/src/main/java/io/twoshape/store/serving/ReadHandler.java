@@ -25,7 +25,7 @@ final class ReadHandler {
     this.shard = shard;
   }
 
-  void execute(Call call) {
+  void execute(ServerCall call) {
     if (shard.node().network().isCongested(call.client().id())) {
       call.replyRetry(ErrorCode.OVERLOADED, shard.group().getLeaderId());
       return;
@@ -46,7 +46,7 @@ final class ReadHandler {
   }
 
   /** Answers a get on any thread, or returns null if its row is not in memory. */
-  static @Nullable Result readRow(Call call, Target target, TableReader table, String key) {
+  static @Nullable Result readRow(ServerCall call, Target target, TableReader table, String key) {
     try {
       target.mapper().validateKey(key);
       byte[] record = table.getForRead(key, target.mapper(), target.shape(), !call.prefetched());
@@ -65,7 +65,7 @@ final class ReadHandler {
   }
 
   /** Acts on a result of {@link #readRow}. */
-  static void finishGet(Call call, @Nullable Result result) {
+  static void finishGet(ServerCall call, @Nullable Result result) {
     if (result == null) {
       call.restartAfterPrefetch();
     } else {
@@ -73,7 +73,7 @@ final class ReadHandler {
     }
   }
 
-  private void startScan(Call call, TableStorage table, PageScan scan) {
+  private void startScan(ServerCall call, TableStorage table, PageScan scan) {
     if (runningScanCount >= RUNNING_SCAN_COUNT_MAX) {
       call.replyRetry(ErrorCode.OVERLOADED, shard.group().getLeaderId());
       return;

@@ -23,20 +23,20 @@ public final class RequestGate {
   private static final int UNCONFIRMED_READ_COUNT_MAX = 16_384;
 
   /** One stalled shard leaves half of the node's budget to the others. */
-  private static final long HELD_BYTES_MAX = HeldRequests.BYTES_MAX / 2;
+  private static final long HELD_BYTES_MAX = DeferredCalls.BYTES_MAX / 2;
 
   private final ShardContext shard;
   private final LeaderLog log;
   private final WriteHandler writes;
   private final ReadHandler reads;
   private final ParallelReads parallelReads;
-  private final HeldRequests nodeRequests;
-  private final Deque<HeldRequests.Entry> heldWrites = new ArrayDeque<>();
-  private final Deque<HeldRequests.Entry> heldReads = new ArrayDeque<>();
+  private final DeferredCalls nodeRequests;
+  private final Deque<DeferredCalls.Entry> heldWrites = new ArrayDeque<>();
+  private final Deque<DeferredCalls.Entry> heldReads = new ArrayDeque<>();
   private long heldBytes;
   private int unconfirmedReadCount;
 
-  public RequestGate(ShardContext shard, LeaderLog log, HeldRequests nodeRequests) {
+  public RequestGate(ShardContext shard, LeaderLog log, DeferredCalls nodeRequests) {
     this.shard = shard;
     this.log = log;
     this.nodeRequests = nodeRequests;
@@ -45,7 +45,7 @@ public final class RequestGate {
     this.parallelReads = new ParallelReads(shard, log, this::repeatRead);
   }
 
-  public void handle(Call call) {
+  public void handle(ServerCall call) {
     if (call.request().operation() instanceof Operation.Write write) {
       handleWrite(call, write);
     } else {
@@ -56,7 +56,7 @@ public final class RequestGate {
   /** Handles the held requests again, after what they wait for has committed. */
   public void releaseHeld() {
     releaseHeldWrites();
-    List<HeldRequests.Entry> entries = takeHeld(heldReads, Duration.ZERO);
+    List<DeferredCalls.Entry> entries = takeHeld(heldReads, Duration.ZERO);
     if (!entries.isEmpty()) {
       // One round confirms them all, so that the batches bound the work of reading the rows.
       shard
@@ -72,7 +72,7 @@ public final class RequestGate {
     releaseCalls(takeHeld(heldWrites, Duration.ZERO), this::resumeCall);
   }
 
-  public void expireHeld() {
+  public void expireDeferredCalls() {
     releaseCalls(takeHeld(heldWrites, HOLD_TIMEOUT), this::refuseExpired);
     releaseCalls(takeHeld(heldReads, HOLD_TIMEOUT), this::refuseExpired);
   }
@@ -86,7 +86,7 @@ public final class RequestGate {
     releaseCalls(takeHeld(heldReads, Duration.ZERO), this::redirectCall);
   }
 
-  private void resumeCall(Call call) {
+  private void resumeCall(ServerCall call) {
     if (log.isOpen()) {
       handle(call);
     } else {
@@ -94,13 +94,13 @@ public final class RequestGate {
     }
   }
 
-  private void handleWrite(Call call, Operation.Write write) {
+  private void handleWrite(ServerCall call, Operation.Write write) {
     if (writes.isExpiringSessions()) {
-      hold(call);
+      deferCall(call);
       return;
     }
     // Deduplication comes first, so a retry gets its first answer even after cutover or contract.
-    if (writes.answerDuplicate(call, write) || !admit(call, log.getEpoch())) {
+    if (writes.answerDuplicate(call, write) || !checkEpoch(call, log.getEpoch())) {
       return;
     }
     if (log.isOverloaded()
@@ -111,16 +111,16 @@ public final class RequestGate {
     }
   }
 
-  private void handleRead(Call call) {
+  private void handleRead(ServerCall call) {
     // New reads wait behind released writes, which have already waited for a whole cutover.
-    HeldRequests.Entry deferred =
+    DeferredCalls.Entry deferred =
         nodeRequests.isResumingWrites() ? nodeRequests.tryReserve(call) : null;
     if (deferred != null) {
       nodeRequests.releaseCall(deferred, this::resumeCall);
       return;
     }
     // Reads would slow the commit of a seal, for which writes are already waiting.
-    if (!admit(call, log.getEpoch().sealed() ? log.getEpoch() : shard.state().getEpoch())) {
+    if (!checkEpoch(call, log.getEpoch().sealed() ? log.getEpoch() : shard.state().getEpoch())) {
       return;
     }
     if (call.prefetched()) {
@@ -142,51 +142,51 @@ public final class RequestGate {
             });
   }
 
-  private void finishRead(Call call, boolean confirmed) {
+  private void finishRead(ServerCall call, boolean confirmed) {
     if (admitRead(call, confirmed) && !parallelReads.tryOffload(call)) {
       reads.execute(call);
     }
   }
 
-  private void repeatRead(Call call) {
+  private void repeatRead(ServerCall call) {
     if (admitRead(call, log.isOpen())) {
       reads.execute(call);
     }
   }
 
-  /** As {@link #admit}, for a read whose ReadIndex round has ended. */
-  private boolean admitRead(Call call, boolean confirmed) {
+  /** As {@link #checkEpoch}, for a read whose ReadIndex round has ended. */
+  private boolean admitRead(ServerCall call, boolean confirmed) {
     if (!confirmed) {
       redirectCall(call);
     }
-    return confirmed && admit(call, shard.state().getEpoch());
+    return confirmed && checkEpoch(call, shard.state().getEpoch());
   }
 
   /**
    * Returns whether {@code epoch} serves the call. Otherwise the call has been held or answered.
    */
-  private boolean admit(Call call, Epoch epoch) {
-    ErrorCode obstacle = findObstacle(call, epoch);
-    if (obstacle == null) {
+  private boolean checkEpoch(ServerCall call, Epoch epoch) {
+    ErrorCode retryCode = findRetryCode(call, epoch);
+    if (retryCode == null) {
       return true;
     }
-    if (obstacle == ErrorCode.EPOCH_AHEAD) {
+    if (retryCode == ErrorCode.EPOCH_AHEAD) {
       Epoch latest = shard.node().control().getEpoch();
       // During a seal, the control link asks for the decision by itself.
       if (call.request().epoch() > latest.number() && !latest.sealed()) {
         shard.node().control().fetchEpoch();
       }
-      hold(call);
+      deferCall(call);
     } else if (epoch.number() > shard.state().getEpoch().number()) {
       // The refusal would rest on an epoch that may never commit.
-      hold(call);
+      deferCall(call);
     } else {
-      refuseAttempt(call, obstacle);
+      refuseAttempt(call, retryCode);
     }
     return false;
   }
 
-  private @Nullable ErrorCode findObstacle(Call call, Epoch epoch) {
+  private @Nullable ErrorCode findRetryCode(ServerCall call, Epoch epoch) {
     if (call.request().epoch() > epoch.number() || epoch.number() == 0) {
       return ErrorCode.EPOCH_AHEAD;
     }
@@ -205,8 +205,8 @@ public final class RequestGate {
         : null;
   }
 
-  private void hold(Call call) {
-    HeldRequests.Entry entry = heldBytes < HELD_BYTES_MAX ? nodeRequests.tryReserve(call) : null;
+  private void deferCall(ServerCall call) {
+    DeferredCalls.Entry entry = heldBytes < HELD_BYTES_MAX ? nodeRequests.tryReserve(call) : null;
     if (entry == null) {
       refuseAttempt(call, ErrorCode.OVERLOADED);
     } else {
@@ -216,8 +216,8 @@ public final class RequestGate {
   }
 
   /** Removes the calls at the head of {@code held} that arrived at least {@code ageMin} ago. */
-  private List<HeldRequests.Entry> takeHeld(Deque<HeldRequests.Entry> held, Duration ageMin) {
-    List<HeldRequests.Entry> taken = new ArrayList<>();
+  private List<DeferredCalls.Entry> takeHeld(Deque<DeferredCalls.Entry> held, Duration ageMin) {
+    List<DeferredCalls.Entry> taken = new ArrayList<>();
     long arrivalNanosMax = shard.node().loop().nanoTime() - ageMin.toNanos();
     while (!held.isEmpty() && held.getFirst().call().arrivalNanos() - arrivalNanosMax <= 0) {
       taken.add(held.removeFirst());
@@ -226,22 +226,22 @@ public final class RequestGate {
     return taken;
   }
 
-  private void releaseCalls(List<HeldRequests.Entry> entries, Consumer<Call> handler) {
+  private void releaseCalls(List<DeferredCalls.Entry> entries, Consumer<ServerCall> handler) {
     entries.forEach(entry -> nodeRequests.releaseCall(entry, handler));
   }
 
-  private void refuseExpired(Call call) {
+  private void refuseExpired(ServerCall call) {
     Epoch epoch = shard.state().getEpoch();
     ErrorCode unsealedCode =
         call.request().epoch() > epoch.number() ? ErrorCode.EPOCH_AHEAD : ErrorCode.OVERLOADED;
     refuseAttempt(call, epoch.sealed() ? ErrorCode.SEALED : unsealedCode);
   }
 
-  private void redirectCall(Call call) {
+  private void redirectCall(ServerCall call) {
     refuseAttempt(call, ErrorCode.NOT_LEADER);
   }
 
-  private void refuseAttempt(Call call, ErrorCode code) {
+  private void refuseAttempt(ServerCall call, ErrorCode code) {
     call.replyRetry(code, shard.group().getLeaderId());
   }
 }

@@ -20,7 +20,7 @@ public final class RowPrefetcher {
   private long pendingBytes;
 
   /** Passes the call to {@code onLoaded} later, or refuses it if too many wait for the disk. */
-  public void prefetchRows(ShardContext shard, Call call, Consumer<Call> onLoaded) {
+  public void prefetchRows(ShardContext shard, ServerCall call, Consumer<ServerCall> onLoaded) {
     if (pendingKeyCount >= PENDING_KEY_COUNT_MAX || pendingBytes >= PENDING_BYTES_MAX) {
       call.replyRetry(ErrorCode.OVERLOADED, shard.group().getLeaderId());
       return;

@@ -66,7 +66,7 @@ public final class SuccessorWarmer {
     }
   }
 
-  public void mirrorCall(Call call) {
+  public void mirrorCall(ServerCall call) {
     lastRequestNanos = call.arrivalNanos();
     if (successorId == NodeInfo.NO_NODE
         || warm

@@ -22,7 +22,7 @@ record Target(
   private static final int MESSAGE_LENGTH_MAX = 300;
 
   /** Throws {@link RefusalException} if the epoch does not allow the request's table and shape. */
-  static Target resolve(Call call, Catalog catalog, VersionFloors floors) {
+  static Target resolve(ServerCall call, Catalog catalog, VersionFloors floors) {
     ClientMessage.Request request = call.request();
     Table table = catalog.getEpoch().findTable(request.table());
     if (table == null) {
@@ -68,7 +68,7 @@ record Target(
   }
 
   /** As {@link #resolve} at the committed epoch, but returns null instead of a refusal. */
-  static @Nullable Target tryResolve(Call call, ShardState state) {
+  static @Nullable Target tryResolve(ServerCall call, ShardState state) {
     try {
       return resolve(call, state.getCatalog(), state.getVersionFloors());
     } catch (RefusalException _) {

@@ -6,7 +6,7 @@ import io.twoshape.core.driver.TrafficTotals;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.rpc.message.Result;
 import io.twoshape.store.pacing.LatencyGovernor;
-import io.twoshape.store.shard.NodeContext;
+import io.twoshape.store.shard.StoreContext;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,7 +25,7 @@ public final class TrafficMeter {
     long refusedCount;
     long lastSeenNanos;
 
-    void add(Call call, boolean retired) {
+    void add(ServerCall call, boolean retired) {
       lastSeenNanos = call.arrivalNanos();
       if (retired) {
         refusedCount++;
@@ -41,7 +41,7 @@ public final class TrafficMeter {
 
   private record ShapeCounts(Counts total, LinkedHashMap<String, Counts> byClient) {}
 
-  private final NodeContext node;
+  private final StoreContext node;
   private final Map<ShapeKey, ShapeCounts> shapes = new LinkedHashMap<>();
   private final long[] readLatencies = new long[LatencyCounts.BUCKET_COUNT];
   private final long[] writeLatencies = new long[LatencyCounts.BUCKET_COUNT];
@@ -49,11 +49,11 @@ public final class TrafficMeter {
   private LatencyCounts sampledReads = LatencyCounts.EMPTY;
   private LatencyCounts sampledWrites = LatencyCounts.EMPTY;
 
-  public TrafficMeter(NodeContext node) {
+  public TrafficMeter(StoreContext node) {
     this.node = node;
   }
 
-  public void recordReply(Call call, Result result) {
+  public void recordReply(ServerCall call, Result result) {
     String shape = call.request().shape();
     ErrorCode refusal = result instanceof Result.Refused refused ? refused.code() : null;
     if (result instanceof Result.Retry) {

@@ -8,7 +8,7 @@ import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.rpc.message.Result;
 import io.twoshape.store.shard.LeaderLog;
-import io.twoshape.store.state.Change;
+import io.twoshape.store.state.ShardChange;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +23,7 @@ final class WriteEvaluator {
   record Evaluation(
       Result result,
       int tableId,
-      List<Change.RowChange> rows,
+      List<ShardChange.RowChange> rows,
       int rowCountDelta,
       int lossyCountDelta) {
     static Evaluation refuse(Result.Refused refusal) {
@@ -37,7 +37,7 @@ final class WriteEvaluator {
   private final LeaderLog log;
   private final Site site;
   private final long version;
-  private final Map<String, Change.RowChange> rows = new LinkedHashMap<>();
+  private final Map<String, ShardChange.RowChange> rows = new LinkedHashMap<>();
   private int recordBytes;
   private int rowCountDelta;
   private int lossyCountDelta;
@@ -48,7 +48,7 @@ final class WriteEvaluator {
     this.version = log.getPosition() + 1;
   }
 
-  Evaluation evaluate(Call call, List<Mutation> mutations) {
+  Evaluation evaluate(ServerCall call, List<Mutation> mutations) {
     try {
       Target target = Target.resolve(call, log.getCatalog(), log.getVersionFloors());
       if (mutations.isEmpty() || mutations.size() > Limits.BATCH_ROW_COUNT_MAX) {
@@ -77,10 +77,10 @@ final class WriteEvaluator {
   }
 
   private Result.@Nullable Refused applyMutation(
-      Target target, Call call, int index, Mutation mutation) {
+      Target target, ServerCall call, int index, Mutation mutation) {
     String key = mutation.key();
     target.mapper().validateKey(key);
-    Change.RowChange earlier = rows.get(key);
+    ShardChange.RowChange earlier = rows.get(key);
     byte[] previous =
         earlier != null
             ? earlier.getRecordArray()
@@ -112,7 +112,7 @@ final class WriteEvaluator {
     if (log.getCatalog().countsLossyRows(target.tableId())) {
       lossyCountDelta += countLossy(target, record) - countLossy(target, previous);
     }
-    rows.put(key, new Change.RowChange(key, ByteSlice.ofNullable(record)));
+    rows.put(key, new ShardChange.RowChange(key, ByteSlice.ofNullable(record)));
     return null;
   }
 

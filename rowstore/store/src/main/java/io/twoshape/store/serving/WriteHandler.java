@@ -7,8 +7,8 @@ import io.twoshape.rpc.message.Result;
 import io.twoshape.rpc.message.SessionId;
 import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
-import io.twoshape.store.state.Change;
 import io.twoshape.store.state.SessionTable;
+import io.twoshape.store.state.ShardChange;
 import io.twoshape.store.storage.NotCachedException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -30,7 +30,7 @@ final class WriteHandler {
   private final LeaderLog log;
   private final Runnable onSessionsExpired;
   private final FutureSessionQuota futureSessionQuota;
-  private final Map<RequestId, Deque<Call>> uncommittedCalls = new LinkedHashMap<>();
+  private final Map<RequestId, Deque<ServerCall>> uncommittedCalls = new LinkedHashMap<>();
   private boolean expiringSessions;
 
   WriteHandler(ShardContext shard, LeaderLog log, Runnable onSessionsExpired) {
@@ -52,8 +52,9 @@ final class WriteHandler {
    * Returns whether the write is a retry, which is then answered now or when its first attempt
    * commits.
    */
-  boolean answerDuplicate(Call call, Operation.Write write) {
-    Deque<Call> attempts = uncommittedCalls.get(new RequestId(write.session(), write.sequence()));
+  boolean answerDuplicate(ServerCall call, Operation.Write write) {
+    Deque<ServerCall> attempts =
+        uncommittedCalls.get(new RequestId(write.session(), write.sequence()));
     if (attempts != null) {
       // The first and the newest attempt are the ones that a client can be waiting for.
       if (attempts.size() > 1) {
@@ -73,7 +74,7 @@ final class WriteHandler {
     return result != null;
   }
 
-  void execute(Call call, Operation.Write write) {
+  void execute(ServerCall call, Operation.Write write) {
     if (!futureSessionQuota.tryAdmit(write.session())) {
       // Not a final refusal: a leader with another clock could accept a delayed attempt.
       call.reply(
@@ -98,19 +99,19 @@ final class WriteHandler {
       call.replyRetry(ErrorCode.OVERLOADED, shard.group().getLeaderId());
       return;
     }
-    Change.Receipt receipt =
-        new Change.Receipt(
+    ShardChange.Receipt receipt =
+        new ShardChange.Receipt(
             write.session(),
             write.sequence(),
             write.completedBelow(),
             computeFingerprint(call, write),
             evaluation.result());
     RequestId id = new RequestId(write.session(), write.sequence());
-    Deque<Call> attempts = new ArrayDeque<>(2);
+    Deque<ServerCall> attempts = new ArrayDeque<>(2);
     attempts.add(call);
     uncommittedCalls.put(id, attempts);
     log.append(
-        new Change.Write(
+        new ShardChange.Write(
             receipt,
             evaluation.tableId(),
             evaluation.rows(),
@@ -125,7 +126,7 @@ final class WriteHandler {
     expireSessionsIfFull();
   }
 
-  List<Call> listUncommittedCalls() {
+  List<ServerCall> listUncommittedCalls() {
     return uncommittedCalls.values().stream().flatMap(Deque::stream).toList();
   }
 
@@ -135,7 +136,7 @@ final class WriteHandler {
     if (sessions.estimateBytes() > bytesMax) {
       expiringSessions = true;
       log.append(
-          new Change.ExpireSessions(
+          new ShardChange.ExpireSessions(
               sessions.selectOldestSessions(sessions.estimateBytes() - bytesMax * 9L / 10)),
           () -> {
             expiringSessions = false;
@@ -145,7 +146,7 @@ final class WriteHandler {
   }
 
   /** Omits the columns, because the gateway parses a retry untyped once its shape is retired. */
-  private static long computeFingerprint(Call call, Operation.Write write) {
+  private static long computeFingerprint(ServerCall call, Operation.Write write) {
     int hash = Objects.hash(call.request().table(), call.request().shape());
     for (Mutation mutation : write.mutations()) {
       hash = Objects.hash(hash, mutation.kind().name(), mutation.key(), mutation.expectedVersion());

@@ -15,7 +15,7 @@ import java.util.function.LongSupplier;
  * the protocol, this is only a delay of the request.
  */
 public final class WriteScheduler {
-  private record Entry(Call call, int rowCount, int bytes) {}
+  private record Entry(ServerCall call, int rowCount, int bytes) {}
 
   /** About half a millisecond of work. */
   static final int ITERATION_ROW_COUNT = 64;
@@ -36,7 +36,7 @@ public final class WriteScheduler {
   private final EventLoop loop;
   private final LongSupplier inputBacklogNanos;
   private final int shardRowsPerMilli;
-  private final Consumer<Call> handler;
+  private final Consumer<ServerCall> handler;
   private final Map<Integer, ShardQueue> queuesByShard = new HashMap<>();
   private long queuedBytes;
 
@@ -50,7 +50,7 @@ public final class WriteScheduler {
       EventLoop loop,
       LongSupplier inputBacklogNanos,
       int shardRowsPerMilli,
-      Consumer<Call> handler) {
+      Consumer<ServerCall> handler) {
     this.loop = loop;
     this.inputBacklogNanos = inputBacklogNanos;
     this.shardRowsPerMilli = shardRowsPerMilli;
@@ -58,7 +58,7 @@ public final class WriteScheduler {
   }
 
   /** Passes {@code call} to the handler now or later, or returns false if its queue is full. */
-  public boolean trySchedule(Call call, int rowCount) {
+  public boolean trySchedule(ServerCall call, int rowCount) {
     ShardQueue queue = queuesByShard.computeIfAbsent(call.request().shard(), _ -> new ShardQueue());
     if (queue.entries.size() == SHARD_CALL_COUNT_MAX) {
       return false;

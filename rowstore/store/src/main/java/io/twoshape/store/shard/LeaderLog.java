@@ -5,8 +5,8 @@ import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.core.codec.Codec;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.store.state.Catalog;
-import io.twoshape.store.state.Change;
-import io.twoshape.store.state.Command;
+import io.twoshape.store.state.ShardChange;
+import io.twoshape.store.state.ShardCommand;
 import io.twoshape.store.state.ShardState;
 import io.twoshape.store.state.VersionFloors;
 import java.util.ArrayDeque;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LeaderLog {
   /** An uncommitted change. */
-  public record Entry(long position, Change change, ByteSlice encoded, Runnable onCommit) {}
+  public record Entry(long position, ShardChange change, ByteSlice encoded, Runnable onCommit) {}
 
   /** A new buffer would be copied at each doubling. */
   private static final ThreadLocal<ByteWriter> OUTPUT = ThreadLocal.withInitial(ByteWriter::new);
@@ -94,28 +94,31 @@ public final class LeaderLog {
 
   /** Returns the row's record after every appended change. */
   public byte @Nullable [] getRecord(int tableId, String key, boolean cachedOnly) {
-    Change.RowChange pending = pendingRows.findRow(tableId, key);
+    ShardChange.RowChange pending = pendingRows.findRow(tableId, key);
     return pending != null
         ? pending.getRecordArray()
         : state.getStorage().getTable(tableId).get(key, cachedOnly);
   }
 
-  public void append(Change change) {
+  public void append(ShardChange change) {
     append(change, () -> {});
   }
 
   /** Appends a change. {@code onCommit} never runs if leadership is lost first. */
-  public void append(Change change, Runnable onCommit) {
+  public void append(ShardChange change, Runnable onCommit) {
     addEntry(
         new Entry(
-            getPosition() + 1, change, ByteSlice.of(encodeValue(Change.CODEC, change)), onCommit));
+            getPosition() + 1,
+            change,
+            ByteSlice.of(encodeValue(ShardChange.CODEC, change)),
+            onCommit));
   }
 
   /** Appends a change from the replication stream. */
   public void appendEncoded(byte[] encoded, Runnable onCommit) {
     addEntry(
         new Entry(
-            getPosition() + 1, Change.CODEC.decode(encoded), ByteSlice.of(encoded), onCommit));
+            getPosition() + 1, ShardChange.CODEC.decode(encoded), ByteSlice.of(encoded), onCommit));
   }
 
   /**
@@ -125,15 +128,15 @@ public final class LeaderLog {
   public void handOverIfDecided(long primarySince) {
     Epoch epoch = getEpoch();
     if (epoch.sealed() && primarySince == epoch.number() + 1) {
-      propose(new Command.HandOver());
+      propose(new ShardCommand.HandOver());
       setPendingEpoch(epoch.handOver());
     }
   }
 
   /** Proposes a command that takes no position, after the changes appended so far. */
-  public void propose(Command command) {
+  public void propose(ShardCommand command) {
     proposeChanges();
-    shard.group().propose(Command.CODEC.encode(command));
+    shard.group().propose(ShardCommand.CODEC.encode(command));
   }
 
   /**
@@ -147,7 +150,7 @@ public final class LeaderLog {
   public Entry removeCommitted() {
     Entry entry = pendingEntries.removeFirst();
     pendingBytes -= entry.encoded.getLength();
-    if (entry.change instanceof Change.Write write) {
+    if (entry.change instanceof ShardChange.Write write) {
       pendingRows.removeOldestWrite(write);
     }
     return entry;
@@ -176,11 +179,11 @@ public final class LeaderLog {
   private void addEntry(Entry entry) {
     pendingEntries.add(entry);
     pendingBytes += entry.encoded.getLength();
-    if (entry.change instanceof Change.Write write) {
+    if (entry.change instanceof ShardChange.Write write) {
       pendingRows.addWrite(write);
-    } else if (entry.change instanceof Change.SetLossFence) {
+    } else if (entry.change instanceof ShardChange.SetLossFence) {
       lossFencePosition = entry.position;
-    } else if (entry.change instanceof Change.InstallEpoch install) {
+    } else if (entry.change instanceof ShardChange.InstallEpoch install) {
       setPendingEpoch(install.epoch());
     }
     if (unproposed.isEmpty()) {
@@ -199,8 +202,8 @@ public final class LeaderLog {
           .group()
           .propose(
               encodeValue(
-                  Command.CODEC,
-                  new Command.Changes(
+                  ShardCommand.CODEC,
+                  new ShardCommand.Changes(
                       getPosition() - unproposed.size() + 1, trimThrough, unproposed)));
     }
     unproposed.clear();

@@ -1,6 +1,6 @@
 package io.twoshape.store.shard;
 
-import io.twoshape.store.state.Change;
+import io.twoshape.store.state.ShardChange;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +12,7 @@ final class PendingRows {
   private static final int INITIAL_CAPACITY = 8;
 
   // The row with sequence number n is at index n modulo the capacity, which is a power of two.
-  private Change.@Nullable RowChange[] rows = new Change.RowChange[INITIAL_CAPACITY];
+  private ShardChange.@Nullable RowChange[] rows = new ShardChange.RowChange[INITIAL_CAPACITY];
 
   /** The table id in the high half, and the key's hash code in the low half. */
   private long[] tags = new long[INITIAL_CAPACITY];
@@ -24,8 +24,8 @@ final class PendingRows {
   private long firstSequence = 1;
   private long nextSequence = 1;
 
-  void addWrite(Change.Write write) {
-    for (Change.RowChange row : write.rows()) {
+  void addWrite(ShardChange.Write write) {
+    for (ShardChange.RowChange row : write.rows()) {
       if (nextSequence - firstSequence == rows.length) {
         growRing();
       }
@@ -34,7 +34,7 @@ final class PendingRows {
   }
 
   /** Returns the newest uncommitted change of the row, or null if there is none. */
-  Change.@Nullable RowChange findRow(int tableId, String key) {
+  ShardChange.@Nullable RowChange findRow(int tableId, String key) {
     if (firstSequence == nextSequence) {
       return null;
     }
@@ -51,13 +51,13 @@ final class PendingRows {
   }
 
   /** Removes {@code write}, which must be the oldest. */
-  void removeOldestWrite(Change.Write write) {
+  void removeOldestWrite(ShardChange.Write write) {
     for (int count = write.rows().size(); count > 0; count--) {
       rows[computeIndex(firstSequence++)] = null;
     }
   }
 
-  private void linkRow(long sequence, long tag, Change.@Nullable RowChange row) {
+  private void linkRow(long sequence, long tag, ShardChange.@Nullable RowChange row) {
     int index = computeIndex(sequence);
     int bucket = computeBucket(tag);
     rows[index] = row;
@@ -67,10 +67,10 @@ final class PendingRows {
   }
 
   private void growRing() {
-    Change.@Nullable RowChange[] previousRows = rows;
+    ShardChange.@Nullable RowChange[] previousRows = rows;
     long[] previousTags = tags;
     int capacity = 2 * rows.length;
-    rows = new Change.RowChange[capacity];
+    rows = new ShardChange.RowChange[capacity];
     tags = new long[capacity];
     olderSequences = new long[capacity];
     newestSequencesByBucket = new long[capacity];

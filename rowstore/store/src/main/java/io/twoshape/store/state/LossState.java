@@ -11,14 +11,14 @@ import io.twoshape.core.driver.ShardStatus;
 public record LossState(ShardStatus.Loss status, long deltaSinceMark) {
   static final LossState NONE = new LossState(ShardStatus.Loss.NONE, 0);
 
-  LossState applyChange(Change change) {
+  LossState applyChange(ShardChange change) {
     return switch (change) {
-      case Change.Write write ->
+      case ShardChange.Write write ->
           write.lossyCountDelta() == 0 ? this : addDelta(write.lossyCountDelta());
-      case Change.BeginVerification _ -> new LossState(status, 0);
-      case Change.FinishVerification finish -> applyVerification(finish);
-      case Change.SetLossFence fence -> withFence(fence.fenceId());
-      case Change.InstallEpoch _ -> withFence(0);
+      case ShardChange.BeginVerification _ -> new LossState(status, 0);
+      case ShardChange.FinishVerification finish -> applyVerification(finish);
+      case ShardChange.SetLossFence fence -> withFence(fence.fenceId());
+      case ShardChange.InstallEpoch _ -> withFence(0);
       default -> this;
     };
   }
@@ -30,7 +30,7 @@ public record LossState(ShardStatus.Loss status, long deltaSinceMark) {
         deltaSinceMark + delta);
   }
 
-  private LossState applyVerification(Change.FinishVerification finish) {
+  private LossState applyVerification(ShardChange.FinishVerification finish) {
     Long countAtMark = finish.lossyCount();
     return countAtMark == null
         ? this

@@ -3,7 +3,7 @@ package io.twoshape.store.state;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.rpc.message.Result;
 import io.twoshape.rpc.message.SessionId;
-import io.twoshape.store.state.SessionTable.Answer;
+import io.twoshape.store.state.SessionTable.CachedResponse;
 import io.twoshape.store.state.SessionTable.SessionImage;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -18,7 +18,7 @@ final class Session {
   private long lastUse;
   private long estimatedBytes = SessionTable.ENTRY_BYTES;
 
-  private boolean hasInlineAnswer;
+  private boolean hasInlineResponse;
 
   /** Storing a reference would make the collector scan this session's card after every write. */
   private boolean inlineAtSiteA;
@@ -29,12 +29,12 @@ final class Session {
   private long inlineEpoch;
 
   /** Null instead of empty. */
-  private @Nullable NavigableMap<Long, Answer> otherAnswers;
+  private @Nullable NavigableMap<Long, CachedResponse> otherResponses;
 
   static Session fromImage(SessionImage image) {
     Session session = new Session();
     session.completeBelow(image.completedBelow());
-    image.answers().forEach(session::addAnswer);
+    image.responses().forEach(session::addResponse);
     return session;
   }
 
@@ -54,56 +54,57 @@ final class Session {
     return estimatedBytes;
   }
 
-  @Nullable Answer findAnswer(long sequence) {
-    if (hasInlineAnswer && sequence == inlineSequence) {
-      return createInlineAnswer();
+  @Nullable CachedResponse findResponse(long sequence) {
+    if (hasInlineResponse && sequence == inlineSequence) {
+      return createInlineResponse();
     }
-    return otherAnswers == null ? null : otherAnswers.get(sequence);
+    return otherResponses == null ? null : otherResponses.get(sequence);
   }
 
   SessionImage createImage(SessionId id) {
-    NavigableMap<Long, Answer> answers =
-        otherAnswers == null ? new TreeMap<>() : new TreeMap<>(otherAnswers);
-    if (hasInlineAnswer) {
-      answers.put(inlineSequence, createInlineAnswer());
+    NavigableMap<Long, CachedResponse> responses =
+        otherResponses == null ? new TreeMap<>() : new TreeMap<>(otherResponses);
+    if (hasInlineResponse) {
+      responses.put(inlineSequence, createInlineResponse());
     }
-    return new SessionImage(id, completedBelow, answers);
+    return new SessionImage(id, completedBelow, responses);
   }
 
   /** Drops the answers below {@code sequence}, which the client has received. */
   void completeBelow(long sequence) {
     completedBelow = Math.max(completedBelow, sequence);
-    if (hasInlineAnswer && inlineSequence < completedBelow) {
+    if (hasInlineResponse && inlineSequence < completedBelow) {
       estimatedBytes -= SessionTable.ENTRY_BYTES;
-      hasInlineAnswer = false;
+      hasInlineResponse = false;
     }
-    while (otherAnswers != null && otherAnswers.firstKey() < completedBelow) {
-      estimatedBytes -= otherAnswers.pollFirstEntry().getValue().estimateBytes();
-      otherAnswers = otherAnswers.isEmpty() ? null : otherAnswers;
+    while (otherResponses != null && otherResponses.firstKey() < completedBelow) {
+      estimatedBytes -= otherResponses.pollFirstEntry().getValue().estimateBytes();
+      otherResponses = otherResponses.isEmpty() ? null : otherResponses;
     }
   }
 
   /** Stores the answer of a {@code sequence} that has none, unless the client has completed it. */
-  void addAnswer(long sequence, Answer answer) {
+  void addResponse(long sequence, CachedResponse response) {
     if (sequence < completedBelow) {
       return;
     }
-    estimatedBytes += answer.estimateBytes();
-    if (!hasInlineAnswer && answer.result() instanceof Result.Written written) {
-      hasInlineAnswer = true;
+    estimatedBytes += response.estimateBytes();
+    if (!hasInlineResponse && response.result() instanceof Result.Written written) {
+      hasInlineResponse = true;
       inlineAtSiteA = written.site() == Site.A;
       inlineSequence = sequence;
-      inlineFingerprint = answer.fingerprint();
+      inlineFingerprint = response.fingerprint();
       inlineVersion = written.version();
       inlineEpoch = written.epoch();
     } else {
-      otherAnswers = otherAnswers == null ? new TreeMap<>() : otherAnswers;
-      otherAnswers.put(sequence, answer);
+      otherResponses = otherResponses == null ? new TreeMap<>() : otherResponses;
+      otherResponses.put(sequence, response);
     }
   }
 
-  private Answer createInlineAnswer() {
+  private CachedResponse createInlineResponse() {
     Site site = inlineAtSiteA ? Site.A : Site.B;
-    return new Answer(inlineFingerprint, new Result.Written(inlineVersion, inlineEpoch, site));
+    return new CachedResponse(
+        inlineFingerprint, new Result.Written(inlineVersion, inlineEpoch, site));
   }
 }

@@ -25,10 +25,11 @@ public final class SessionTable {
   }
 
   /** One session's content. */
-  public record SessionImage(SessionId id, long completedBelow, Map<Long, Answer> answers) {}
+  public record SessionImage(
+      SessionId id, long completedBelow, Map<Long, CachedResponse> responses) {}
 
   /** The stored answer to one write. */
-  public record Answer(long fingerprint, Result result) {
+  public record CachedResponse(long fingerprint, Result result) {
     int estimateBytes() {
       return ENTRY_BYTES
           + (result instanceof Result.Refused refused ? 3 * refused.message().length() : 0);
@@ -82,12 +83,12 @@ public final class SessionTable {
           "the request id has expired; read the row to learn whether the write applied",
           watermark);
     }
-    Answer answer = session == null ? null : session.findAnswer(sequence);
-    if (answer == null) {
+    CachedResponse response = session == null ? null : session.findResponse(sequence);
+    if (response == null) {
       return null;
     }
-    return answer.fingerprint == fingerprint
-        ? answer.result
+    return response.fingerprint == fingerprint
+        ? response.result
         : new Result.Refused(
             ErrorCode.BAD_REQUEST, "the request id was already used for a different write", 0);
   }
@@ -166,13 +167,14 @@ public final class SessionTable {
     return session;
   }
 
-  void addReceipt(Change.Receipt receipt) {
+  void addReceipt(ShardChange.Receipt receipt) {
     Session active = activeSessions.get(receipt.session());
     Session session = active != null ? active : activateSession(receipt.session());
     estimatedBytes -= session.estimateBytes();
     session.setLastUse(++useCount);
     session.completeBelow(receipt.completedBelow());
-    session.addAnswer(receipt.sequence(), new Answer(receipt.fingerprint(), receipt.result()));
+    session.addResponse(
+        receipt.sequence(), new CachedResponse(receipt.fingerprint(), receipt.result()));
     estimatedBytes += session.estimateBytes();
   }
 

@@ -21,8 +21,8 @@ public record ShardImage(
     @Since(2) VersionFloors versionFloors,
     @Since(2) LossState loss) {
   /**
-   * Also the version of {@link Command} and {@link Change}. Each stored value carries its version,
-   * because replicas exchange log entries that an earlier release wrote.
+   * Also the version of {@link ShardCommand} and {@link ShardChange}. Each stored value carries its
+   * version, because replicas exchange log entries that an earlier release wrote.
    */
   public static final int FORMAT_VERSION = 2;
 

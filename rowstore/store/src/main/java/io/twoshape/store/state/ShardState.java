@@ -62,19 +62,19 @@ public final class ShardState {
   }
 
   /** Applies the change at the next position. */
-  public void applyChange(Change change) {
+  public void applyChange(ShardChange change) {
     position++;
     loss = loss.applyChange(change);
     switch (change) {
-      case Change.Write write -> applyWrite(write);
-      case Change.ExpireSessions expiry -> sessions.expireSessions(expiry.sessions());
-      case Change.RecreateStandby _ ->
+      case ShardChange.Write write -> applyWrite(write);
+      case ShardChange.ExpireSessions expiry -> sessions.expireSessions(expiry.sessions());
+      case ShardChange.RecreateStandby _ ->
           incarnations = incarnations.increment(getEpoch().primarySite().getOther());
-      case Change.InstallEpoch install -> installEpoch(install.epoch());
-      case Change.BeginRewrite begin -> beginRewrite(begin);
-      case Change.FinishRewrite finish -> rewrite = finish.result();
-      case Change.BeginVerification _, Change.SetLossFence _ -> {}
-      case Change.FinishVerification finish -> verification = finish.result();
+      case ShardChange.InstallEpoch install -> installEpoch(install.epoch());
+      case ShardChange.BeginRewrite begin -> beginRewrite(begin);
+      case ShardChange.FinishRewrite finish -> rewrite = finish.result();
+      case ShardChange.BeginVerification _, ShardChange.SetLossFence _ -> {}
+      case ShardChange.FinishVerification finish -> verification = finish.result();
     }
   }
 
@@ -142,12 +142,12 @@ public final class ShardState {
     return loss.status();
   }
 
-  private void applyWrite(Change.Write write) {
+  private void applyWrite(ShardChange.Write write) {
     if (write.rowCountDelta() != 0) {
       rowCountsByTable.merge(write.tableId(), (long) write.rowCountDelta(), Long::sum);
     }
     sessions.addReceipt(write.receipt());
-    List<Change.RowChange> rows = write.rows();
+    List<ShardChange.RowChange> rows = write.rows();
     if (rows.size() == 1) {
       storage.getTable(write.tableId()).writeSlice(rows.getFirst().key(), rows.getFirst().record());
     } else if (rows.size() > 1) {
@@ -170,7 +170,7 @@ public final class ShardState {
     epoch.tables().forEach(table -> storage.getTable(table.id()));
   }
 
-  private void beginRewrite(Change.BeginRewrite begin) {
+  private void beginRewrite(ShardChange.BeginRewrite begin) {
     Table table =
         getEpoch().tables().stream()
             .filter(candidate -> candidate.id() == begin.tableId())

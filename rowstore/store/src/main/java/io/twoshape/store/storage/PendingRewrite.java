@@ -16,7 +16,7 @@ record PendingRewrite(long position, Table table) {
   }
 
   /** Returns whether this rewrite leaves exactly the main parts of {@code splitter}. */
-  boolean removesCompanionParts(@Nullable RecordSplitter splitter) {
+  boolean removesColumnGroupParts(@Nullable RecordSplitter splitter) {
     Migration migration = table.migration();
     return migration != null
         && migration.stage() == Migration.Stage.CONTRACTED

@@ -77,7 +77,7 @@ public interface SortedStore extends AutoCloseable {
 
   byte @Nullable [] get(byte[] key);
 
-  /** As {@link #get}, but may leave out the value's companion part, which saves a read. */
+  /** As {@link #get}, but may leave out the value's column group part, which saves a read. */
   byte @Nullable [] getMainPart(byte[] key);
 
   /**
@@ -107,7 +107,7 @@ public interface SortedStore extends AutoCloseable {
   void deleteAfter(byte[] afterKey);
 
   /**
-   * Makes the store and its exports keep the companion parts of values in files of their own. It
+   * Makes the store and its exports keep the column group parts of values in files of their own. It
    * does nothing if the store already has a value in a file.
    */
   void beginSplitting(RecordSplitter splitter);
@@ -119,7 +119,7 @@ public interface SortedStore extends AutoCloseable {
    * Returns false, and changes no value, if the store has no splitter or a main part may be empty.
    * No bulk load may be open.
    */
-  boolean dropCompanions();
+  boolean dropColumnGroups();
 
   Snapshot openSnapshot();
 

@@ -25,8 +25,8 @@ public interface SortedStores {
   void deleteSpareFiles();
 
   /**
-   * Returns, without blocking, whether a file has entries of a deleted store or a dropped companion
-   * with this name prefix.
+   * Returns, without blocking, whether a file has entries of a deleted store or a dropped column
+   * group with this name prefix.
    */
   boolean hasDeletedData(String namePrefix);
 

@@ -154,8 +154,8 @@ public final class TableStorage {
   public void runRewriteStep(
       int rowLimit, StepPatches patches, Runnable onRow, Consumer<RewriteCounts> onDone) {
     if (layout.nextGeneration() == null
-        && layout.rewrites().getFirst().removesCompanionParts(getStore(false).getSplitter())) {
-      dropCompanions(onDone, () -> moveRows(rowLimit, patches, onRow, onDone));
+        && layout.rewrites().getFirst().removesColumnGroupParts(getStore(false).getSplitter())) {
+      dropColumnGroups(onDone, () -> moveRows(rowLimit, patches, onRow, onDone));
     } else {
       moveRows(rowLimit, patches, onRow, onDone);
     }
@@ -163,12 +163,12 @@ public final class TableStorage {
 
   // An earlier checkpoint or a running copy may name this generation too. To them the drop is like
   // any later write, which log replay reaches.
-  private void dropCompanions(Consumer<RewriteCounts> onDone, Runnable onRefused) {
+  private void dropColumnGroups(Consumer<RewriteCounts> onDone, Runnable onRefused) {
     List<String> used = layout.listGenerations();
     registry.retain(used);
     loop.offload(
         EventLoop.Pool.BACKGROUND,
-        getStore(false)::dropCompanions,
+        getStore(false)::dropColumnGroups,
         dropped -> {
           registry.release(used);
           if (!closed && !dropped) {

@@ -202,21 +202,21 @@ class ControlProtocolTest {
   @Test
   void missingUsageDataIsNotQuiet() {
     cluster.runForMillis(20_000);
-    assertThat(getQuietSeconds()).isEqualTo(20);
+    assertThat(getIdleSeconds()).isEqualTo(20);
 
     network.isolate(10);
     cluster.runForMillis(5_000);
     assertThat(leader.isLive(10)).isFalse();
-    assertThat(getQuietSeconds()).isZero();
+    assertThat(getIdleSeconds()).isZero();
 
     cluster.nodes.get(11).termsByShard.putAll(Map.of(0, 2L, 3, 2L));
     cluster.runForMillis(3_700);
-    assertThat(getQuietSeconds()).isEqualTo(3);
+    assertThat(getIdleSeconds()).isEqualTo(3);
 
     cluster.restartNode(12).termsByShard.putAll(Map.of(2, 2L, 5, 2L));
     network.heal();
     cluster.runForMillis(1_500);
-    assertThat(getQuietSeconds()).isEqualTo(1);
+    assertThat(getIdleSeconds()).isEqualTo(1);
   }
 
   @Test
@@ -225,12 +225,12 @@ class ControlProtocolTest {
     IntStream.range(0, 4000).forEach(index -> node.lastUseNanosByClient.put("app-" + index, 0L));
     cluster.nodes.get(11).lastUseNanosByClient.put("app-7", 0L);
     cluster.runForMillis(5_000);
-    assertThat(getQuietSeconds()).isEqualTo(5);
+    assertThat(getIdleSeconds()).isEqualTo(5);
 
     node.lastUseNanosByClient.put("app-7", cluster.world.nanoTime());
     cluster.runForMillis(300);
 
-    assertThat(getQuietSeconds()).isZero();
+    assertThat(getIdleSeconds()).isZero();
     assertThat(leader.getShapeUsage())
         .hasSize(4000)
         .filteredOn(usage -> usage.idleMillis() < 1000)
@@ -266,7 +266,7 @@ class ControlProtocolTest {
   }
 
   /**
-   * Returns messages and bytes for an idle second, an epoch change and a switch; then connections.
+   * Returns messages and bytes for an idle second, an epoch change and a cutover; then connections.
    */
   private static List<Long> measureTraffic(int nodeCount, int shardCount) {
     LinkedCluster measured = new LinkedCluster(nodeCount, shardCount);
@@ -305,8 +305,8 @@ class ControlProtocolTest {
     return counts;
   }
 
-  private long getQuietSeconds() {
-    return leader.getQuietTime("orders", "v1").toSeconds();
+  private long getIdleSeconds() {
+    return leader.getIdleTime("orders", "v1").toSeconds();
   }
 
   private static WorkOrder createWork(long rewriteId) {

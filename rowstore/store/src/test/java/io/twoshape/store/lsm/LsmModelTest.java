@@ -117,7 +117,7 @@ final class LsmModelTest {
         runRandomOperation();
         if (store.getSplitter() != null && node.process.isAlive() && random.nextInt(60) == 0) {
           node.disk.failAfterOperations(random.nextInt(40));
-          dropCompanions();
+          dropColumnGroups();
         }
       } catch (InjectedDiskException e) {
         node.process.crash();
@@ -138,10 +138,10 @@ final class LsmModelTest {
 
     void finishSplitting() {
       recoverStore();
-      if (store.getSplitter() != null && !dropCompanions()) {
+      if (store.getSplitter() != null && !dropColumnGroups()) {
         store.deleteAfter(Keys.START);
         expected.clear();
-        assertThat(dropCompanions()).isTrue();
+        assertThat(dropColumnGroups()).isTrue();
       }
       node.world.runUntil(() -> !node.stores.hasDeletedData(NAME), Duration.ofSeconds(10));
       assertThat(node.disk.listFilesContaining(SplitValues.REMOVED_TEXT))
@@ -223,11 +223,11 @@ final class LsmModelTest {
       }
     }
 
-    private boolean dropCompanions() {
+    private boolean dropColumnGroups() {
       NavigableMap<String, String> purged = new TreeMap<>(expected);
       purged.replaceAll((_, value) -> SplitValues.getMainPart(value));
       recoverableStates.add(purged);
-      boolean dropped = store.dropCompanions();
+      boolean dropped = store.dropColumnGroups();
       assertThat(dropped || drawingUnconverted)
           .as("only an unconverted record prevents the drop")
           .isTrue();

@@ -9,7 +9,9 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Opens two runs and a companion that release 0.1.0 wrote: ten rows, and a delete of the first. */
+/**
+ * Opens two runs and a column group that release 0.1.0 wrote: ten rows, and a delete of the first.
+ */
 final class OldFormatTest {
   private static final String RECORD = SplitValues.formatRecord(true, "kept", "old");
 
@@ -40,7 +42,7 @@ final class OldFormatTest {
         .allMatch(key -> RECORD.equals(Entries.getValue(reopened, key)));
     assertThat(Entries.scanEntries(Entries.copyStore(reopened, node.stores, "copy")))
         .isEqualTo(Entries.scanEntries(reopened));
-    assertThat(reopened.dropCompanions()).isTrue();
+    assertThat(reopened.dropColumnGroups()).isTrue();
     assertThat(Entries.getValue(Entries.copyStore(reopened, node.stores, "purged"), "key1"))
         .isEqualTo(SplitValues.getMainPart(RECORD));
   }

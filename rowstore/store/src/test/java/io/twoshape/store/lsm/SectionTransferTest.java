@@ -113,7 +113,7 @@ final class SectionTransferTest {
       load.commit();
     }
 
-    assertThat(copyStore(source, receiver.stores, "copy").dropCompanions()).isFalse();
+    assertThat(copyStore(source, receiver.stores, "copy").dropColumnGroups()).isFalse();
   }
 
   @Test
@@ -143,7 +143,7 @@ final class SectionTransferTest {
   private static void assertPurgeLeavesNoSymbol(SimulatedNode node, SortedStore store) {
     String pattern = "(?s).*(<rem|move|ved>).*";
     assertThat(readRunFiles(node)).anyMatch(content -> content.matches(pattern));
-    assertThat(store.dropCompanions()).isTrue();
+    assertThat(store.dropColumnGroups()).isTrue();
     node.finishBackgroundTasks();
     assertThat(node.disk.listFiles()).noneMatch(name -> readFile(node, name).matches(pattern));
     assertThat(node.disk.listFilesContaining(REMOVED_TEXT)).isEmpty();

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.raft.CommittedLog;
-import io.twoshape.store.state.Command;
+import io.twoshape.store.state.ShardCommand;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -98,7 +98,7 @@ final class RetainedChangesTest {
     SendWindow window =
         new SendWindow(
             log, retained, new SendWindow.Budget(WINDOW_CHANGE_COUNT * Long.BYTES), () -> {});
-    Command.Changes uncommitted = appendCommand(1);
+    ShardCommand.Changes uncommitted = appendCommand(1);
     long confirmedPosition = 0;
     for (int step = 0; step < 500 || confirmedPosition + 1 < retained.getEndPosition(); step++) {
       assertThat(step).as("steps until the standby has caught up").isLessThan(20_000);
@@ -133,17 +133,17 @@ final class RetainedChangesTest {
     assertThat(log.retainedAfterIndex).isEqualTo(position);
   }
 
-  private Command.Changes appendCommand(int changeCount) {
+  private ShardCommand.Changes appendCommand(int changeCount) {
     long position = retained.getEndPosition();
-    Command.Changes command =
-        new Command.Changes(
+    ShardCommand.Changes command =
+        new ShardCommand.Changes(
             position,
             0,
             LongStream.range(position, position + changeCount)
                 .mapToObj(RetainedChangesTest::encodeChange)
                 .map(ByteSlice::of)
                 .toList());
-    log.commands.add(Command.CODEC.encode(command));
+    log.commands.add(ShardCommand.CODEC.encode(command));
     return command;
   }
 

@@ -14,11 +14,11 @@ import java.util.List;
 final class TestCalls {
   private TestCalls() {}
 
-  static Call createWrite(int valueBytes) {
+  static ServerCall createWrite(int valueBytes) {
     return createWrite(0, valueBytes);
   }
 
-  static Call createWrite(int shard, int valueBytes) {
+  static ServerCall createWrite(int shard, int valueBytes) {
     Mutation put =
         new Mutation(
             Mutation.Kind.PUT,
@@ -28,21 +28,21 @@ final class TestCalls {
     return createCall(shard, new Operation.Write(new SessionId(1, 1), 1, 0, List.of(put)), 0, 0);
   }
 
-  static Call createCall(Operation operation) {
+  static ServerCall createCall(Operation operation) {
     return createCall(0, operation, 0, 0);
   }
 
-  static Call createCall(int shard, Operation operation, long arrivalMillis, int ageMillis) {
-    return new Call(
+  static ServerCall createCall(int shard, Operation operation, long arrivalMillis, int ageMillis) {
+    return new ServerCall(
         new Peer(-1, Peer.Role.APP, "app"),
         new ClientMessage.Request(1, shard, 1, "orders", "v1", 0, operation, null, ageMillis),
         Duration.ofMillis(arrivalMillis).toNanos(),
-        new Call.Origin() {
+        new ServerCall.Origin() {
           @Override
-          public void sendReply(Call call, Result result) {}
+          public void sendReply(ServerCall call, Result result) {}
 
           @Override
-          public void restartAfterPrefetch(Call call) {}
+          public void restartAfterPrefetch(ServerCall call) {}
         });
   }
 }

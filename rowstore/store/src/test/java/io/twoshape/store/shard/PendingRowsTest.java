@@ -6,7 +6,7 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.rpc.message.Result;
 import io.twoshape.rpc.message.SessionId;
-import io.twoshape.store.state.Change;
+import io.twoshape.store.state.ShardChange;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -25,7 +25,7 @@ class PendingRowsTest {
   void findsTheNewestUncommittedChange(@ForAll long seed) {
     RandomGenerator random = new SplittableRandom(seed);
     PendingRows rows = new PendingRows();
-    Deque<Change.Write> uncommitted = new ArrayDeque<>();
+    Deque<ShardChange.Write> uncommitted = new ArrayDeque<>();
     for (int step = 0; step < 200; step++) {
       String key = KEYS.get(random.nextInt(KEYS.size()));
       int action = random.nextInt(3);
@@ -35,7 +35,7 @@ class PendingRowsTest {
       } else if (action == 1 && !uncommitted.isEmpty()) {
         rows.removeOldestWrite(uncommitted.removeFirst());
       } else {
-        Change.RowChange expected =
+        ShardChange.RowChange expected =
             uncommitted.reversed().stream()
                 .flatMap(write -> write.rows().stream())
                 .filter(row -> row.key().equals(key))
@@ -47,13 +47,15 @@ class PendingRowsTest {
     }
   }
 
-  private static Change.Write createWrite(RandomGenerator random) {
-    return new Change.Write(
-        new Change.Receipt(new SessionId(1, 1), 1, 1, 0, new Result.Written(1, 1, Site.A)),
+  private static ShardChange.Write createWrite(RandomGenerator random) {
+    return new ShardChange.Write(
+        new ShardChange.Receipt(new SessionId(1, 1), 1, 1, 0, new Result.Written(1, 1, Site.A)),
         TABLE_ID,
         KEYS.stream()
             .filter(_ -> random.nextInt(3) == 0)
-            .map(key -> new Change.RowChange(key, random.nextBoolean() ? null : new ByteSlice()))
+            .map(
+                key ->
+                    new ShardChange.RowChange(key, random.nextBoolean() ? null : new ByteSlice()))
             .toList(),
         0,
         0);

@@ -25,7 +25,7 @@ final class SessionTableTest {
     SplittableRandom random = new SplittableRandom(seed);
     SessionTable table = new SessionTable(SessionTable.Image.EMPTY);
     SessionTable neverRestored = new SessionTable(SessionTable.Image.EMPTY);
-    List<Change.Receipt> recorded = new ArrayList<>();
+    List<ShardChange.Receipt> recorded = new ArrayList<>();
     for (int i = 1; i <= 100; i++) {
       SessionId session = new SessionId(i / 5 + random.nextInt(10), random.nextInt(2));
       long sequence = 1L + random.nextInt(5);
@@ -44,7 +44,7 @@ final class SessionTableTest {
       assertThat(restored.createImage()).isEqualTo(neverRestored.createImage());
       table = restored;
     }
-    for (Change.Receipt receipt : recorded) {
+    for (ShardChange.Receipt receipt : recorded) {
       Result result = table.findResult(receipt.session(), receipt.sequence(), 0);
       if (!(result instanceof Result.Refused refused
           && refused.code() == ErrorCode.OUTCOME_UNKNOWN)) {
@@ -64,7 +64,7 @@ final class SessionTableTest {
       Result result = expected.findResult(session, sequence, 0);
       assertThat(table.findResult(session, sequence, 0)).isEqualTo(result);
       if (result == null) {
-        Change.Receipt receipt = createReceipt(random, session, sequence, i);
+        ShardChange.Receipt receipt = createReceipt(random, session, sequence, i);
         table.addReceipt(receipt);
         expected.addReceipt(receipt);
       }
@@ -87,7 +87,7 @@ final class SessionTableTest {
     SessionTable table = new SessionTable(SessionTable.Image.EMPTY);
     for (int i = 0; i < 60_000; i++) {
       table.addReceipt(
-          new Change.Receipt(new SessionId(i, -i), 0, 0, i, new Result.Written(i, 1, Site.A)));
+          new ShardChange.Receipt(new SessionId(i, -i), 0, 0, i, new Result.Written(i, 1, Site.A)));
     }
     ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     long startBytes = threads.getCurrentThreadAllocatedBytes();
@@ -100,7 +100,7 @@ final class SessionTableTest {
     SessionTable table = new SessionTable(SessionTable.Image.EMPTY);
     SessionId session = new SessionId(5, 5);
     Result written = new Result.Written(9, 1, Site.A);
-    table.addReceipt(new Change.Receipt(session, 1, 1, 42, written));
+    table.addReceipt(new ShardChange.Receipt(session, 1, 1, 42, written));
     assertThat(table.findResult(session, 1, 42)).isEqualTo(written);
     assertThat(table.findResult(session, 2, 42)).isNull();
     assertThat(table.findResult(session, 1, 43))
@@ -109,9 +109,9 @@ final class SessionTableTest {
             refused -> assertThat(refused.code()).isEqualTo(ErrorCode.BAD_REQUEST));
   }
 
-  private static Change.Receipt createReceipt(
+  private static ShardChange.Receipt createReceipt(
       SplittableRandom random, SessionId session, long sequence, int version) {
-    return new Change.Receipt(
+    return new ShardChange.Receipt(
         session,
         sequence,
         random.nextLong(sequence + 1),

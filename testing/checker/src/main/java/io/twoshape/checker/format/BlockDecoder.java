@@ -19,7 +19,7 @@ final class BlockDecoder {
     this.clockErrorMicros = clockErrorMicros;
   }
 
-  void decodeEntries(BiConsumer<String, Entry> consumer) {
+  void decodeEntries(BiConsumer<String, EncodedEvent> consumer) {
     while (input.hasRemaining()) {
       long zigzag = input.readVarLong();
       sentMicros += (zigzag >>> 1) ^ -(zigzag & 1);
@@ -30,23 +30,23 @@ final class BlockDecoder {
           key,
           switch (type) {
             case EntryEncoder.LOAD ->
-                new Entry.Load(shape, input.readVarLong() - 1, input.readBytes());
+                new EncodedEvent.Load(shape, input.readVarLong() - 1, input.readBytes());
             case EntryEncoder.AUDIT_ROW ->
-                new Entry.AuditRow(
+                new EncodedEvent.AuditRow(
                     shape, input.readVarInt(), input.readVarLong(), input.readFixedLong());
             default -> decodeCall(type, shape);
           });
     }
   }
 
-  private Entry decodeCall(int type, ShapeModel shape) {
+  private EncodedEvent decodeCall(int type, ShapeModel shape) {
     int client = input.readVarInt();
     long sent = sentMicros - clockErrorMicros;
     long completed = sentMicros + input.readVarLong() + clockErrorMicros;
     return switch (type) {
       case EntryEncoder.READ ->
-          new Entry.Observation(
-              Entry.Observation.Source.READ,
+          new EncodedEvent.Observation(
+              EncodedEvent.Observation.Source.READ,
               shape,
               client,
               sent,
@@ -54,9 +54,9 @@ final class BlockDecoder {
               input.readVarLong(),
               input.readFixedLong());
       case EntryEncoder.REFUSED_READ ->
-          new Entry.RefusedRead(shape, client, sent, completed, input.readVarLong());
+          new EncodedEvent.RefusedRead(shape, client, sent, completed, input.readVarLong());
       case EntryEncoder.WRITE, EntryEncoder.RESOLVED_WRITE ->
-          new Entry.Write(
+          new EncodedEvent.Write(
               shape,
               client,
               sent,

@@ -96,7 +96,7 @@ final class EntryEncoder {
     boolean resolved = pauseEndMicros < write.completedMicros();
     encodePrefix(resolved ? RESOLVED_WRITE : WRITE, shape, mutation.key());
     encodeCall(write.client(), write.sentMicros(), write.completedMicros());
-    output.writeVarLong((write.frozen() ? Entry.Write.FROZEN : write.pauseMicros()) + 1);
+    output.writeVarLong((write.frozen() ? EncodedEvent.Write.FROZEN : write.pauseMicros()) + 1);
     KIND_CODEC.write(output, mutation.kind());
     output.writeVarLong(mutation.expectedVersion() + 1);
     output.writeBytes(columns);

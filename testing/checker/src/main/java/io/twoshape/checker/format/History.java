@@ -122,7 +122,8 @@ public final class History implements Closeable {
   }
 
   /** Passes each entry of {@code partition}, with its key, to {@code consumer}. */
-  public void readPartition(int partition, BiConsumer<String, Entry> consumer) throws IOException {
+  public void readPartition(int partition, BiConsumer<String, EncodedEvent> consumer)
+      throws IOException {
     for (FileBlock located : blocksByPartition.getOrDefault(partition, List.of())) {
       HistoryFile file = located.file();
       new BlockDecoder(

@@ -118,7 +118,7 @@ public sealed interface Event {
   /**
    * One operator command.
    *
-   * @param switchAttempted whether it tried to change the primary site, even if it was aborted
+   * @param cutoverAttempted whether it tried to change the primary site, even if it was aborted
    * @param before an epoch that was active when the command was sent
    * @param after the newest epoch known to be active, not just pending, when it returned
    * @param planNumber the header's plan, counted from 1, that it starts, amends to or discards. 0
@@ -128,7 +128,7 @@ public sealed interface Event {
       Kind kind,
       long sentMicros,
       long completedMicros,
-      boolean switchAttempted,
+      boolean cutoverAttempted,
       EpochSummary before,
       EpochSummary after,
       @Since(2) int planNumber)
@@ -149,10 +149,10 @@ public sealed interface Event {
         Kind kind,
         long sentMicros,
         long completedMicros,
-        boolean switchAttempted,
+        boolean cutoverAttempted,
         EpochSummary before,
         EpochSummary after) {
-      this(kind, sentMicros, completedMicros, switchAttempted, before, after, 0);
+      this(kind, sentMicros, completedMicros, cutoverAttempted, before, after, 0);
     }
 
     public Step widenInterval(long micros) {
@@ -160,7 +160,7 @@ public sealed interface Event {
           kind,
           sentMicros - micros,
           completedMicros + micros,
-          switchAttempted,
+          cutoverAttempted,
           before,
           after,
           planNumber);

@@ -16,7 +16,7 @@ public enum Counter {
   SWITCH_WRITES,
   READS_AFTER_ROLLBACK,
   /**
-   * The longest time from intended send to completion among the writes that overlap a switch,
+   * The longest time from intended send to completion among the writes that overlap a cutover,
    * frozen clients excepted.
    */
   WORST_PAUSE_MICROS,

@@ -1,6 +1,6 @@
 package io.twoshape.checker.row;
 
-import io.twoshape.checker.format.Entry;
+import io.twoshape.checker.format.EncodedEvent;
 import io.twoshape.checker.report.Promise;
 import io.twoshape.checker.report.Violation;
 
@@ -15,8 +15,8 @@ record Anomaly(
   Anomaly(
       Violation.Kind kind,
       Promise promise,
-      Entry.Timed cause,
-      Entry.Timed witness,
+      EncodedEvent.Timed cause,
+      EncodedEvent.Timed witness,
       String explanation) {
     this(kind, promise, cause.sentMicros(), witness.completedMicros(), explanation);
   }

@@ -1,6 +1,6 @@
 package io.twoshape.checker.row;
 
-import io.twoshape.checker.format.Entry;
+import io.twoshape.checker.format.EncodedEvent;
 import io.twoshape.checker.history.Event;
 import io.twoshape.checker.history.Outcome;
 import io.twoshape.checker.model.RowState;
@@ -31,7 +31,7 @@ final class Diagnosis {
 
   Anomaly explainFailure() {
     if (replay.isBlockedByAbsence(prefix)) {
-      Entry.Observation absence = replay.findBlockingAbsence(prefix);
+      EncodedEvent.Observation absence = replay.findBlockingAbsence(prefix);
       return createAnomaly(
           Violation.Kind.MISSING_ROW,
           Promise.P1,
@@ -46,11 +46,11 @@ final class Diagnosis {
     if (entered == null) {
       return group.writes().isEmpty() ? explainUnwrittenVersion(group) : explainPrecondition(group);
     }
-    Entry.Observation mismatch = replay.findMismatch(entered, group);
+    EncodedEvent.Observation mismatch = replay.findMismatch(entered, group);
     if (mismatch != null) {
       return explainMismatch(entered, group, mismatch);
     }
-    Entry.Write write = group.writes().getFirst();
+    EncodedEvent.Write write = group.writes().getFirst();
     return createAnomaly(
         Violation.Kind.INVALID_ROW_ACCEPTED,
         Promise.P2,
@@ -60,7 +60,7 @@ final class Diagnosis {
   }
 
   private Anomaly explainPrecondition(VersionGroup group) {
-    Entry.Write write = group.writes().getFirst();
+    EncodedEvent.Write write = group.writes().getFirst();
     if (group.version() <= prefix.version()) {
       return createAnomaly(
           Violation.Kind.VERSION_ORDER,
@@ -83,10 +83,11 @@ final class Diagnosis {
             + describePrefix());
   }
 
-  private Anomaly explainMismatch(Prefix entered, VersionGroup group, Entry.Observation mismatch) {
+  private Anomaly explainMismatch(
+      Prefix entered, VersionGroup group, EncodedEvent.Observation mismatch) {
     String answer = group.describeAnswer(mismatch);
-    for (Entry.Observation other : group.observations()) {
-      if (other.source() != Entry.Observation.Source.FAILED_WRITE
+    for (EncodedEvent.Observation other : group.observations()) {
+      if (other.source() != EncodedEvent.Observation.Source.FAILED_WRITE
           && !other.shape().equals(mismatch.shape())
           && replay.matchesObservation(entered, other)) {
         return createAnomaly(
@@ -118,13 +119,14 @@ final class Diagnosis {
   }
 
   private Anomaly explainUnwrittenVersion(VersionGroup group) {
-    Entry.Observation witness =
+    EncodedEvent.Observation witness =
         group.observations().stream()
-            .filter(observation -> observation.source() != Entry.Observation.Source.FAILED_WRITE)
+            .filter(
+                observation -> observation.source() != EncodedEvent.Observation.Source.FAILED_WRITE)
             .findFirst()
             .orElse(group.observations().getFirst());
     String answer = group.describeAnswer(witness) + ", which no write was given";
-    Entry.Write refused = findProducer(history.getRefusedWrites(), witness);
+    EncodedEvent.Write refused = findProducer(history.getRefusedWrites(), witness);
     if (refused != null) {
       return explainRefusedWrite(refused, witness, answer);
     }
@@ -135,11 +137,11 @@ final class Diagnosis {
           witness,
           answer + ", after " + describePrefix());
     }
-    List<Entry.Write> applicable =
+    List<EncodedEvent.Write> applicable =
         Stream.concat(
                 history.getAcknowledgedWrites().stream(), history.getUnansweredWrites().stream())
             .toList();
-    Entry.Write repeated = findProducer(applicable, witness);
+    EncodedEvent.Write repeated = findProducer(applicable, witness);
     if (repeated != null) {
       return createAnomaly(
           Violation.Kind.DOUBLE_APPLY,
@@ -157,7 +159,7 @@ final class Diagnosis {
   }
 
   private Anomaly explainRefusedWrite(
-      Entry.Write refused, Entry.Observation witness, String answer) {
+      EncodedEvent.Write refused, EncodedEvent.Observation witness, String answer) {
     ErrorCode code = ((Outcome.Refused) refused.outcome()).code();
     return createAnomaly(
         Violation.Kind.REFUSED_WRITE_APPLIED,
@@ -171,7 +173,8 @@ final class Diagnosis {
    * Returns the last sent of {@code writes} that would turn the row into what {@code witness}
    * found.
    */
-  private Entry.@Nullable Write findProducer(List<Entry.Write> writes, Entry.Observation witness) {
+  private EncodedEvent.@Nullable Write findProducer(
+      List<EncodedEvent.Write> writes, EncodedEvent.Observation witness) {
     return writes.stream()
         .filter(write -> write.sentMicros() <= witness.completedMicros())
         .filter(
@@ -179,7 +182,7 @@ final class Diagnosis {
               RowState row = write.applyTo(prefix.row(), replay.getChain(prefix));
               return row != null && row.matchesDigest(witness.shape(), witness.digest());
             })
-        .max(Comparator.comparingLong(Entry.Write::sentMicros))
+        .max(Comparator.comparingLong(EncodedEvent.Write::sentMicros))
         .orElse(null);
   }
 
@@ -187,7 +190,7 @@ final class Diagnosis {
     if (prefix.groupCount() > 0) {
       return getLastGroup().describeAnswer(getLastGroup().firstCompleted());
     }
-    Entry.Load load = history.getLoad();
+    EncodedEvent.Load load = history.getLoad();
     if (load == null) {
       return "the row was not loaded";
     }
@@ -201,7 +204,7 @@ final class Diagnosis {
   }
 
   private Anomaly createAnomaly(
-      Violation.Kind kind, Promise promise, Entry.Timed witness, String explanation) {
+      Violation.Kind kind, Promise promise, EncodedEvent.Timed witness, String explanation) {
     long startMicros =
         prefix.groupCount() == 0 ? Long.MIN_VALUE : getLastGroup().firstCompleted().sentMicros();
     return new Anomaly(kind, promise, startMicros, witness.completedMicros(), explanation);

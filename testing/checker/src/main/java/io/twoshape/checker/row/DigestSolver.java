@@ -1,6 +1,6 @@
 package io.twoshape.checker.row;
 
-import io.twoshape.checker.format.Entry;
+import io.twoshape.checker.format.EncodedEvent;
 import io.twoshape.checker.model.PlanChain;
 import io.twoshape.checker.model.RowState;
 import io.twoshape.core.row.Mutation;
@@ -24,25 +24,25 @@ final class DigestSolver {
   private static final int PAIR_COUNT_MAX = 1_000_000;
   private static final int SAMPLE_ROW_COUNT = 8;
 
-  private record Derived(@Nullable RowState row, List<Entry.Write> writes) {}
+  private record Derived(@Nullable RowState row, List<EncodedEvent.Write> writes) {}
 
-  private final Entry.Observation read;
+  private final EncodedEvent.Observation read;
   private final @Nullable RowState start;
   private final PlanChain chain;
 
   /** Creates a solver for the row that was {@code start} before the writes. */
-  DigestSolver(Entry.Observation read, @Nullable RowState start, PlanChain chain) {
+  DigestSolver(EncodedEvent.Observation read, @Nullable RowState start, PlanChain chain) {
     this.read = read;
     this.start = start;
     this.chain = chain;
   }
 
   /** Returns those of {@code writes} whose values the read found, or null if none fit. */
-  @Nullable List<Entry.Write> findVisibleWrites(List<Entry.Write> writes) {
+  @Nullable List<EncodedEvent.Write> findVisibleWrites(List<EncodedEvent.Write> writes) {
     Sums others = new Sums(false, writes);
     others.addPairs();
     Sums translated = new Sums(true, writes);
-    List<Entry.Write> visible = joinSums(translated, others);
+    List<EncodedEvent.Write> visible = joinSums(translated, others);
     if (visible == null) {
       translated.addPairs();
       visible = joinSums(translated, others);
@@ -51,15 +51,15 @@ final class DigestSolver {
   }
 
   /** Returns whether {@code first} and then {@code visibleWrites} produce what the read found. */
-  boolean canPrecede(Entry.Write first, List<Entry.Write> visibleWrites) {
+  boolean canPrecede(EncodedEvent.Write first, List<EncodedEvent.Write> visibleWrites) {
     RowState row = first.applyTo(start, chain);
-    for (Entry.Write write : visibleWrites) {
+    for (EncodedEvent.Write write : visibleWrites) {
       row = write.applyTo(row, chain);
     }
     return row != null && row.matchesDigest(read.shape(), read.digest());
   }
 
-  private @Nullable List<Entry.Write> joinSums(Sums translated, Sums others) {
+  private @Nullable List<EncodedEvent.Write> joinSums(Sums translated, Sums others) {
     for (Map.Entry<Long, Derived> other : others.rowsBySum.entrySet()) {
       Derived match = translated.rowsBySum.get(read.digest() - other.getKey());
       if (match != null) {
@@ -77,9 +77,9 @@ final class DigestSolver {
   private final class Sums {
     final Map<Long, Derived> rowsBySum = new LinkedHashMap<>();
     private final boolean translated;
-    private final List<Entry.Write> writes;
+    private final List<EncodedEvent.Write> writes;
 
-    Sums(boolean translated, List<Entry.Write> writes) {
+    Sums(boolean translated, List<EncodedEvent.Write> writes) {
       this.translated = translated;
       this.writes = writes;
       Derived unchanged = new Derived(start, List.of());
@@ -91,7 +91,7 @@ final class DigestSolver {
     void addPairs() {
       List<Derived> bases = List.copyOf(rowsBySum.values());
       Set<Long> effects = new HashSet<>();
-      List<Entry.Write> patches =
+      List<EncodedEvent.Write> patches =
           writes.stream()
               .filter(
                   write ->
@@ -103,7 +103,7 @@ final class DigestSolver {
       bases.forEach(base -> patches.forEach(patch -> addRow(base, patch)));
     }
 
-    private boolean keepsSomeColumn(Entry.Write patch, List<Derived> bases) {
+    private boolean keepsSomeColumn(EncodedEvent.Write patch, List<Derived> bases) {
       return bases.stream()
               .limit(SAMPLE_ROW_COUNT)
               .mapToLong(base -> computeSum(patch.applyTo(base.row(), chain)))
@@ -112,7 +112,7 @@ final class DigestSolver {
           > 1;
     }
 
-    private void addRow(Derived base, Entry.Write write) {
+    private void addRow(Derived base, EncodedEvent.Write write) {
       RowState row = write.applyTo(base.row(), chain);
       // No third write follows a pair, so its row is not kept.
       rowsBySum.computeIfAbsent(

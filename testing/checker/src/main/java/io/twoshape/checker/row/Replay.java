@@ -1,6 +1,6 @@
 package io.twoshape.checker.row;
 
-import io.twoshape.checker.format.Entry;
+import io.twoshape.checker.format.EncodedEvent;
 import io.twoshape.checker.history.Event;
 import io.twoshape.checker.model.PlanChain;
 import io.twoshape.checker.model.RowState;
@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class Replay {
   private final RowRevisions revisions;
   private final List<VersionGroup> groups;
-  private final List<Entry.Observation> absences;
-  private final List<Entry.Write> unansweredWrites;
+  private final List<EncodedEvent.Observation> absences;
+  private final List<EncodedEvent.Write> unansweredWrites;
   private final long[] groupDeadlines;
   private final long[] absenceDeadlines;
 
@@ -33,9 +33,9 @@ final class Replay {
     this.revisions = revisions;
     this.groups = groups;
     unansweredWrites = history.getUnansweredWrites();
-    unansweredWrites.sort(Comparator.comparingLong(Entry.Write::sentMicros));
+    unansweredWrites.sort(Comparator.comparingLong(EncodedEvent.Write::sentMicros));
     absences = history.getAbsences();
-    absences.sort(Comparator.comparingLong(Entry.Observation::sentMicros));
+    absences.sort(Comparator.comparingLong(EncodedEvent.Observation::sentMicros));
     groupDeadlines = computeDeadlines(groups, VersionGroup::firstCompleted);
     absenceDeadlines = computeDeadlines(absences, absence -> absence);
   }
@@ -49,7 +49,7 @@ final class Replay {
   }
 
   /** Returns the unanswered writes in the order of their send times. */
-  List<Entry.Write> getUnansweredWrites() {
+  List<EncodedEvent.Write> getUnansweredWrites() {
     return unansweredWrites;
   }
 
@@ -80,7 +80,7 @@ final class Replay {
     return prefix;
   }
 
-  Prefix createInitialPrefix(Entry.@Nullable Load load) {
+  Prefix createInitialPrefix(EncodedEvent.@Nullable Load load) {
     if (load == null) {
       return createPrefix(0, 0, null, Mutation.ABSENT, true, 0, 0);
     }
@@ -101,10 +101,10 @@ final class Replay {
             > absenceDeadlines[prefix.absenceCount()];
   }
 
-  Entry.Observation findBlockingAbsence(Prefix prefix) {
+  EncodedEvent.Observation findBlockingAbsence(Prefix prefix) {
     return Collections.min(
         absences.subList(prefix.absenceCount(), absences.size()),
-        Comparator.comparingLong(Entry.Observation::completedMicros));
+        Comparator.comparingLong(EncodedEvent.Observation::completedMicros));
   }
 
   /** Returns {@code prefix} followed by the next group, or null if that is illegal. */
@@ -135,7 +135,7 @@ final class Replay {
     if (group.writes().isEmpty()) {
       return enterObservedVersion(prefix, group);
     }
-    Entry.Write write = group.writes().getFirst();
+    EncodedEvent.Write write = group.writes().getFirst();
     int count = revisions.countThroughEpoch(VersionGroup.getReply(write).epoch());
     Prefix before = revisions.applyRevisions(prefix, count);
     if (count < prefix.revisionCount()
@@ -172,8 +172,8 @@ final class Replay {
   }
 
   /** Returns an observation of {@code group} that contradicts {@code state}, or null. */
-  Entry.@Nullable Observation findMismatch(Prefix state, VersionGroup group) {
-    for (Entry.Observation observation : group.observations()) {
+  EncodedEvent.@Nullable Observation findMismatch(Prefix state, VersionGroup group) {
+    for (EncodedEvent.Observation observation : group.observations()) {
       if (!matchesObservation(state, observation)) {
         return observation;
       }
@@ -196,7 +196,7 @@ final class Replay {
    * {@code consumer}.
    */
   void appendUnanswered(Prefix prefix, int writeIndex, Consumer<Prefix> consumer) {
-    Entry.Write write = unansweredWrites.get(writeIndex);
+    EncodedEvent.Write write = unansweredWrites.get(writeIndex);
     long deadline = getDeadline(prefix);
     if (write.sentMicros() > deadline) {
       return;
@@ -225,7 +225,7 @@ final class Replay {
   }
 
   /** Returns whether {@code observation} fits {@code state}, with no new version between them. */
-  boolean matchesObservation(Prefix state, Entry.Observation observation) {
+  boolean matchesObservation(Prefix state, EncodedEvent.Observation observation) {
     int countMax = revisions.countSentBy(state, observation.completedMicros());
     for (int count = revisions.countCompletedBefore(state, observation.sentMicros());
         count <= countMax;
@@ -233,7 +233,7 @@ final class Replay {
       Prefix revised = revisions.applyAtSameVersion(state, count);
       RowState row = revised == null ? null : revised.row();
       if (row != null
-          && (observation.source() == Entry.Observation.Source.FAILED_WRITE
+          && (observation.source() == EncodedEvent.Observation.Source.FAILED_WRITE
               || row.matchesDigest(observation.shape(), observation.digest()))) {
         return true;
       }
@@ -271,12 +271,12 @@ final class Replay {
         groupCount, count, row, version, versionKnown, revisionCount, explainedRevisionCount);
   }
 
-  private boolean isValidChange(Prefix before, @Nullable RowState after, Entry.Write write) {
+  private boolean isValidChange(Prefix before, @Nullable RowState after, EncodedEvent.Write write) {
     return getChain(before)
         .isValidChange(before.row(), after, write.shape(), write.kind(), write.columns());
   }
 
-  private static boolean isPreconditionMet(Prefix prefix, Entry.Write write) {
+  private static boolean isPreconditionMet(Prefix prefix, EncodedEvent.Write write) {
     if (prefix.row() == null) {
       return write.kind() == Mutation.Kind.PUT && write.expectedVersion() <= Mutation.ABSENT;
     }
@@ -284,13 +284,13 @@ final class Replay {
         || prefix.canHaveVersion(write.expectedVersion());
   }
 
-  private static long computeVersionMin(Prefix prefix, Entry.Write write) {
+  private static long computeVersionMin(Prefix prefix, EncodedEvent.Write write) {
     return Math.max(prefix.version(), write.expectedVersion()) + 1;
   }
 
   /** Returns, for each index, the earliest completion at that index or later. */
   private static <T> long[] computeDeadlines(
-      List<T> items, Function<T, Entry.Timed> operationGetter) {
+      List<T> items, Function<T, EncodedEvent.Timed> operationGetter) {
     long[] deadlines = new long[items.size() + 1];
     deadlines[items.size()] = Long.MAX_VALUE;
     for (int i = items.size() - 1; i >= 0; i--) {

@@ -89,7 +89,7 @@ public final class RowChecker {
         || timeline.getBackfills().overlapsInterval(anomaly.startMicros(), anomaly.endMicros())) {
       promises.add(Promise.P4);
     }
-    if (timeline.getSwitches().overlapsInterval(anomaly.startMicros(), anomaly.endMicros())) {
+    if (timeline.getCutovers().overlapsInterval(anomaly.startMicros(), anomaly.endMicros())) {
       promises.add(Promise.P1);
     }
     if (timeline.getRollbacks().overlapsInterval(anomaly.startMicros(), anomaly.endMicros())) {

@@ -1,6 +1,6 @@
 package io.twoshape.checker.row;
 
-import io.twoshape.checker.format.Entry;
+import io.twoshape.checker.format.EncodedEvent;
 import io.twoshape.checker.history.Event;
 import io.twoshape.checker.history.Outcome;
 import io.twoshape.core.row.Mutation;
@@ -10,25 +10,25 @@ import org.jspecify.annotations.Nullable;
 
 /** All entries of one key, grouped by what they prove. */
 public final class RowHistory {
-  private final List<Entry.Write> acknowledgedWrites = new ArrayList<>();
-  private final List<Entry.Write> unansweredWrites = new ArrayList<>();
-  private final List<Entry.Write> refusedWrites = new ArrayList<>();
-  private final List<Entry.Observation> presences = new ArrayList<>();
-  private final List<Entry.Observation> absences = new ArrayList<>();
-  private Entry.@Nullable Load load;
+  private final List<EncodedEvent.Write> acknowledgedWrites = new ArrayList<>();
+  private final List<EncodedEvent.Write> unansweredWrites = new ArrayList<>();
+  private final List<EncodedEvent.Write> refusedWrites = new ArrayList<>();
+  private final List<EncodedEvent.Observation> presences = new ArrayList<>();
+  private final List<EncodedEvent.Observation> absences = new ArrayList<>();
+  private EncodedEvent.@Nullable Load load;
 
   /** Sets the initial row. Of several loads of one key, the highest version is the last. */
-  public void addLoad(Entry.Load added) {
+  public void addLoad(EncodedEvent.Load added) {
     if (load == null || added.version() >= load.version()) {
       load = added;
     }
   }
 
-  public void addObservation(Entry.Observation observation) {
+  public void addObservation(EncodedEvent.Observation observation) {
     (observation.version() == Mutation.ABSENT ? absences : presences).add(observation);
   }
 
-  public void addWrite(Entry.Write write) {
+  public void addWrite(EncodedEvent.Write write) {
     switch (write.outcome()) {
       case Outcome.Acknowledged _ -> acknowledgedWrites.add(write);
       case Outcome.Unanswered _ -> unansweredWrites.add(write);
@@ -37,8 +37,8 @@ public final class RowHistory {
         long version = getObservedVersion(refusal);
         if (version != Event.UNKNOWN_VERSION) {
           addObservation(
-              new Entry.Observation(
-                  Entry.Observation.Source.FAILED_WRITE,
+              new EncodedEvent.Observation(
+                  EncodedEvent.Observation.Source.FAILED_WRITE,
                   write.shape(),
                   write.client(),
                   write.sentMicros(),
@@ -50,29 +50,29 @@ public final class RowHistory {
     }
   }
 
-  Entry.@Nullable Load getLoad() {
+  EncodedEvent.@Nullable Load getLoad() {
     return load;
   }
 
-  List<Entry.Write> getAcknowledgedWrites() {
+  List<EncodedEvent.Write> getAcknowledgedWrites() {
     return acknowledgedWrites;
   }
 
-  List<Entry.Write> getUnansweredWrites() {
+  List<EncodedEvent.Write> getUnansweredWrites() {
     return unansweredWrites;
   }
 
-  List<Entry.Write> getRefusedWrites() {
+  List<EncodedEvent.Write> getRefusedWrites() {
     return refusedWrites;
   }
 
   /** Returns the observations that found the row. */
-  List<Entry.Observation> getPresences() {
+  List<EncodedEvent.Observation> getPresences() {
     return presences;
   }
 
   /** Returns the observations that found no row, and so name no version. */
-  List<Entry.Observation> getAbsences() {
+  List<EncodedEvent.Observation> getAbsences() {
     return absences;
   }
 

@@ -1,6 +1,6 @@
 package io.twoshape.checker.row;
 
-import io.twoshape.checker.format.Entry;
+import io.twoshape.checker.format.EncodedEvent;
 import io.twoshape.checker.history.Outcome;
 import io.twoshape.core.row.Mutation;
 import java.util.ArrayList;
@@ -14,14 +14,14 @@ import java.util.List;
  */
 record VersionGroup(
     long version,
-    List<Entry.Write> writes,
-    List<Entry.Observation> observations,
-    Entry.Timed lastSent,
-    Entry.Timed firstCompleted) {
+    List<EncodedEvent.Write> writes,
+    List<EncodedEvent.Observation> observations,
+    EncodedEvent.Timed lastSent,
+    EncodedEvent.Timed firstCompleted) {
 
   /** Returns the groups of {@code history} in version order. */
   static List<VersionGroup> groupOperations(RowHistory history) {
-    List<Entry.Timed> operations = new ArrayList<>(history.getAcknowledgedWrites());
+    List<EncodedEvent.Timed> operations = new ArrayList<>(history.getAcknowledgedWrites());
     operations.addAll(history.getPresences());
     operations.sort(Comparator.comparingLong(VersionGroup::getVersion));
     List<VersionGroup> groups = new ArrayList<>();
@@ -36,7 +36,7 @@ record VersionGroup(
     return groups;
   }
 
-  static Outcome.Acknowledged getReply(Entry.Write acknowledgedWrite) {
+  static Outcome.Acknowledged getReply(EncodedEvent.Write acknowledgedWrite) {
     return (Outcome.Acknowledged) acknowledgedWrite.outcome();
   }
 
@@ -45,23 +45,23 @@ record VersionGroup(
   }
 
   /** Returns a clause that says what {@code operation}, a member of this group, got. */
-  String describeAnswer(Entry.Timed operation) {
+  String describeAnswer(EncodedEvent.Timed operation) {
     return operation.describeOperation()
-        + (operation instanceof Entry.Write ? " wrote" : " found")
+        + (operation instanceof EncodedEvent.Write ? " wrote" : " found")
         + " version "
         + version;
   }
 
-  private static VersionGroup createGroup(List<Entry.Timed> operations) {
-    List<Entry.Write> writes = new ArrayList<>(1);
-    List<Entry.Observation> observations = new ArrayList<>(operations.size());
-    Entry.Timed lastSent = operations.getFirst();
-    Entry.Timed firstCompleted = lastSent;
-    for (Entry.Timed operation : operations) {
-      if (operation instanceof Entry.Write write) {
+  private static VersionGroup createGroup(List<EncodedEvent.Timed> operations) {
+    List<EncodedEvent.Write> writes = new ArrayList<>(1);
+    List<EncodedEvent.Observation> observations = new ArrayList<>(operations.size());
+    EncodedEvent.Timed lastSent = operations.getFirst();
+    EncodedEvent.Timed firstCompleted = lastSent;
+    for (EncodedEvent.Timed operation : operations) {
+      if (operation instanceof EncodedEvent.Write write) {
         writes.add(write);
       } else {
-        observations.add((Entry.Observation) operation);
+        observations.add((EncodedEvent.Observation) operation);
       }
       if (operation.sentMicros() > lastSent.sentMicros()) {
         lastSent = operation;
@@ -74,9 +74,9 @@ record VersionGroup(
         getVersion(lastSent), List.copyOf(writes), observations, lastSent, firstCompleted);
   }
 
-  private static long getVersion(Entry.Timed operation) {
-    return operation instanceof Entry.Write write
+  private static long getVersion(EncodedEvent.Timed operation) {
+    return operation instanceof EncodedEvent.Write write
         ? getReply(write).version()
-        : ((Entry.Observation) operation).version();
+        : ((EncodedEvent.Observation) operation).version();
   }
 }

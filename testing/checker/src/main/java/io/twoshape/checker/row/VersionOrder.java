@@ -1,6 +1,6 @@
 package io.twoshape.checker.row;
 
-import io.twoshape.checker.format.Entry;
+import io.twoshape.checker.format.EncodedEvent;
 import io.twoshape.checker.history.Outcome;
 import io.twoshape.checker.report.Promise;
 import io.twoshape.checker.report.Violation;
@@ -15,7 +15,7 @@ final class VersionOrder {
   /** Returns the first contradiction between version order and real time or epochs, or null. */
   static @Nullable Anomaly findOrderAnomaly(List<VersionGroup> groups) {
     VersionGroup lastSent = null;
-    Entry.Write previousWrite = null;
+    EncodedEvent.Write previousWrite = null;
     for (VersionGroup group : groups) {
       if (lastSent != null
           && group.firstCompleted().completedMicros() < lastSent.lastSent().sentMicros()) {
@@ -24,7 +24,7 @@ final class VersionOrder {
       if (group.writes().size() > 1) {
         return compareWrites(group.writes().get(0), group.writes().get(1));
       }
-      for (Entry.Write write : group.writes()) {
+      for (EncodedEvent.Write write : group.writes()) {
         if (group.firstCompleted().completedMicros() < write.sentMicros()) {
           return new Anomaly(
               Violation.Kind.VERSION_ORDER,
@@ -49,8 +49,8 @@ final class VersionOrder {
   }
 
   /** Returns the first refusal whose stated reason does not apply to its write, or null. */
-  static @Nullable Anomaly findWrongRefusal(List<Entry.Write> refusedWrites) {
-    for (Entry.Write write : refusedWrites) {
+  static @Nullable Anomaly findWrongRefusal(List<EncodedEvent.Write> refusedWrites) {
+    for (EncodedEvent.Write write : refusedWrites) {
       Outcome.Refused refusal = (Outcome.Refused) write.outcome();
       boolean wrong =
           switch (refusal.code()) {
@@ -76,7 +76,8 @@ final class VersionOrder {
     return null;
   }
 
-  private static @Nullable Anomaly compareWrites(Entry.Write first, Entry.Write second) {
+  private static @Nullable Anomaly compareWrites(
+      EncodedEvent.Write first, EncodedEvent.Write second) {
     Outcome.Acknowledged firstReply = VersionGroup.getReply(first);
     Outcome.Acknowledged secondReply = VersionGroup.getReply(second);
     boolean duplicate = firstReply.version() == secondReply.version();
@@ -98,13 +99,13 @@ final class VersionOrder {
   }
 
   private static Anomaly explainInversion(VersionGroup older, VersionGroup newer) {
-    Entry.Timed cause = newer.firstCompleted();
-    Entry.Timed witness = older.lastSent();
+    EncodedEvent.Timed cause = newer.firstCompleted();
+    EncodedEvent.Timed witness = older.lastSent();
     String explanation = older.describeAnswer(witness) + " after " + newer.describeAnswer(cause);
-    if (!(witness instanceof Entry.Observation observation)) {
+    if (!(witness instanceof EncodedEvent.Observation observation)) {
       return new Anomaly(Violation.Kind.VERSION_ORDER, Promise.P2, cause, witness, explanation);
     }
-    if (observation.source() != Entry.Observation.Source.AUDIT) {
+    if (observation.source() != EncodedEvent.Observation.Source.AUDIT) {
       return new Anomaly(Violation.Kind.STALE_READ, Promise.P2, cause, witness, explanation);
     }
     return new Anomaly(

@@ -1,6 +1,6 @@
 package io.twoshape.checker.row;
 
-import io.twoshape.checker.format.Entry;
+import io.twoshape.checker.format.EncodedEvent;
 import io.twoshape.checker.model.ShapeModel;
 import io.twoshape.core.row.Mutation;
 import java.util.BitSet;
@@ -24,7 +24,7 @@ final class WriteSelector {
   private final Replay replay;
   private final Prefix prefix;
   private final BitSet used;
-  private final List<Entry.Write> writes;
+  private final List<EncodedEvent.Write> writes;
   private final int sentCount;
   private final int sentBeforePrefixCount;
 
@@ -66,7 +66,7 @@ final class WriteSelector {
   }
 
   /** Returns one read of each shape from the next group. */
-  private Stream<Entry.Observation> streamNextReads() {
+  private Stream<EncodedEvent.Observation> streamNextReads() {
     if (prefix.groupCount() == replay.getGroups().size()) {
       return Stream.empty();
     }
@@ -74,11 +74,12 @@ final class WriteSelector {
     return listRecentGroups().getLast().observations().stream()
         .filter(
             read ->
-                read.source() != Entry.Observation.Source.FAILED_WRITE && shapes.add(read.shape()));
+                read.source() != EncodedEvent.Observation.Source.FAILED_WRITE
+                    && shapes.add(read.shape()));
   }
 
   /** Returns the writes that {@code read} saw, and one of each kind that they can overwrite. */
-  private IntStream explainRead(Entry.Observation read) {
+  private IntStream explainRead(EncodedEvent.Observation read) {
     DigestSolver solver = new DigestSolver(read, prefix.row(), replay.getChain(prefix));
     int previousCount = 0;
     for (int radius = RADIUS_MIN; ; radius *= RADIUS_GROWTH_FACTOR) {
@@ -87,7 +88,7 @@ final class WriteSelector {
         return IntStream.empty();
       }
       previousCount = indexes.length;
-      List<Entry.Write> visible = solver.findVisibleWrites(listOptions(indexes));
+      List<EncodedEvent.Write> visible = solver.findVisibleWrites(listOptions(indexes));
       if (visible != null) {
         IntPredicate isVisible = index -> visible.contains(writes.get(index));
         return IntStream.concat(
@@ -105,7 +106,7 @@ final class WriteSelector {
   }
 
   /** An acknowledged write may have overwritten part of an unanswered one. */
-  private List<Entry.Write> listOptions(int[] unansweredIndexes) {
+  private List<EncodedEvent.Write> listOptions(int[] unansweredIndexes) {
     return Stream.concat(
             IntStream.of(unansweredIndexes).mapToObj(writes::get),
             listRecentGroups().stream().flatMap(group -> group.writes().stream()))

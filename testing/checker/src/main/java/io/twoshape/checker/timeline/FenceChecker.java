@@ -1,6 +1,6 @@
 package io.twoshape.checker.timeline;
 
-import io.twoshape.checker.format.Entry;
+import io.twoshape.checker.format.EncodedEvent;
 import io.twoshape.checker.format.EpochWrites;
 import io.twoshape.checker.history.Event;
 import io.twoshape.checker.history.Outcome;
@@ -64,7 +64,7 @@ public final class FenceChecker {
   }
 
   /** Checks the epoch, site and shape of one acknowledged write. */
-  public void checkWrite(String key, Entry.Write write, Outcome.Acknowledged reply) {
+  public void checkWrite(String key, EncodedEvent.Write write, Outcome.Acknowledged reply) {
     long activeEpoch = timeline.getActiveEpochBefore(write.sentMicros());
     Event.Probe probe = write.probe();
     Timeline.KnownEpoch known = timeline.findEpochAtOrBefore(reply.epoch());
@@ -100,7 +100,7 @@ public final class FenceChecker {
   }
 
   /** Checks that the shape of {@code read} did not have to be readable. */
-  public void checkRefusedRead(String key, Entry.RefusedRead read) {
+  public void checkRefusedRead(String key, EncodedEvent.RefusedRead read) {
     Timeline.KnownEpoch known = timeline.findEpochAtOrBefore(read.epoch());
     TableModel table = read.shape().getTable();
     if (known != null
@@ -154,7 +154,7 @@ public final class FenceChecker {
   private void reportWrite(
       Violation.Kind kind,
       String key,
-      Entry.Write write,
+      EncodedEvent.Write write,
       Outcome.Acknowledged reply,
       String contradiction) {
     findings.addViolation(

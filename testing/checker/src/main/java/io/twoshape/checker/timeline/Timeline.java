@@ -53,7 +53,7 @@ public final class Timeline {
     }
   }
 
-  public Intervals getSwitches() {
+  public Intervals getCutovers() {
     return switches;
   }
 
@@ -85,7 +85,7 @@ public final class Timeline {
   private void indexIntervals(List<Event.Step> steps) {
     for (int i = 0; i < steps.size(); i++) {
       Event.Step step = steps.get(i);
-      if (step.switchAttempted() || step.before().primarySite() != step.after().primarySite()) {
+      if (step.cutoverAttempted() || step.before().primarySite() != step.after().primarySite()) {
         switches.addInterval(step.sentMicros(), step.completedMicros());
       }
       if (isEffective(step, Event.Step.Kind.ROLLBACK)) {

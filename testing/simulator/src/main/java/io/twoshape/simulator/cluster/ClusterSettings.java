@@ -27,36 +27,38 @@ public record ClusterSettings(
    * Draws limits so small that a few hundred writes cause snapshots, evictions and repeated copies.
    */
   public static ClusterSettings draw(RandomGenerator random) {
-    int replicationFactor = Draws.pickOne(random, List.of(3, 3, 3, 5));
+    int replicationFactor = RandomChoices.pickOne(random, List.of(3, 3, 3, 5));
     int shardCount = random.nextInt(1, 5);
     return new ClusterSettings(
         shardCount,
         replicationFactor,
         replicationFactor + random.nextInt(2),
-        Draws.pickOne(random, List.of(3, replicationFactor)),
-        Duration.ofMillis(Draws.pickOne(random, List.of(1, 10, 30, 80))),
-        Duration.ofMillis(Draws.pickOne(random, List.of(1, 5, 20))),
+        RandomChoices.pickOne(random, List.of(3, replicationFactor)),
+        Duration.ofMillis(RandomChoices.pickOne(random, List.of(1, 10, 30, 80))),
+        Duration.ofMillis(RandomChoices.pickOne(random, List.of(1, 5, 20))),
         RaftSettings.DEFAULTS
             .withLogSize(
-                Draws.pickOne(random, List.of(1 << 10, 4 << 10, 32 << 10)), random.nextInt(2, 7))
-            .withArchiveBytesMax(Draws.pickOne(random, List.of(12 << 10, 32 << 10, 1 << 30))),
+                RandomChoices.pickOne(random, List.of(1 << 10, 4 << 10, 32 << 10)),
+                random.nextInt(2, 7))
+            .withArchiveBytesMax(
+                RandomChoices.pickOne(random, List.of(12 << 10, 32 << 10, 1 << 30))),
         new StoreSettings(
-            Draws.pickOne(random, List.of(8 << 10, 32 << 10, 1 << 20)),
-            Draws.pickOne(random, List.of(400, 1500, 1 << 20)),
-            Draws.pickOne(random, List.of(1, 300, 256 << 10)),
+            RandomChoices.pickOne(random, List.of(8 << 10, 32 << 10, 1 << 20)),
+            RandomChoices.pickOne(random, List.of(400, 1500, 1 << 20)),
+            RandomChoices.pickOne(random, List.of(1, 300, 256 << 10)),
             // The load is light, so only a rate of 0 makes a shard hot.
             shardCount % 2 == 0 ? 0 : StoreSettings.DEFAULTS.shardRowsPerMilli(),
-            Draws.pickOne(random, List.of(1, 3, 1000)),
+            RandomChoices.pickOne(random, List.of(1, 3, 1000)),
             random.nextInt(1, 3),
             0.5),
         new ControlSettings(
             Duration.ofMillis(300),
             ControlSettings.DEFAULTS.cutoverLagMax(),
-            Draws.pickOne(
+            RandomChoices.pickOne(
                 random, List.of(Duration.ofMillis(200), ControlSettings.DEFAULTS.drainTimeout())),
             // Switches in quick succession overlap more of each other's messages.
-            random.nextInt(4) == 0 ? ControlSettings.DEFAULTS.switchInterval() : Duration.ZERO,
-            Duration.ofSeconds(Draws.pickOne(random, List.of(1, 2, 60)))));
+            random.nextInt(4) == 0 ? ControlSettings.DEFAULTS.cutoverInterval() : Duration.ZERO,
+            Duration.ofSeconds(RandomChoices.pickOne(random, List.of(1, 2, 60)))));
   }
 
   /**
@@ -77,7 +79,7 @@ public record ClusterSettings(
             control.quietPeriod(),
             control.cutoverLagMax(),
             ControlSettings.DEFAULTS.drainTimeout(),
-            ControlSettings.DEFAULTS.switchInterval(),
+            ControlSettings.DEFAULTS.cutoverInterval(),
             control.deadNodeTimeout()));
   }
 }

@@ -40,7 +40,7 @@ public final class SimNode {
     disk = cluster.getWorld().createDisk();
     // The replicas of a shard then purge in different ways, and must still have identical rows.
     refusingDrops = info.id() % 3 == 0;
-    bootstrapMarker = isFounder();
+    bootstrapMarker = isBootstrapNode();
     startProcess();
   }
 
@@ -62,13 +62,13 @@ public final class SimNode {
     process.getLoop().execute(() -> openNode(bootstrapMarker));
   }
 
-  private void openNode(boolean founding) {
+  private void openNode(boolean bootstrap) {
     ClusterSettings settings = cluster.getSettings();
     EventLoop loop = process.getLoop();
     Network network = new RelayingNetwork(info.id(), loop, process.getNetwork());
     MultiRaft host =
         MultiRaft.open(info.id(), settings.raft(), loop, network, disk.getDirectory("log"));
-    if (isFounder()) {
+    if (isBootstrapNode()) {
       host.guardBootstrap(
           initialMap.nodes().stream().map(NodeInfo::id).toList(), () -> bootstrapMarker = false);
     }
@@ -76,7 +76,7 @@ public final class SimNode {
     if (info.role() == NodeInfo.Role.STORE) {
       store =
           new StoreNode(
-              new StoreNode.Config(info, initialMap, founding, settings.store()),
+              new StoreNode.Config(info, initialMap, bootstrap, settings.store()),
               loop,
               network,
               disk.getDirectory("state"),
@@ -86,7 +86,7 @@ public final class SimNode {
       StoreShardDriver driver = new StoreShardDriver(loop, network);
       control =
           new ControlNode(
-              new ControlNode.Genesis(initialMap, cluster.getTables(), founding),
+              new ControlNode.BootstrapConfig(initialMap, cluster.getTables(), bootstrap),
               settings.control(),
               loop,
               disk.getDirectory("state"),
@@ -96,7 +96,7 @@ public final class SimNode {
     }
   }
 
-  /** Lets this process and later ones purge by deleting companion files. */
+  /** Lets this process and later ones purge by deleting column-group files. */
   public void allowDrops() {
     refusingDrops = false;
     stores.setRefusingDrops(false);
@@ -117,7 +117,7 @@ public final class SimNode {
   /** Kills the process. The next one starts on the directory that the cluster was created with. */
   public void reprovision() {
     replaceDisk(cluster.getWorld().createDisk());
-    bootstrapMarker = isFounder();
+    bootstrapMarker = isBootstrapNode();
   }
 
   /** Keeps all offloaded work of the current process from starting. */
@@ -129,7 +129,7 @@ public final class SimNode {
     List.of(EventLoop.Pool.values()).forEach(process.getLoop()::releasePool);
   }
 
-  public boolean isFounder() {
+  public boolean isBootstrapNode() {
     return initialMap.version() > 0;
   }
 

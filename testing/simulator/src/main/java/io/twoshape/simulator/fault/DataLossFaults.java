@@ -5,8 +5,8 @@ import io.twoshape.raft.GroupStatus;
 import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simruntime.SimDisk;
 import io.twoshape.simulator.cluster.ClusterSettings;
-import io.twoshape.simulator.cluster.Draws;
 import io.twoshape.simulator.cluster.Group;
+import io.twoshape.simulator.cluster.RandomChoices;
 import io.twoshape.simulator.cluster.SimCluster;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.invariant.RaftInvariants;
@@ -41,16 +41,17 @@ final class DataLossFaults {
     this.random = random;
   }
 
-  List<Fault> listFaults() {
+  List<SimFault> listFaults() {
     return List.of(
-        new Fault("empty disk", node -> replaceDisk(node, cluster.getWorld().createDisk())),
-        new Fault(
-            "old disk", node -> replaceDisk(node, Draws.pickOne(random, backUpDisk(node)).copy())),
-        new Fault("old disk between two majorities", this::switchMajority),
-        new Fault("files of different ages", node -> replaceDisk(node, mixBackups(node))),
-        new Fault("copy of a running node", this::restoreSlowCopy),
-        new Fault("corrupt disk", node -> damageFile(node, disk -> disk::corrupt)),
-        new Fault("unreadable sector", node -> damageFile(node, disk -> disk::makeUnreadable)));
+        new SimFault("empty disk", node -> replaceDisk(node, cluster.getWorld().createDisk())),
+        new SimFault(
+            "old disk",
+            node -> replaceDisk(node, RandomChoices.pickOne(random, backUpDisk(node)).copy())),
+        new SimFault("old disk between two majorities", this::cutoverMajority),
+        new SimFault("files of different ages", node -> replaceDisk(node, mixBackups(node))),
+        new SimFault("copy of a running node", this::restoreSlowCopy),
+        new SimFault("corrupt disk", node -> damageFile(node, disk -> disk::corrupt)),
+        new SimFault("unreadable sector", node -> damageFile(node, disk -> disk::makeUnreadable)));
   }
 
   /** Adds a copy of the disk of {@code node} to its backups, and returns them. */
@@ -105,7 +106,7 @@ final class DataLossFaults {
    * the other half. The only node that both majorities share has then forgotten what it
    * acknowledged.
    */
-  private Runnable switchMajority(SimNode pivot) {
+  private Runnable cutoverMajority(SimNode pivot) {
     List<Integer> peerIds =
         cluster.getNodes(pivot.getInfo().role(), pivot.getInfo().site()).stream()
             .map(SimNode::getId)
@@ -124,7 +125,7 @@ final class DataLossFaults {
     cluster
         .getWorld()
         .schedule(
-            Draws.drawDuration(random, 50, 600),
+            RandomChoices.drawDuration(random, 50, 600),
             () -> {
               if (!isolatedIds.isEmpty() && canDamage(pivot)) {
                 peerIds.removeAll(isolatedIds);
@@ -157,7 +158,7 @@ final class DataLossFaults {
     List<SimDisk> copies = backUpDisk(node);
     List<SimDisk> moments = new ArrayList<>(List.of(copies.getLast()));
     for (int remaining = random.nextInt(1, 3); remaining > 0; remaining--) {
-      moments.add(Draws.pickOne(random, copies));
+      moments.add(RandomChoices.pickOne(random, copies));
     }
     // An archive that is unpacked over the directory leaves no file missing.
     boolean overlaid = random.nextInt(4) > 0;
@@ -166,7 +167,7 @@ final class DataLossFaults {
         moments.stream().flatMap(disk -> disk.listFiles().stream()).distinct().toList()) {
       mixed.restoreFile(
           name,
-          Draws.pickOne(
+          RandomChoices.pickOne(
               random, moments.stream().filter(disk -> !overlaid || disk.exists(name)).toList()));
     }
     return mixed;
@@ -178,7 +179,7 @@ final class DataLossFaults {
     List<String> names =
         disk.listFiles().stream().filter(name -> disk.open(name).size() > 0).toList();
     if (!names.isEmpty()) {
-      String name = Draws.pickOne(random, names);
+      String name = RandomChoices.pickOne(random, names);
       damage.apply(disk).accept(name, random.nextLong(disk.open(name).size()));
     }
     return replaceDisk(node, disk);

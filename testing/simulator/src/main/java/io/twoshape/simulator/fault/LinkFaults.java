@@ -3,7 +3,7 @@ package io.twoshape.simulator.fault;
 import io.twoshape.simruntime.Envelope;
 import io.twoshape.simruntime.NetworkFaults;
 import io.twoshape.simruntime.SimNetwork;
-import io.twoshape.simulator.cluster.Draws;
+import io.twoshape.simulator.cluster.RandomChoices;
 import io.twoshape.simulator.cluster.SimCluster;
 import io.twoshape.simulator.cluster.SimNode;
 import java.util.List;
@@ -27,33 +27,33 @@ final class LinkFaults {
     network = cluster.getWorld().getNetwork();
   }
 
-  List<Fault> listFaults() {
+  List<SimFault> listFaults() {
     return List.of(
-        new Fault("node cut off from its peers", this::cutOffFromPeers),
-        new Fault("node pause, clients served first", this::pauseAndServeClientsFirst),
-        new Fault("one-way partition", this::partitionOneWay),
-        new Fault("node cut off from clients", node -> cutOffFromClients(List.of(node))),
-        new Fault(
+        new SimFault("node cut off from its peers", this::cutOffFromPeers),
+        new SimFault("node pause, clients served first", this::pauseAndServeClientsFirst),
+        new SimFault("one-way partition", this::partitionOneWay),
+        new SimFault("node cut off from clients", node -> cutOffFromClients(List.of(node))),
+        new SimFault(
             "site cut off from clients",
             node -> cutOffFromClients(cluster.getNodes(node.getInfo().site()))),
-        new Fault("one protocol of a node stalled", this::stallProtocol),
-        new Fault("site link cut", _ -> cutSiteLink()),
-        new Fault(
+        new SimFault("one protocol of a node stalled", this::stallProtocol),
+        new SimFault("site link cut", _ -> cutSiteLink()),
+        new SimFault(
             "site link cut one way",
             node ->
                 blockTraffic(
                     cluster.getNodes(node.getInfo().site()),
                     cluster.getNodes(node.getInfo().site().getOther()))),
-        new Fault("false disconnect hint", this::sendFalseHints));
+        new SimFault("false disconnect hint", this::sendFalseHints));
   }
 
   NetworkFaults drawMessageFaults() {
     List<Double> rates = List.of(0.0, 0.002, 0.03);
     return new NetworkFaults(
-        Draws.pickOne(random, rates),
-        Draws.pickOne(random, rates),
-        Draws.pickOne(random, rates),
-        Draws.drawDuration(random, 5, 3000));
+        RandomChoices.pickOne(random, rates),
+        RandomChoices.pickOne(random, rates),
+        RandomChoices.pickOne(random, rates),
+        RandomChoices.drawDuration(random, 5, 3000));
   }
 
   private Runnable cutOffFromPeers(SimNode node) {
@@ -90,7 +90,8 @@ final class LinkFaults {
             clientId < 0 && (clientId & 1) == clientParity && nodeIds.contains(nodeId);
     Predicate<Envelope> requests = message -> isCut.test(message.from(), message.to());
     Predicate<Envelope> replies = message -> isCut.test(message.to(), message.from());
-    return dropOrDelay(Draws.pickOne(random, List.of(requests, replies, requests.or(replies))));
+    return dropOrDelay(
+        RandomChoices.pickOne(random, List.of(requests, replies, requests.or(replies))));
   }
 
   private Runnable stallProtocol(SimNode node) {
@@ -108,7 +109,7 @@ final class LinkFaults {
     cluster.getNodes().stream()
         .filter(other -> !other.equals(node))
         .forEach(other -> network.sendDisconnectHint(other.getProcess(), node.getProcess()));
-    return Fault.NOTHING_TO_UNDO;
+    return SimFault.NOTHING_TO_UNDO;
   }
 
   private Runnable blockTraffic(List<SimNode> senders, List<SimNode> receivers) {

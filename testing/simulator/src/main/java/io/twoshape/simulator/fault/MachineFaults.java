@@ -4,7 +4,7 @@ import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.simruntime.SimDisk;
 import io.twoshape.simruntime.SimEventLoop;
 import io.twoshape.simruntime.SimProcess;
-import io.twoshape.simulator.cluster.Draws;
+import io.twoshape.simulator.cluster.RandomChoices;
 import io.twoshape.simulator.cluster.SimCluster;
 import io.twoshape.simulator.cluster.SimNode;
 import java.time.Duration;
@@ -26,20 +26,21 @@ final class MachineFaults {
     this.random = random;
   }
 
-  List<Fault> listFaults() {
+  List<SimFault> listFaults() {
     return List.of(
-        new Fault("crash", node -> stopNodes(List.of(node), target -> target.getProcess().crash())),
-        new Fault("power loss", node -> stopNodes(List.of(node), SimNode::losePower)),
-        new Fault("site power loss", this::cutSitePower),
-        new Fault("node pause", node -> pauseProcess(node.getProcess())),
-        new Fault("client pause", _ -> pauseProcess(Draws.pickOne(random, clients))),
-        new Fault("clock jump", this::jumpClock),
-        new Fault("slow disk", this::slowPool),
-        new Fault("full disk", MachineFaults::fillDisk),
-        new Fault("disk error", this::failDiskOperation),
-        new Fault("failed fsync at a site, then power loss", this::failSiteSync),
-        new Fault("storage overload", MachineFaults::overloadStorage),
-        new Fault("full memtables", MachineFaults::fillMemtables));
+        new SimFault(
+            "crash", node -> stopNodes(List.of(node), target -> target.getProcess().crash())),
+        new SimFault("power loss", node -> stopNodes(List.of(node), SimNode::losePower)),
+        new SimFault("site power loss", this::cutSitePower),
+        new SimFault("node pause", node -> pauseProcess(node.getProcess())),
+        new SimFault("client pause", _ -> pauseProcess(RandomChoices.pickOne(random, clients))),
+        new SimFault("clock jump", this::jumpClock),
+        new SimFault("slow disk", this::slowPool),
+        new SimFault("full disk", MachineFaults::fillDisk),
+        new SimFault("disk error", this::failDiskOperation),
+        new SimFault("failed fsync at a site, then power loss", this::failSiteSync),
+        new SimFault("storage overload", MachineFaults::overloadStorage),
+        new SimFault("full memtables", MachineFaults::fillMemtables));
   }
 
   /** Handles a node that a disk error has stopped, and returns the action that restarts it. */
@@ -63,7 +64,7 @@ final class MachineFaults {
             .filter(target -> target.getProcess().isAlive())
             .toList();
     for (SimNode target : nodes) {
-      Duration restartDelay = Draws.drawDuration(random, 1, 100);
+      Duration restartDelay = RandomChoices.drawDuration(random, 1, 100);
       target.getDisk().failNextSync(true);
       target
           .getProcess()
@@ -84,16 +85,17 @@ final class MachineFaults {
   }
 
   private Runnable jumpClock(SimNode node) {
-    SimProcess process = random.nextBoolean() ? node.getProcess() : Draws.pickOne(random, clients);
-    Duration distance = Draws.drawDuration(random, 10, (double) CLOCK_JUMP_MAX.toMillis());
+    SimProcess process =
+        random.nextBoolean() ? node.getProcess() : RandomChoices.pickOne(random, clients);
+    Duration distance = RandomChoices.drawDuration(random, 10, (double) CLOCK_JUMP_MAX.toMillis());
     process.getLoop().jumpWallClock(random.nextBoolean() ? distance : distance.negated());
-    return Fault.NOTHING_TO_UNDO;
+    return SimFault.NOTHING_TO_UNDO;
   }
 
   private Runnable slowPool(SimNode node) {
     SimEventLoop loop = node.getProcess().getLoop();
-    EventLoop.Pool pool = Draws.pickOne(random, List.of(EventLoop.Pool.values()));
-    loop.setOffloadLatency(pool, Draws.drawDuration(random, 30, 1500));
+    EventLoop.Pool pool = RandomChoices.pickOne(random, List.of(EventLoop.Pool.values()));
+    loop.setOffloadLatency(pool, RandomChoices.drawDuration(random, 30, 1500));
     return () -> loop.setOffloadLatency(pool, cluster.getSettings().offloadLatencyMax());
   }
 

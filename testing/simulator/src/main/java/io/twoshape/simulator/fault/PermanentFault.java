@@ -3,8 +3,8 @@ package io.twoshape.simulator.fault;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.simruntime.SimNetwork;
 import io.twoshape.simulator.cluster.Coverage;
-import io.twoshape.simulator.cluster.Draws;
 import io.twoshape.simulator.cluster.Group;
+import io.twoshape.simulator.cluster.RandomChoices;
 import io.twoshape.simulator.cluster.SimCluster;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.invariant.EpochInvariants;
@@ -48,7 +48,9 @@ public final class PermanentFault {
             cluster
                 .getWorld()
                 .schedule(
-                    random.nextBoolean() ? Duration.ZERO : Draws.drawDuration(random, 0.1, 100),
+                    random.nextBoolean()
+                        ? Duration.ZERO
+                        : RandomChoices.drawDuration(random, 0.1, 100),
                     diskFault ? this::hangDisk : this::breakLink);
           }
         });
@@ -79,11 +81,11 @@ public final class PermanentFault {
   private SimNode drawNode(int shard) {
     SimNode leader =
         cluster.findLeader(
-            Draws.pickOne(
+            RandomChoices.pickOne(
                 random,
                 List.of(Group.CONTROL, new Group(Site.A, shard), new Group(Site.B, shard))));
     return leader == null || random.nextInt(3) == 0
-        ? Draws.pickOne(random, cluster.getNodes())
+        ? RandomChoices.pickOne(random, cluster.getNodes())
         : leader;
   }
 }

@@ -32,12 +32,12 @@ final class SiteLossFaults {
     this.random = random;
   }
 
-  List<Fault> listFaults() {
+  List<SimFault> listFaults() {
     return List.of(
-        new Fault(
+        new SimFault(
             "hosts of a group reprovisioned",
             node -> injectAlone(() -> reprovisionHosts(node.getInfo()))),
-        new Fault("standby on old disks", _ -> injectAlone(this::revertStandby)));
+        new SimFault("standby on old disks", _ -> injectAlone(this::revertStandby)));
   }
 
   private Runnable injectAlone(Supplier<Runnable> injector) {
@@ -76,7 +76,8 @@ final class SiteLossFaults {
     return () -> {
       // An old membership would wait for a machine that has been retired.
       if (isStandby(site)
-          && cluster.getNodes(NodeInfo.Role.STORE, site).stream().allMatch(SimNode::isFounder)) {
+          && cluster.getNodes(NodeInfo.Role.STORE, site).stream()
+              .allMatch(SimNode::isBootstrapNode)) {
         restoreHistories.run();
         // The group reuses terms, and no connection or relay outlives the stop of all its nodes.
         nodes.forEach(node -> cluster.getWorld().getNetwork().resetLocalConnections(node.getId()));

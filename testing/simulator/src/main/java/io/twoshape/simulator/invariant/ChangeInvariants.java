@@ -9,8 +9,8 @@ import io.twoshape.simulator.cluster.Coverage;
 import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.ReplicaObserver;
 import io.twoshape.simulator.cluster.SimNode;
-import io.twoshape.store.state.Change;
-import io.twoshape.store.state.Command;
+import io.twoshape.store.state.ShardChange;
+import io.twoshape.store.state.ShardCommand;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -32,7 +32,7 @@ public final class ChangeInvariants implements ReplicaObserver {
 
   private static final class ShardHistory {
     final List<byte[]> encodedChanges = new ArrayList<>();
-    final List<Change> changes = new ArrayList<>();
+    final List<ShardChange> changes = new ArrayList<>();
     final Set<RequestId> requestIds = new HashSet<>();
     Epoch epoch = Epoch.INITIAL;
     long lastCopyPosition;
@@ -49,7 +49,7 @@ public final class ChangeInvariants implements ReplicaObserver {
   }
 
   /** Returns the committed changes of {@code shard}. The first has position 1. */
-  public List<Change> getChanges(int shard) {
+  public List<ShardChange> getChanges(int shard) {
     return Collections.unmodifiableList(getHistory(shard).changes);
   }
 
@@ -59,14 +59,14 @@ public final class ChangeInvariants implements ReplicaObserver {
       return;
     }
     ShardHistory history = getHistory(group.id());
-    switch (Command.CODEC.decode(command)) {
-      case Command.Changes changes -> {
+    switch (ShardCommand.CODEC.decode(command)) {
+      case ShardCommand.Changes changes -> {
         long position = changes.firstPosition();
         for (ByteSlice encoded : changes.changes()) {
           checkPosition(node, group, history, position++, encoded.toByteArray());
         }
       }
-      case Command.InstallCopy install
+      case ShardCommand.InstallCopy install
           when install.image().position() > history.lastCopyPosition -> {
         coverage.count(
             history.lastCopyPosition == 0 ? "store: first site copy" : "store: repeated site copy");
@@ -81,10 +81,10 @@ public final class ChangeInvariants implements ReplicaObserver {
     node.trace(
         () ->
             "applies position %d of %s: %s"
-                .formatted(position, group, Change.CODEC.decode(encoded)));
+                .formatted(position, group, ShardChange.CODEC.decode(encoded)));
     if (position == history.changes.size() + 1L) {
       history.encodedChanges.add(encoded);
-      history.changes.add(Change.CODEC.decode(encoded));
+      history.changes.add(ShardChange.CODEC.decode(encoded));
       checkNewChange(group, history, () -> "position " + position + " of " + group);
     }
     Invariant.IDENTICAL_STREAMS.require(
@@ -94,7 +94,7 @@ public final class ChangeInvariants implements ReplicaObserver {
   }
 
   private void checkNewChange(Group group, ShardHistory history, Supplier<String> location) {
-    Change change = history.changes.getLast();
+    ShardChange change = history.changes.getLast();
     if (history.epoch.sealed() && epochs.getLatest().number() > history.epoch.number()) {
       // A handover takes no position, so the change after a seal belongs to the seal's decision.
       history.epoch = epochs.getEpoch(history.epoch.number() + 1);
@@ -103,24 +103,24 @@ public final class ChangeInvariants implements ReplicaObserver {
     Invariant.FENCED_CHANGE.require(
         !epoch.sealed() && epoch.primarySite() == group.site(), location);
     switch (change) {
-      case Change.Write write -> checkReceipt(history, write.receipt(), location);
-      case Change.InstallEpoch install -> {
+      case ShardChange.Write write -> checkReceipt(history, write.receipt(), location);
+      case ShardChange.InstallEpoch install -> {
         if (install.epoch().number() > epoch.number() + 1) {
           coverage.count("store: superseded epoch skipped");
         }
         history.epoch = install.epoch();
       }
-      case Change.BeginRewrite _ ->
+      case ShardChange.BeginRewrite _ ->
           Invariant.PURGE_AFTER_ACTIVE.require(
               !Transitions.isPurging(epoch) || epochs.isActive(findRetiringEpoch(epoch)), location);
-      case Change.FinishRewrite finish when finish.result().lostRaceCount() > 0 ->
+      case ShardChange.FinishRewrite finish when finish.result().lostRaceCount() > 0 ->
           coverage.count("store: rewrite lost a race to a write");
-      case Change.FinishVerification finish ->
+      case ShardChange.FinishVerification finish ->
           Invariant.CLEAN_VERIFICATION.require(
               mismatchesAllowed || finish.result().mismatch().isEmpty(),
               () -> group + ": " + finish.result().mismatch());
-      case Change.RecreateStandby _ -> coverage.count("store: standby recreated");
-      case Change.ExpireSessions _ -> coverage.count("store: sessions evicted");
+      case ShardChange.RecreateStandby _ -> coverage.count("store: standby recreated");
+      case ShardChange.ExpireSessions _ -> coverage.count("store: sessions evicted");
       default -> {}
     }
   }
@@ -132,7 +132,7 @@ public final class ChangeInvariants implements ReplicaObserver {
   }
 
   private static void checkReceipt(
-      ShardHistory history, Change.Receipt receipt, Supplier<String> location) {
+      ShardHistory history, ShardChange.Receipt receipt, Supplier<String> location) {
     Invariant.APPLIED_ONCE.require(
         history.requestIds.add(new RequestId(receipt.session(), receipt.sequence())), location);
     Invariant.FENCED_CHANGE.require(

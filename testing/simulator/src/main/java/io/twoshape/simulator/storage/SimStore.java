@@ -71,8 +71,8 @@ final class SimStore implements SortedStore {
   }
 
   @Override
-  public boolean dropCompanions() {
-    return !stores.isRefusingDrops() && store.dropCompanions();
+  public boolean dropColumnGroups() {
+    return !stores.isRefusingDrops() && store.dropColumnGroups();
   }
 
   @Override

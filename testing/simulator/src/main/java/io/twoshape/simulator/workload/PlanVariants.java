@@ -1,6 +1,6 @@
 package io.twoshape.simulator.workload;
 
-import io.twoshape.simulator.cluster.Draws;
+import io.twoshape.simulator.cluster.RandomChoices;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -34,7 +34,7 @@ public final class PlanVariants {
     StringBuilder text = new StringBuilder(plans.get(planIndex));
     for (List<String> alternatives : PARTS_BY_PLAN.get(planIndex)) {
       if (random.nextInt(4) > 0) {
-        text.append(Draws.pickOne(random, alternatives));
+        text.append(RandomChoices.pickOne(random, alternatives));
       }
     }
     return text.toString();
@@ -44,7 +44,7 @@ public final class PlanVariants {
   static String drawCorrection(RandomGenerator random, String planText) {
     String text = planText;
     for (List<String> alternatives : PARTS_BY_PLAN.stream().flatMap(List::stream).toList()) {
-      String replacement = Draws.pickOne(random, alternatives);
+      String replacement = RandomChoices.pickOne(random, alternatives);
       for (String alternative : alternatives) {
         text = text.replace(alternative, replacement);
       }

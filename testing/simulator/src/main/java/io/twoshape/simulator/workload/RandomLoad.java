@@ -10,8 +10,8 @@ import io.twoshape.core.schema.Table;
 import io.twoshape.plan.Plan;
 import io.twoshape.rpc.message.Result;
 import io.twoshape.simulator.cluster.Coverage;
-import io.twoshape.simulator.cluster.Draws;
 import io.twoshape.simulator.cluster.Group;
+import io.twoshape.simulator.cluster.RandomChoices;
 import io.twoshape.simulator.cluster.SimCluster;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.invariant.EpochInvariants;
@@ -36,7 +36,7 @@ public final class RandomLoad {
   private final EpochInvariants epochs;
   private final Coverage coverage;
   private final RandomGenerator random;
-  private final RowGenerator rows;
+  private final SimRowGenerator rows;
   private final List<String> keys;
   private final List<AppClient> clients = new ArrayList<>();
   private final Map<String, Long> seenVersions = new HashMap<>();
@@ -52,7 +52,7 @@ public final class RandomLoad {
     this.epochs = epochs;
     this.coverage = coverage;
     random = cluster.getWorld().getRandom().split();
-    rows = new RowGenerator(random, Plan.parse("plan", secondPlan), epochs::getLatest);
+    rows = new SimRowGenerator(random, Plan.parse("plan", secondPlan), epochs::getLatest);
     keys =
         IntStream.range(0, keyCount)
             .mapToObj(
@@ -161,8 +161,8 @@ public final class RandomLoad {
 
   private String drawShape(List<Shape> validShapes) {
     return random.nextInt(20) == 0
-        ? Draws.pickOne(random, Shipments.SHAPES)
-        : Draws.pickOne(random, validShapes).name();
+        ? RandomChoices.pickOne(random, Shipments.SHAPES)
+        : RandomChoices.pickOne(random, validShapes).name();
   }
 
   private Mutation drawMutation(String shape, String key) {
@@ -188,7 +188,9 @@ public final class RandomLoad {
     List<SimNode> nodes = cluster.getNodes(NodeInfo.Role.STORE, site);
     // A paused node is the most likely to answer from stale state.
     List<SimNode> paused = nodes.stream().filter(node -> node.getProcess().isPaused()).toList();
-    return leader != null ? leader : Draws.pickOne(random, paused.isEmpty() ? nodes : paused);
+    return leader != null
+        ? leader
+        : RandomChoices.pickOne(random, paused.isEmpty() ? nodes : paused);
   }
 
   private long drawEpoch() {

@@ -10,7 +10,7 @@ import io.twoshape.testkit.measure.RunRecorder;
 import io.twoshape.testkit.probe.EpochWatch;
 import io.twoshape.testkit.scenario.Action;
 import io.twoshape.testkit.scenario.Fault;
-import io.twoshape.testkit.scenario.Step;
+import io.twoshape.testkit.scenario.ScenarioStep;
 import io.twoshape.testkit.task.ExitGuard;
 import io.twoshape.testkit.task.TaskGroup;
 import io.twoshape.testkit.workload.ClusterClient;
@@ -49,7 +49,7 @@ public final class FaultInjector {
     random = new SplittableRandom(seed);
   }
 
-  public void runWithFaults(Step step, Runnable action) {
+  public void runWithFaults(ScenarioStep step, Runnable action) {
     if (step.faults().isEmpty()) {
       action.run();
       return;

@@ -20,7 +20,7 @@ public record RunLog(
     double durationSeconds,
     double auditSeconds,
     List<StepRecord> steps,
-    List<SwitchRecord> switches,
+    List<CutoverRecord> switches,
     List<Interval> controlWindows,
     List<HistoryEntry> controlHistory,
     List<FaultRecord> faults,
@@ -49,7 +49,7 @@ public record RunLog(
   public enum StepKind {
     BASELINE,
     MIGRATION,
-    LAG_DRILL,
+    LAG_INJECTION,
     OTHER
   }
 
@@ -75,7 +75,7 @@ public record RunLog(
    * @param gateWaitMs the time from the command until its gates opened
    * @param interval the cutover's window, which covers all its attempts
    */
-  public record SwitchRecord(
+  public record CutoverRecord(
       Site targetSite,
       boolean completed,
       long startEpoch,

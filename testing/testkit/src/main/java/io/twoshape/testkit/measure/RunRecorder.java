@@ -12,7 +12,7 @@ public final class RunRecorder {
   private final RunListener listener;
   private final long originMicros;
   private final List<RunLog.StepRecord> steps = new ArrayList<>();
-  private final List<RunLog.SwitchRecord> switches = new ArrayList<>();
+  private final List<RunLog.CutoverRecord> switches = new ArrayList<>();
   private final List<Interval> controlWindows = new ArrayList<>();
   private final List<RunLog.FaultRecord> faults = new ArrayList<>();
   private final List<String> faultWarnings = new ArrayList<>();
@@ -46,12 +46,12 @@ public final class RunRecorder {
     steps.add(step);
   }
 
-  public synchronized void addSwitch(RunLog.SwitchRecord record) {
+  public synchronized void addCutover(RunLog.CutoverRecord record) {
     switches.add(record);
   }
 
   public synchronized List<Interval> listCutoverWindows() {
-    return switches.stream().map(RunLog.SwitchRecord::interval).toList();
+    return switches.stream().map(RunLog.CutoverRecord::interval).toList();
   }
 
   public synchronized void addControlWindow(Interval window) {
@@ -71,7 +71,7 @@ public final class RunRecorder {
                 fault.target(),
                 fault.nodeId() == NodeInfo.NO_NODE ? "" : " (node " + fault.nodeId() + ")",
                 fault.interval().computeSeconds(),
-                fault.insideSwitch() ? ", inside the switch" : ""));
+                fault.insideSwitch() ? ", inside the cutover" : ""));
   }
 
   /** Records that a fault, or its repair, did not take effect as the scenario describes. */

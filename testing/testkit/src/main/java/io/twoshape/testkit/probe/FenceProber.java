@@ -27,14 +27,14 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 
 /**
- * Around a switch, sends single write attempts to the leaders of both sites with the current epoch,
- * stale ones and, during a seal, the next. The checker decides whether the answers are legal. Every
- * probe has its own key, so the audit shows a refused probe that was applied.
+ * Around a cutover, sends single write attempts to the leaders of both sites with the current
+ * epoch, stale ones and, during a seal, the next. The checker decides whether the answers are
+ * legal. Every probe has its own key, so the audit shows a refused probe that was applied.
  */
 public final class FenceProber {
   private static final Duration ROUND_INTERVAL = Duration.ofMillis(10);
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(2);
-  private static final long AFTER_SWITCH_MICROS = 200_000;
+  private static final long AFTER_CUTOVER_MICROS = 200_000;
 
   private final ClusterClient client;
   private final Workload workload;
@@ -72,7 +72,7 @@ public final class FenceProber {
 
   /** Lets the probes go on briefly in the background, now that the decision is active. */
   public void stopProbing() {
-    client.getLoop().execute(() -> endMicros = RunClock.readMicros() + AFTER_SWITCH_MICROS);
+    client.getLoop().execute(() -> endMicros = RunClock.readMicros() + AFTER_CUTOVER_MICROS);
   }
 
   /** Waits until every probe is in the history. */

@@ -1,4 +1,4 @@
-/** Requests sent straight to shard leaders, to time a switch and to test its fencing. */
+/** Requests sent straight to shard leaders, to time a cutover and to test its fencing. */
 @NullMarked
 package io.twoshape.testkit.probe;
 

@@ -49,7 +49,7 @@ public record BenchReport(
     Map<String, Long> unansweredWriteOutcomes,
     CheckReport check,
     List<StepReport> steps,
-    List<SwitchReport> switches,
+    List<CutoverReport> switches,
     List<PauseWindow> controlWindows,
     List<SlowWrites.SlowWrite> slowWrites,
     List<RunLog.FaultRecord> faults,
@@ -76,7 +76,7 @@ public record BenchReport(
       LatencySummary reads,
       LatencySummary sendDelay) {}
 
-  /** Latency over time. The worst windows follow the baseline and contain no switch. */
+  /** Latency over time. The worst windows follow the baseline and contain no cutover. */
   public record LatencyReport(
       @Nullable Window baseline,
       @Nullable Window worstWriteWindow,
@@ -85,7 +85,7 @@ public record BenchReport(
       List<Window> windows,
       List<Window> seconds) {}
 
-  /** Replication lag. The first two fields leave out the first copy and lag drills. */
+  /** Replication lag. The first two fields leave out the first copy and lag injections. */
   public record LagReport(
       long worstMs, long unknownSampleCount, List<RunLog.StatusSample> samples) {}
 
@@ -107,7 +107,7 @@ public record BenchReport(
    * @param sealCount above 1 if the orchestrator aborted an attempt and tried again
    * @param history the control log's entries for the epochs that the command created
    */
-  public record SwitchReport(
+  public record CutoverReport(
       Site targetSite,
       boolean completed,
       long sealCount,

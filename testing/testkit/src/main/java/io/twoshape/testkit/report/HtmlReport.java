@@ -107,7 +107,7 @@ public final class HtmlReport {
                 window.readPauseMs()));
     addTable(
         "Faults",
-        List.of("At (s)", "Step", "Kind", "Target", "Node", "Seconds", "Inside a switch"),
+        List.of("At (s)", "Step", "Kind", "Target", "Node", "Seconds", "Inside a cutover"),
         report.faults(),
         fault ->
             List.of(
@@ -132,7 +132,7 @@ public final class HtmlReport {
                 step.cpuCores().generator()));
     addTable(
         "Latency per window (ms)",
-        List.of("From (s)", "Write p50", "Write p99", "Read p50", "Read p99", "Contains a switch"),
+        List.of("From (s)", "Write p50", "Write p99", "Read p50", "Read p99", "Contains a cutover"),
         report.latency().windows(),
         window ->
             List.of(

@@ -60,9 +60,9 @@ public final class ReportBuilder {
   }
 
   public BenchReport buildReport(CheckReport check, double checkSeconds) {
-    List<BenchReport.SwitchReport> switches =
-        run.switches().stream().map(this::describeSwitch).toList();
-    List<PauseWindow> cutovers = switches.stream().map(BenchReport.SwitchReport::window).toList();
+    List<BenchReport.CutoverReport> switches =
+        run.switches().stream().map(this::describeCutover).toList();
+    List<PauseWindow> cutovers = switches.stream().map(BenchReport.CutoverReport::window).toList();
     List<PauseWindow> controls = run.controlWindows().stream().map(this::measurePauses).toList();
     LatencySummary pauses = summarizeWritePauses(cutovers);
     LatencySummary controlPauses = summarizeWritePauses(controls);
@@ -83,7 +83,7 @@ public final class ReportBuilder {
         check.isPassed() && run.failure().isEmpty() && unexpectedFailureCount == 0,
         run.failure(),
         check.violationCount(),
-        switches.stream().filter(BenchReport.SwitchReport::completed).count(),
+        switches.stream().filter(BenchReport.CutoverReport::completed).count(),
         pauses.maxMs(),
         cutovers.isEmpty() ? 0 : cutovers.getFirst().writePauseMs(),
         pauses.p50Ms(),
@@ -117,8 +117,8 @@ public final class ReportBuilder {
         run.nodes());
   }
 
-  private BenchReport.SwitchReport describeSwitch(RunLog.SwitchRecord record) {
-    return new BenchReport.SwitchReport(
+  private BenchReport.CutoverReport describeCutover(RunLog.CutoverRecord record) {
+    return new BenchReport.CutoverReport(
         record.targetSite(),
         record.completed(),
         // Each attempt takes two epochs: its seal and its decision.
@@ -213,13 +213,14 @@ public final class ReportBuilder {
   }
 
   private BenchReport.LagReport describeLag() {
-    List<Interval> drills = streamIntervals(StepKind.LAG_DRILL).toList();
+    List<Interval> injections = streamIntervals(StepKind.LAG_INJECTION).toList();
     List<Long> lags =
         run.statusSamples().stream()
             .filter(
                 sample ->
                     sample.copied()
-                        && drills.stream().noneMatch(drill -> drill.contains(sample.seconds())))
+                        && injections.stream()
+                            .noneMatch(injection -> injection.contains(sample.seconds())))
             .map(RunLog.StatusSample::lagMs)
             .toList();
     return new BenchReport.LagReport(

@@ -190,7 +190,7 @@ public final class ReportSummary {
     if (!report.faults().isEmpty()) {
       figures.put(
           "Faults",
-          "%d injected, %d of them inside a switch"
+          "%d injected, %d of them inside a cutover"
               .formatted(
                   report.faults().size(),
                   report.faults().stream().filter(RunLog.FaultRecord::insideSwitch).count()));

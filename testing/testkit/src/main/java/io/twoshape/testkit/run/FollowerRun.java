@@ -6,7 +6,7 @@ import io.twoshape.testkit.measure.RunClock;
 import io.twoshape.testkit.measure.RunListener;
 import io.twoshape.testkit.report.GeneratorReport;
 import io.twoshape.testkit.scenario.Action;
-import io.twoshape.testkit.scenario.Step;
+import io.twoshape.testkit.scenario.ScenarioStep;
 import io.twoshape.testkit.workload.LoadGenerator;
 import io.twoshape.testkit.workload.Workload;
 import java.time.Duration;
@@ -43,7 +43,7 @@ final class FollowerRun {
     RunClock.sleepFor(clockLag);
     LoadGenerator load = new LoadGenerator(context.loops(), workload, originMicros);
     listener.onStageStarted("follow generator 1", "");
-    List<Step> steps = workload.scenario().steps();
+    List<ScenarioStep> steps = workload.scenario().steps();
     for (int index = 0; index < steps.size(); index++) {
       if (steps.get(index).action() instanceof Action.ClientAction action
           && progress.awaitCoordinator(ProgressRows.FIRST_STEP + index) < ProgressRows.STOPPING) {

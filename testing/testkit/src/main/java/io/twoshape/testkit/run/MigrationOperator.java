@@ -36,7 +36,7 @@ final class MigrationOperator {
   private final RunRecorder recorder;
   private final RunListener listener;
   private EpochSummary epoch;
-  private volatile boolean switchAccepted;
+  private volatile boolean cutoverAccepted;
 
   /**
    * Whether an attempt from before this run is retained, so that even the first start raises
@@ -88,7 +88,7 @@ final class MigrationOperator {
     }
   }
 
-  void switchSites() {
+  void runCutover() {
     if (epoch.phase() == Phase.SITE_CUTOVER) {
       rollBackTo(Phase.READ_FLIP, false);
     } else {
@@ -100,11 +100,11 @@ final class MigrationOperator {
     runCommand(command, Event.Step.Kind.OTHER, false);
   }
 
-  private void runCommand(Command command, Event.Step.Kind kind, boolean switchesSite) {
+  private void runCommand(Command command, Event.Step.Kind kind, boolean movesPrimary) {
     EpochSummary before = epoch;
     long sentMicros = RunClock.readMicros();
     try {
-      epoch = switchesSite ? executeSwitch((Command.Goal) command) : executeCommand(command);
+      epoch = movesPrimary ? executeCutover((Command.Goal) command) : executeCommand(command);
     } finally {
       workload
           .history()
@@ -113,7 +113,7 @@ final class MigrationOperator {
                   kind,
                   sentMicros,
                   RunClock.readMicros(),
-                  switchesSite,
+                  movesPrimary,
                   before,
                   epoch,
                   kind == Event.Step.Kind.AMEND ? 1 : 0));
@@ -131,11 +131,11 @@ final class MigrationOperator {
     prober.awaitIdle();
   }
 
-  private EpochSummary executeSwitch(Command.Goal command) {
+  private EpochSummary executeCutover(Command.Goal command) {
     Status status = operator.getStatus();
     prober.startProbing(status, epoch);
     EpochWatch watch = new EpochWatch(probeClient, status);
-    switchAccepted = false;
+    cutoverAccepted = false;
     GateWatch gates = new GateWatch(() -> hasClosedGate(command));
     long sentMicros = RunClock.readMicros();
     EpochSummary after = epoch;
@@ -152,8 +152,8 @@ final class MigrationOperator {
       Scenario.CutoverWindow window = workload.scenario().cutoverWindow();
       long startMicros =
           window.start() == Scenario.WindowStart.COMMAND ? sentMicros : preflightMicros;
-      recorder.addSwitch(
-          new RunLog.SwitchRecord(
+      recorder.addCutover(
+          new RunLog.CutoverRecord(
               epoch.primarySite().getOther(),
               after.primarySite() != epoch.primarySite(),
               epoch.number(),
@@ -165,8 +165,8 @@ final class MigrationOperator {
 
   /** The mirror gate is not measured until the control leader has accepted the command. */
   private boolean hasClosedGate(Command.Goal command) {
-    if (!switchAccepted) {
-      switchAccepted = !operator.getStatus().goal().isEmpty();
+    if (!cutoverAccepted) {
+      cutoverAccepted = !operator.getStatus().goal().isEmpty();
       return true;
     }
     return operator.previewCommand(command) instanceof CommandResult.DryRun dryRun

@@ -32,7 +32,7 @@ final class Preconditions {
     boolean changesLink =
         scenario.hasFault(Fault.Kind::needsLinkEmulation)
             || scenario.steps().stream()
-                .anyMatch(step -> step.action() instanceof Action.LaggedSwitch);
+                .anyMatch(step -> step.action() instanceof Action.LaggedCutover);
     if (changesLink && !config.allowsLinkEmulation()) {
       throw new ClusterException(
           "the scenario cuts or slows links, which needs the cluster setting link_emulation");

@@ -1,7 +1,7 @@
 package io.twoshape.testkit.run;
 
 import io.twoshape.client.routing.CallOptions;
-import io.twoshape.client.routing.Outcome;
+import io.twoshape.client.routing.CallOutcome;
 import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.row.ErrorCode;
@@ -41,7 +41,7 @@ final class ProgressRows implements AutoCloseable {
   private static final String ORIGIN_COLUMN = "notes";
   private static final int POLL_INTERVAL_MILLIS_MIN = 100;
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(2);
-  private static final Duration SILENCE_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration HEARTBEAT_TIMEOUT = Duration.ofMinutes(5);
 
   private final ClusterClient client;
   private final KeySpace keys;
@@ -113,12 +113,12 @@ final class ProgressRows implements AutoCloseable {
 
   private Row awaitGenerator(int index, long stageMin) {
     String name = "generator %d/%d".formatted(index + 1, share.count());
-    Deadline deadline = Deadline.after(SILENCE_TIMEOUT);
+    Deadline deadline = Deadline.after(HEARTBEAT_TIMEOUT);
     long lastVersion = Mutation.ABSENT;
     // All generators together read the row of generator 1 at most 1,000 times a second.
     Duration pollInterval = Duration.ofMillis(Math.max(POLL_INTERVAL_MILLIS_MIN, share.count()));
     while (true) {
-      Outcome outcome =
+      CallOutcome outcome =
           client.awaitReply(
               (router, onOutcome) ->
                   router.read(
@@ -137,7 +137,7 @@ final class ProgressRows implements AutoCloseable {
           return row.columns();
         }
         lastVersion = row.version();
-        deadline = Deadline.after(SILENCE_TIMEOUT);
+        deadline = Deadline.after(HEARTBEAT_TIMEOUT);
       }
       deadline.sleepOrFail(
           pollInterval, name + " sends no heartbeat; is it running with the same --seed?");

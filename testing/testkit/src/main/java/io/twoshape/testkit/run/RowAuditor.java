@@ -2,7 +2,7 @@ package io.twoshape.testkit.run;
 
 import io.twoshape.checker.history.Event;
 import io.twoshape.client.routing.CallOptions;
-import io.twoshape.client.routing.Outcome;
+import io.twoshape.client.routing.CallOutcome;
 import io.twoshape.core.row.Limits;
 import io.twoshape.core.row.VersionedRow;
 import io.twoshape.core.schema.Shape;
@@ -127,7 +127,7 @@ final class RowAuditor {
   private static Result.Page scanPage(
       ClusterClient client, String shape, int shard, String afterKey) {
     Operation.Scan scan = new Operation.Scan(afterKey, Limits.BATCH_ROW_COUNT_MAX, false);
-    Outcome outcome =
+    CallOutcome outcome =
         client.awaitReply(
             (router, onOutcome) ->
                 router.scan(

@@ -15,7 +15,7 @@ import io.twoshape.testkit.measure.RunLog;
 import io.twoshape.testkit.measure.RunRecorder;
 import io.twoshape.testkit.scenario.Action;
 import io.twoshape.testkit.scenario.Scenario;
-import io.twoshape.testkit.scenario.Step;
+import io.twoshape.testkit.scenario.ScenarioStep;
 import io.twoshape.testkit.task.ExitGuard;
 import io.twoshape.testkit.task.TaskGroup;
 import io.twoshape.testkit.workload.GeneratorShare;
@@ -29,8 +29,8 @@ final class StepRunner {
   private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(200);
   private static final Duration RESOURCE_INTERVAL = Duration.ofSeconds(1);
   private static final int STATUS_INTERVAL_MILLIS_MIN = 250;
-  // During a lag drill, replication gets this share of the bandwidth that the writes need.
-  private static final double DRILL_BANDWIDTH_SHARE = 0.02;
+  // During a lag injection, replication gets this share of the bandwidth that the writes need.
+  private static final double INJECTION_BANDWIDTH_SHARE = 0.02;
 
   private final RunContext context;
   private final Scenario scenario;
@@ -109,7 +109,7 @@ final class StepRunner {
     }
   }
 
-  private void runStep(int index, Step step) {
+  private void runStep(int index, ScenarioStep step) {
     long startMicros = RunClock.readMicros();
     context.listener().onStageStarted(step.name(), step.note());
     RunLog.CpuUsage cpuBefore = resources.measureCpu();
@@ -132,8 +132,8 @@ final class StepRunner {
           operator.advanceTo(advance.phase(), advance.force(), advance.acceptLoss());
       case Action.Rollback rollback -> operator.rollBackTo(rollback.phase(), rollback.force());
       case Action.Await await -> waiter.awaitTask(await);
-      case Action.Switch _ -> operator.switchSites();
-      case Action.LaggedSwitch drill -> runLagDrill(drill);
+      case Action.Cutover _ -> operator.runCutover();
+      case Action.LaggedCutover injection -> injectLag(injection);
       case Action.ControlWindows windows -> runControlWindows(windows);
       case Action.RestartSite restart ->
           new ColdRestart(context.cluster()).restartSite(restart.site(), recorder);
@@ -179,7 +179,7 @@ final class StepRunner {
         Duration.ofNanos((long) (1e9 * (elapsedSeconds - recorder.measureElapsedSeconds()))));
   }
 
-  private void runLagDrill(Action.LaggedSwitch drill) {
+  private void injectLag(Action.LaggedCutover injection) {
     double writeMbitPerSecond =
         Math.max(1, scenario.load().writesPerSecond())
             * scenario.rows().bytesMax()
@@ -189,17 +189,18 @@ final class StepRunner {
             new ExitGuard(
                 link.slowLink(
                     new Scenario.Link(
-                        link.getNormalRoundTrip(), writeMbitPerSecond * DRILL_BANDWIDTH_SHARE)));
+                        link.getNormalRoundTrip(),
+                        writeMbitPerSecond * INJECTION_BANDWIDTH_SHARE)));
         TaskGroup timer = new TaskGroup()) {
-      waiter.awaitLag(drill.lag());
-      recorder.reportMessage("asking for the switch while the standby is behind");
+      waiter.awaitLag(injection.lag());
+      recorder.reportMessage("asking for the cutover while the standby is behind");
       timer.startTask(
           () -> {
-            RunClock.sleepFor(drill.hold());
+            RunClock.sleepFor(injection.hold());
             recorder.reportMessage("restoring the link");
             slowLink.close();
           });
-      operator.switchSites();
+      operator.runCutover();
     }
   }
 
@@ -232,7 +233,7 @@ final class StepRunner {
     return switch (action) {
       case Action.Wait wait when wait.baseline() -> RunLog.StepKind.BASELINE;
       case Action.Advance _, Action.Await _ -> RunLog.StepKind.MIGRATION;
-      case Action.LaggedSwitch _ -> RunLog.StepKind.LAG_DRILL;
+      case Action.LaggedCutover _ -> RunLog.StepKind.LAG_INJECTION;
       default -> RunLog.StepKind.OTHER;
     };
   }

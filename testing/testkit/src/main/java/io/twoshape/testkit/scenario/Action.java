@@ -5,7 +5,7 @@ import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.Command;
 import java.time.Duration;
 
-/** What a {@link Step} does. */
+/** What a {@link ScenarioStep} does. */
 public sealed interface Action {
   /** A change to the app servers, which every generator process applies to its own. */
   sealed interface ClientAction extends Action {}
@@ -23,13 +23,13 @@ public sealed interface Action {
   record Await(Task task, double share) implements Action {}
 
   /** Moves the primary to the other site. */
-  record Switch() implements Action {}
+  record Cutover() implements Action {}
 
   /**
-   * Slows replication until the standby is {@code lag} behind, asks for a switch, and restores the
+   * Slows replication until the standby is {@code lag} behind, asks for a cutover, and restores the
    * link after {@code hold}.
    */
-  record LaggedSwitch(Duration lag, Duration hold) implements Action {}
+  record LaggedCutover(Duration lag, Duration hold) implements Action {}
 
   /**
    * Measures {@code count} windows of the median cutover's length, at least {@code interval} apart.

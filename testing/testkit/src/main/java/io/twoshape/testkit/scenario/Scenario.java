@@ -29,7 +29,7 @@ public record Scenario(
     List<ErrorCode> expectedFailures,
     Duration heapSampleInterval,
     @Nullable DecisionSite decideAt,
-    List<Step> steps) {
+    List<ScenarioStep> steps) {
 
   /** The size of a new local cluster. */
   public record ClusterSize(

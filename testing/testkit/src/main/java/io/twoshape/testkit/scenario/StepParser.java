@@ -55,7 +55,7 @@ final class StepParser {
   }
 
   private final FaultParser faultParser;
-  private final List<Step> steps = new ArrayList<>();
+  private final List<ScenarioStep> steps = new ArrayList<>();
   private Phase phase = Phase.BASELINE;
   private boolean stragglersFrozen;
 
@@ -63,7 +63,7 @@ final class StepParser {
     this.faultParser = faultParser;
   }
 
-  List<Step> parseSteps(YamlNode list) {
+  List<ScenarioStep> parseSteps(YamlNode list) {
     addSteps(list, 0);
     return List.copyOf(steps);
   }
@@ -93,17 +93,20 @@ final class StepParser {
     String note = node.getText("note", "");
     List<Fault> faults = node.getList("faults").stream().map(faultParser::parseFault).toList();
     if (!key.equals("switch")) {
-      steps.add(new Step(key + " " + node.get(key).asText(), note, parseAction(key, node), faults));
+      steps.add(
+          new ScenarioStep(
+              key + " " + node.get(key).asText(), note, parseAction(key, node), faults));
       return;
     }
     Action interval = new Action.Wait(node.getDuration("interval", Duration.ofSeconds(1)), false);
     int count = node.get(key).asInt(1, STEP_COUNT_MAX);
     for (int i = 0; i < count; i++) {
-      followSwitch(node);
+      followCutover(node);
       steps.add(
-          new Step(
-              "switch " + (i + 1) + "/" + count, i == 0 ? note : "", new Action.Switch(), faults));
-      steps.add(new Step("wait " + node.getText("interval", "1s"), "", interval, List.of()));
+          new ScenarioStep(
+              "switch " + (i + 1) + "/" + count, i == 0 ? note : "", new Action.Cutover(), faults));
+      steps.add(
+          new ScenarioStep("wait " + node.getText("interval", "1s"), "", interval, List.of()));
     }
   }
 
@@ -135,8 +138,8 @@ final class StepParser {
           new Action.Rollback(followPhase(value, -1), node.getBoolean("force", false));
       case "await" -> new Action.Await(parseTask(value), node.getDouble("share", 1, 0, 1));
       case "lagged_switch" -> {
-        followSwitch(node);
-        yield new Action.LaggedSwitch(
+        followCutover(node);
+        yield new Action.LaggedCutover(
             value.asDuration(), node.getDuration("hold", Duration.ofSeconds(1)));
       }
       case "control_windows" -> {
@@ -207,10 +210,10 @@ final class StepParser {
     return next;
   }
 
-  private void followSwitch(YamlNode node) {
+  private void followCutover(YamlNode node) {
     if (phase != Phase.READ_FLIP && phase != Phase.SITE_CUTOVER) {
       throw node.createError(
-          "a switch needs phase read-flip or site-cutover, but the phase here is " + phase);
+          "a cutover needs phase read-flip or site-cutover, but the phase here is " + phase);
     }
     phase = phase == Phase.READ_FLIP ? Phase.SITE_CUTOVER : Phase.READ_FLIP;
   }

@@ -5,7 +5,7 @@ import static io.twoshape.testkit.data.ShipmentGenerator.OLD_SHAPE;
 import static io.twoshape.testkit.data.ShipmentGenerator.TABLE;
 
 import io.twoshape.client.routing.CallOptions;
-import io.twoshape.client.routing.Outcome;
+import io.twoshape.client.routing.CallOutcome;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.VersionedRow;
 import io.twoshape.rpc.message.Result;
@@ -48,7 +48,7 @@ final class AppServer {
 
   void sendRead(String key, boolean newShape, long intendedMicros) {
     RequestRecorder.Request request = startRequest(newShape, intendedMicros);
-    Consumer<Outcome> onOutcome =
+    Consumer<CallOutcome> onOutcome =
         outcome -> {
           recorder.recordRead(request, key, outcome);
           if (outcome.result() instanceof Result.Found found) {
@@ -81,7 +81,7 @@ final class AppServer {
 
   void wakeUp() {
     idleTask = null;
-    client.getRouter().thaw();
+    client.getRouter().resume();
   }
 
   void closeWhenIdle() {
@@ -89,7 +89,7 @@ final class AppServer {
   }
 
   private void submitWrite(RequestRecorder.Request request, Mutation mutation, boolean frozen) {
-    Consumer<Outcome> onOutcome =
+    Consumer<CallOutcome> onOutcome =
         outcome -> {
           recorder.recordWrite(request, mutation, frozen, outcome);
           finishRequest();

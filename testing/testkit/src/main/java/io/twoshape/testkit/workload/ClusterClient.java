@@ -1,7 +1,7 @@
 package io.twoshape.testkit.workload;
 
 import io.twoshape.client.routing.CallOptions;
-import io.twoshape.client.routing.Outcome;
+import io.twoshape.client.routing.CallOutcome;
 import io.twoshape.client.routing.RequestRouter;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.runtime.EventLoop;
@@ -50,7 +50,7 @@ public final class ClusterClient {
 
   /** Writes {@code mutations} atomically and waits for the result, from another thread. */
   public Result awaitWrite(String shape, List<Mutation> mutations) {
-    Outcome outcome =
+    CallOutcome outcome =
         awaitReply(
             (_, onOutcome) ->
                 router.write(

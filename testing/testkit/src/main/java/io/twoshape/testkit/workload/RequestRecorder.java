@@ -4,7 +4,7 @@ import static io.twoshape.testkit.data.ShipmentGenerator.TABLE;
 
 import io.twoshape.checker.format.HistoryRecorder;
 import io.twoshape.checker.history.Event;
-import io.twoshape.client.routing.Outcome;
+import io.twoshape.client.routing.CallOutcome;
 import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
@@ -54,7 +54,7 @@ final class RequestRecorder {
     return new Request(clientIndex, shape, intendedMicros, sentMicros);
   }
 
-  void recordRead(Request request, String key, Outcome outcome) {
+  void recordRead(Request request, String key, CallOutcome outcome) {
     long completedMicros = RunClock.readMicros();
     recordLatency(
         measurements.reads(), measurements.slowestReads(), request, completedMicros, outcome);
@@ -86,7 +86,7 @@ final class RequestRecorder {
   }
 
   /** Records a write. One that a {@code frozen} app server held counts toward no latency. */
-  void recordWrite(Request request, Mutation mutation, boolean frozen, Outcome outcome) {
+  void recordWrite(Request request, Mutation mutation, boolean frozen, CallOutcome outcome) {
     long completedMicros = RunClock.readMicros();
     long pauseMicros = completedMicros - request.intendedMicros;
     if (outcome.abandonedWrite() == null) {
@@ -181,7 +181,7 @@ final class RequestRecorder {
       SlowestRequests slowest,
       Request request,
       long completedMicros,
-      Outcome outcome) {
+      CallOutcome outcome) {
     // A branch that is first taken at the cutover would deoptimize every client's reply path then.
     int crossingCount =
         Math.abs(outcome.epoch().primarySite().compareTo(clients.getSite(request.clientIndex)));

@@ -2,7 +2,7 @@ package io.twoshape.testkit.workload;
 
 import io.twoshape.client.routing.AbandonedWrite;
 import io.twoshape.client.routing.CallOptions;
-import io.twoshape.client.routing.Outcome;
+import io.twoshape.client.routing.CallOutcome;
 import io.twoshape.client.routing.RequestRouter;
 import io.twoshape.rpc.message.Result;
 import java.util.ArrayDeque;
@@ -40,7 +40,7 @@ final class WriteResolver {
     }
   }
 
-  private void onAbortEnded(RequestRouter router, UnansweredWrite aborted, Outcome outcome) {
+  private void onAbortEnded(RequestRouter router, UnansweredWrite aborted, CallOutcome outcome) {
     outstandingCount--;
     aborted.onResolved.accept(outcome.result());
     if (outcome.abandonedWrite() != null) {

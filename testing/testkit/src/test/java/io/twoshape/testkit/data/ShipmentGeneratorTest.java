@@ -31,7 +31,8 @@ class ShipmentGeneratorTest {
   void splittingTheAddressesLosesNothing() {
     Table table = SchemaFile.load(Path.of("../../examples/shipments.yaml")).getFirst();
     RecordMapper mapper =
-        RecordMappers.create(Plan.load(Path.of("../../examples/split-address.yaml")).attach(table, 2));
+        RecordMappers.create(
+            Plan.load(Path.of("../../examples/split-address.yaml")).attach(table, 2));
     ShipmentGenerator generator = new ShipmentGenerator(1);
 
     for (int index = 0; index < 200_000; index++) {

@@ -31,7 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * A 40 s run: baseline until 10 s, migration until 25 s, cutovers at 22, 23 and 24 s, and then a
- * lag drill.
+ * lag injection.
  */
 class ReportBuilderTest {
   private static final CheckReport CLEAN =
@@ -48,7 +48,7 @@ class ReportBuilderTest {
   @TempDir Path directory;
 
   @Test
-  void pauseIsTheSlowestWriteThatOverlapsTheSwitch() {
+  void pauseIsTheSlowestWriteThatOverlapsTheCutover() {
     recordWrite(measurements, 15, 900);
     recordWrite(measurements, 23.9, 300);
     recordWrite(measurements, 24.05, 60);
@@ -86,7 +86,7 @@ class ReportBuilderTest {
   }
 
   @Test
-  void worstWindowFollowsTheBaselineAndHasNoSwitch() {
+  void worstWindowFollowsTheBaselineAndHasNoCutover() {
     recordWrite(measurements, 5, 50);
     recordWrite(measurements, 15, 7);
     recordWrite(measurements, 24, 80);
@@ -223,11 +223,11 @@ class ReportBuilderTest {
         List.of(
             createStep(StepKind.BASELINE, 0, 10),
             createStep(StepKind.MIGRATION, 10, 25),
-            createStep(StepKind.LAG_DRILL, 25, 40)),
+            createStep(StepKind.LAG_INJECTION, 25, 40)),
         Stream.of(22, 23, 24)
             .map(
                 start ->
-                    new RunLog.SwitchRecord(
+                    new RunLog.CutoverRecord(
                         Site.B, true, 5, 7, 0, new Interval(start, start + 0.1)))
             .toList(),
         Stream.of(31, 32, 33).map(start -> new Interval(start, start + 0.1)).toList(),

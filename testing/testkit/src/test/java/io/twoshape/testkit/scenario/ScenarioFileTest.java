@@ -47,13 +47,13 @@ class ScenarioFileTest {
   }
 
   @Test
-  void mainJobHas21Switches() {
+  void mainJobHas21Cutovers() {
     assertThat(ScenarioFile.load(SCENARIOS.resolve("dovetail-local.yaml")).steps())
-        .extracting(Step::action)
+        .extracting(ScenarioStep::action)
         .filteredOn(
             action ->
-                action instanceof Action.Switch
-                    || action instanceof Action.LaggedSwitch
+                action instanceof Action.Cutover
+                    || action instanceof Action.LaggedCutover
                     || action.equals(new Action.Advance(Phase.SITE_CUTOVER, false, false)))
         .hasSize(21);
   }
@@ -71,7 +71,7 @@ class ScenarioFileTest {
 
     assertThat(scenario.steps())
         .hasSize(3)
-        .flatExtracting(Step::faults)
+        .flatExtracting(ScenarioStep::faults)
         .hasSize(3)
         .allSatisfy(
             fault -> {

@@ -1,0 +1,69 @@
+package io.twoshape.client.routing;
+
+import io.twoshape.core.runtime.Network;
+import io.twoshape.rpc.message.ClientMessage;
+import io.twoshape.rpc.message.ClientMessage.Reply;
+import io.twoshape.rpc.message.ClientMessage.Request;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Sends requests and matches replies to them by call id. */
+final class RpcClient {
+  private record Callback(long callId, int nodeId, Consumer<Reply> handler)
+      implements PendingRequest {
+    @Override
+    public void onReply(Reply reply) {
+      handler.accept(reply);
+    }
+  }
+
+  private final Network network;
+  private final PendingRequests pending;
+
+  RpcClient(Network network, RandomGenerator random) {
+    this.network = network;
+    pending = new PendingRequests(random);
+  }
+
+  /** Returns the id for the next call of {@link #sendAttempt}. */
+  long allocateCallId() {
+    return pending.allocateCallId();
+  }
+
+  void sendAttempt(Attempt attempt, Request request) {
+    pending.add(attempt);
+    sendThrough(attempt.node.getNextHop().id, attempt.node.id, request);
+  }
+
+  /** Sends the request that {@code createRequest} builds for a new call id, and returns that id. */
+  long sendRequest(
+      int nextHopId, int nodeId, LongFunction<Request> createRequest, Consumer<Reply> onReply) {
+    long callId = pending.allocateCallId();
+    expectReply(callId, nodeId, onReply);
+    sendThrough(nextHopId, nodeId, createRequest.apply(callId));
+    return callId;
+  }
+
+  /** Waits for the reply to {@code callId}, which was just allocated or just removed. */
+  void expectReply(long callId, int nodeId, Consumer<Reply> onReply) {
+    pending.add(new Callback(callId, nodeId, onReply));
+  }
+
+  private void sendThrough(int nextHopId, int nodeId, Request request) {
+    network.send(
+        nextHopId,
+        ClientMessage.PROTOCOL,
+        nextHopId == nodeId ? request : new ClientMessage.Relay(nodeId, request));
+  }
+
+  /** Stops waiting for a reply, and returns the request if it was still pending. */
+  @Nullable PendingRequest removeRequest(long callId) {
+    return pending.remove(callId);
+  }
+
+  void openConnection(int nodeId) {
+    network.connect(nodeId, ClientMessage.PROTOCOL);
+  }
+}
