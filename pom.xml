@@ -14,11 +14,14 @@
     <module>plan</module>
     <module>raft</module>
     <module>rpc</module>
+    <module>rowstore/protocol</module>
     <module>rowstore/store</module>
+    <module>rowstore/driver</module>
     <module>orchestrator</module>
     <module>rowstore/client</module>
     <module>server</module>
     <module>testing/checker</module>
+    <module>testing/driver-contract</module>
     <module>testing/testkit</module>
     <module>testing/simulator</module>
     <module>examples/apps</module>
@@ -98,6 +101,11 @@
         <artifactId>HdrHistogram</artifactId>
         <version>2.2.2</version>
       </dependency>
+      <dependency>
+        <groupId>org.assertj</groupId>
+        <artifactId>assertj-core</artifactId>
+        <version>3.27.7</version>
+      </dependency>
     </dependencies>
   </dependencyManagement>
 
@@ -115,7 +123,6 @@
     <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
-      <version>3.27.7</version>
       <scope>test</scope>
     </dependency>
     <dependency>

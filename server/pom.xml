@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.twoshape</groupId>
-      <artifactId>twoshape-store</artifactId>
+      <artifactId>twoshape-store-driver</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -17,7 +17,7 @@
   <dependencies>
     <dependency>
       <groupId>io.twoshape</groupId>
-      <artifactId>twoshape-rpc</artifactId>
+      <artifactId>twoshape-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -23,7 +23,7 @@
     </dependency>
     <dependency>
       <groupId>io.twoshape</groupId>
-      <artifactId>twoshape-rpc</artifactId>
+      <artifactId>twoshape-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -18,7 +18,7 @@
     </dependency>
     <dependency>
       <groupId>io.twoshape</groupId>
-      <artifactId>twoshape-store</artifactId>
+      <artifactId>twoshape-store-driver</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -35,6 +35,12 @@
       <groupId>io.twoshape</groupId>
       <artifactId>twoshape-checker</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.twoshape</groupId>
+      <artifactId>twoshape-driver-contract</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
   <properties>

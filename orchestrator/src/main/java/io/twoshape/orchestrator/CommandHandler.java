@@ -1,7 +1,9 @@
 package io.twoshape.orchestrator;
 
+import io.twoshape.core.cluster.ClusterMembership;
 import io.twoshape.core.driver.WorkPriority;
 import io.twoshape.core.epoch.IllegalTransitionException;
+import io.twoshape.core.schema.Table;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandRefusedException;
 import io.twoshape.orchestrator.api.CommandRequest;
@@ -9,10 +11,9 @@ import io.twoshape.orchestrator.api.CommandResult;
 import io.twoshape.orchestrator.log.Change;
 import io.twoshape.orchestrator.log.ControlState;
 import io.twoshape.orchestrator.log.Goal;
-import io.twoshape.orchestrator.log.Topology;
 import io.twoshape.orchestrator.log.WorkState;
-import io.twoshape.orchestrator.placement.NodeCommands;
-import io.twoshape.orchestrator.placement.PlacementPlanner;
+import io.twoshape.orchestrator.membership.MembershipPlanner;
+import io.twoshape.orchestrator.membership.NodeCommands;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,14 +25,14 @@ final class CommandHandler {
   private final StepPlanner planner;
   private final GoalRunner goals;
   private final WorkScheduler work;
-  private final PlacementPlanner placement;
+  private final MembershipPlanner members;
 
   CommandHandler(
-      LeaderContext context, GoalRunner goals, WorkScheduler work, PlacementPlanner placement) {
+      LeaderContext context, GoalRunner goals, WorkScheduler work, MembershipPlanner members) {
     this.context = context;
     this.goals = goals;
     this.work = work;
-    this.placement = placement;
+    this.members = members;
     state = context.state();
     planner = new StepPlanner(state);
   }
@@ -43,9 +44,9 @@ final class CommandHandler {
   }
 
   /** A refusal is logged too, so that a delayed duplicate of the request cannot succeed later. */
-  List<Change> acceptRequest(CommandRequest request) {
+  List<Change> acceptRequest(CommandRequest request, PlanInspection inspection) {
     return StepPlanner.catchRefusal(
-        () -> planChanges(request),
+        () -> planChanges(request, inspection),
         refusal -> List.of(new Change.DeduplicationEntry(request.id(), refusal, 0)));
   }
 
@@ -80,7 +81,7 @@ final class CommandHandler {
         isAccepted(request.id()) ? blocker : "the command is not committed yet");
   }
 
-  private List<Change> planChanges(CommandRequest request) {
+  private List<Change> planChanges(CommandRequest request, PlanInspection inspection) {
     if (request.expectedEpoch() != CommandRequest.ANY_EPOCH
         && request.expectedEpoch() != state.getEpoch().number()) {
       throw new IllegalTransitionException(
@@ -91,7 +92,10 @@ final class CommandHandler {
     }
     Change.Pacing pacing = state.getPacing();
     return switch (request.command()) {
-      case Command.Goal goal -> replaceGoal(request, planner.resolveTarget(goal));
+      case Command.CreateTables _ when context.driver().getCapabilities().hasCatalog() ->
+          throw new CommandRefusedException("create the tables in the database itself");
+      case Command.Goal goal ->
+          replaceGoal(request, planner.resolveTarget(goal), inspection.requireAccepted());
       case Command.Verify _ -> {
         WorkState verifying = work.planVerification();
         yield acknowledgeRequest(request, List.of(verifying), "done", verifying.verificationId());
@@ -107,7 +111,10 @@ final class CommandHandler {
           acknowledgeRequest(
               request, new Change.Pacing(pacing.paused(), pacing.rowsPerSecondMax(), priority));
       case Command.NodeCommand command ->
-          acknowledgeRequest(request, NodeCommands.applyCommand(state.getTopology(), command));
+          acknowledgeRequest(
+              request,
+              new Change.MembershipChange(
+                  new NodeCommands(context.driver()).applyCommand(state.getMembership(), command)));
     };
   }
 
@@ -126,9 +133,13 @@ final class CommandHandler {
     }
   }
 
-  private List<Change> replaceGoal(CommandRequest request, Command.Goal command) {
-    var _ = planner.planSteps(command);
+  private List<Change> replaceGoal(
+      CommandRequest request, Command.Goal command, @Nullable Table catalogTable) {
+    var _ = new StepPlanner(state, catalogTable).planSteps(command);
     List<Change> changes = new ArrayList<>();
+    if (catalogTable != null) {
+      changes.add(new Change.CatalogTable(catalogTable));
+    }
     Goal previous = state.getGoal();
     if (previous != null) {
       if (command instanceof Command.CreateTables) {
@@ -245,15 +256,16 @@ final class CommandHandler {
   }
 
   private boolean isServing(int nodeId) {
-    Topology topology = state.getTopology();
-    return topology.findNode(nodeId).isPresent() && !topology.drainingNodeIds().contains(nodeId);
+    ClusterMembership membership = state.getMembership();
+    return membership.findNode(nodeId).isPresent()
+        && !membership.drainingNodeIds().contains(nodeId);
   }
 
   private boolean isDraining(Command command) {
-    List<Integer> drainingIds = state.getTopology().drainingNodeIds();
+    List<Integer> drainingIds = state.getMembership().drainingNodeIds();
     return switch (command) {
       case Command.DrainNode(int nodeId) ->
-          drainingIds.contains(nodeId) && placement.countRemainingReplicas(nodeId) > 0;
+          drainingIds.contains(nodeId) && members.countRemainingReplicas(nodeId) > 0;
       case Command.RemoveNode(int nodeId) -> drainingIds.contains(nodeId);
       default -> false;
     };
@@ -263,7 +275,7 @@ final class CommandHandler {
     return "node "
         + nodeId
         + " still holds "
-        + placement.countRemainingReplicas(nodeId)
+        + members.countRemainingReplicas(nodeId)
         + " replicas";
   }
 }

@@ -28,7 +28,7 @@ final class CommandQueue {
     }
   }
 
-  private record Arrival(CommandRequest request, long arrivalNanos) {}
+  private record Arrival(CommandRequest request, PlanInspection inspection, long arrivalNanos) {}
 
   private final EventLoop loop;
   private final CommandHandler handler;
@@ -40,7 +40,15 @@ final class CommandQueue {
     this.handler = handler;
   }
 
-  void addRequest(CommandRequest request, Duration timeout, Consumer<CommandResult> onResult) {
+  boolean hasRequest(String requestId) {
+    return handler.isAccepted(requestId);
+  }
+
+  void addRequest(
+      CommandRequest request,
+      PlanInspection inspection,
+      Duration timeout,
+      Consumer<CommandResult> onResult) {
     Waiter waiter = new Waiter(request, onResult);
     if (request.id().length() > NAME_LENGTH_MAX
         || request.operator().length() > NAME_LENGTH_MAX
@@ -58,7 +66,7 @@ final class CommandQueue {
       waiters.add(waiter);
       waiter.timer =
           loop.schedule(timeout, () -> answerWaiter(waiter, handler.describeWait(request)));
-      unaccepted.putIfAbsent(request.id(), new Arrival(request, loop.nanoTime()));
+      unaccepted.putIfAbsent(request.id(), new Arrival(request, inspection, loop.nanoTime()));
     }
   }
 
@@ -70,7 +78,8 @@ final class CommandQueue {
       Arrival arrival = unaccepted.pollFirstEntry().getValue();
       if (!handler.isAccepted(arrival.request().id())) {
         long queuedMillis = TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - arrival.arrivalNanos());
-        return handler.acceptRequest(arrival.request().addElapsedTime(queuedMillis));
+        return handler.acceptRequest(
+            arrival.request().addElapsedTime(queuedMillis), arrival.inspection());
       }
     }
     return List.of();

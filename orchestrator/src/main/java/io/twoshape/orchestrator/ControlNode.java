@@ -1,13 +1,13 @@
 package io.twoshape.orchestrator;
 
-import io.twoshape.core.cluster.ClusterMap;
+import io.twoshape.core.cluster.ClusterMembership;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
-import io.twoshape.core.driver.NodeDriver;
-import io.twoshape.core.driver.ShardDriver;
+import io.twoshape.core.driver.DatabaseDriver;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.core.runtime.NodeDirectory;
 import io.twoshape.core.schema.Table;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandRequest;
@@ -33,28 +33,29 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ControlNode {
   /** The Raft group of the control log, above every shard number. */
-  public static final int GROUP_ID = ClusterMap.SHARD_COUNT_MAX;
+  public static final int GROUP_ID = ClusterMembership.SHARD_COUNT_MAX;
 
   /**
    * What a new cluster starts with. The control log overrides it once it has an entry.
    *
    * @param bootstrap true only on the first start of a new cluster's node
    */
-  public record BootstrapConfig(ClusterMap map, List<Table> tables, boolean bootstrap) {}
+  public record BootstrapConfig(
+      ClusterMembership membership, List<Table> tables, boolean bootstrap) {}
 
   private final BootstrapConfig bootstrapConfig;
   private final ControlSettings settings;
   private final EventLoop loop;
-  private final ShardDriver shards;
-  private final NodeDriver nodes;
+  private final NodeDirectory directory;
+  private final DatabaseDriver driver;
   private final ControlLog log;
   private final RaftGroup group;
 
-  private final Queue<Runnable> commandsBehindPreload = new ArrayDeque<>();
+  private final Queue<Runnable> commandsBehindInspection = new ArrayDeque<>();
   private @Nullable Orchestrator orchestrator;
-  private boolean preloadingPlan;
+  private boolean inspectingPlan;
   private long publishedEpoch;
-  private long publishedMapVersion = -1;
+  private @Nullable ClusterMembership publishedMembership;
 
   /** Opens the replica. {@code disk} holds the checkpoint, and {@code raft} the log after it. */
   public ControlNode(
@@ -63,20 +64,20 @@ public final class ControlNode {
       EventLoop loop,
       Disk disk,
       RaftHost raft,
-      ShardDriver shards,
-      NodeDriver nodes) {
+      NodeDirectory directory,
+      DatabaseDriver driver) {
     this.bootstrapConfig = bootstrapConfig;
     this.settings = settings;
     this.loop = loop;
-    this.shards = shards;
-    this.nodes = nodes;
-    ClusterMap map = bootstrapConfig.map();
-    log = new ControlLog(map, loop, disk, new LogListener());
+    this.directory = directory;
+    this.driver = driver;
+    ClusterMembership initial = bootstrapConfig.membership();
+    log = new ControlLog(initial, loop, disk, new LogListener());
     publishState();
     Membership bootstrapMembers =
         new Membership(
-            map.getNodeIds(NodeInfo.Role.CONTROL, Site.A),
-            map.getNodeIds(NodeInfo.Role.CONTROL, Site.B));
+            initial.getServingNodeIds(NodeInfo.Role.CONTROL, Site.A),
+            initial.getServingNodeIds(NodeInfo.Role.CONTROL, Site.B));
     group = raft.openGroup(GROUP_ID, log, bootstrapConfig.bootstrap() ? bootstrapMembers : null);
   }
 
@@ -85,20 +86,24 @@ public final class ControlNode {
    */
   public void submitCommand(
       CommandRequest request, Duration timeout, Consumer<CommandResult> onResult) {
-    runAfterPreload(request.command(), () -> dispatchCommand(request, timeout, onResult));
+    runAfterInspection(
+        request.id(),
+        request.command(),
+        inspection -> dispatchCommand(request, inspection, timeout, onResult));
   }
 
   /**
    * Calls back once, with {@code DryRun}, {@code Refused} or {@code NotLeader}. It changes nothing.
    */
   public void previewCommand(Command.Goal command, Consumer<CommandResult> onResult) {
-    runAfterPreload(
+    runAfterInspection(
+        "",
         command,
-        () ->
+        inspection ->
             onResult.accept(
                 orchestrator == null
                     ? new CommandResult.NotLeader(getLeaderId())
-                    : orchestrator.previewCommand(command)));
+                    : orchestrator.previewCommand(command, inspection)));
   }
 
   /** Returns null unless this node leads. */
@@ -116,8 +121,8 @@ public final class ControlNode {
     return log.getState().getEpoch();
   }
 
-  public ClusterMap getClusterMap() {
-    return log.getState().getMap();
+  public ClusterMembership getMembership() {
+    return log.getState().getMembership();
   }
 
   /** Returns the control leader's node id, or 0 if it is unknown. */
@@ -130,47 +135,59 @@ public final class ControlNode {
   }
 
   /**
-   * Runs {@code action} once the plan of {@code command}, if any, has been compiled off the loop.
+   * Runs {@code action} once the plan of {@code command}, if any, has been inspected off the loop.
    */
-  private void runAfterPreload(Command command, Runnable action) {
-    if (preloadingPlan) {
+  private void runAfterInspection(
+      String requestId, Command command, Consumer<PlanInspection> action) {
+    if (inspectingPlan) {
       // A cancel must not overtake the start that arrived before it.
-      commandsBehindPreload.add(() -> runAfterPreload(command, action));
-    } else if (orchestrator != null && command instanceof Command.PlanChange change) {
-      preloadingPlan = true;
+      commandsBehindInspection.add(() -> runAfterInspection(requestId, command, action));
+    } else if (orchestrator != null
+        && command instanceof Command.PlanChange change
+        && !orchestrator.hasRequest(requestId)) {
+      inspectingPlan = true;
       Epoch epoch = getEpoch();
       loop.offload(
           EventLoop.Pool.BACKGROUND,
-          () -> StepPlanner.preloadPlan(change, epoch),
-          _ -> {
-            preloadingPlan = false;
-            action.run();
-            while (!preloadingPlan && !commandsBehindPreload.isEmpty()) {
-              commandsBehindPreload.remove().run();
+          () -> PlanInspection.inspectPlan(change, epoch, driver),
+          inspection -> {
+            inspectingPlan = false;
+            if (getEpoch().number() == epoch.number()) {
+              action.accept(inspection);
+            } else {
+              runAfterInspection(requestId, command, action);
+            }
+            while (!inspectingPlan && !commandsBehindInspection.isEmpty()) {
+              commandsBehindInspection.remove().run();
             }
           });
     } else {
-      action.run();
+      action.accept(PlanInspection.NONE);
     }
   }
 
   private void dispatchCommand(
-      CommandRequest request, Duration timeout, Consumer<CommandResult> onResult) {
+      CommandRequest request,
+      PlanInspection inspection,
+      Duration timeout,
+      Consumer<CommandResult> onResult) {
     if (orchestrator == null) {
       loop.execute(() -> onResult.accept(new CommandResult.NotLeader(getLeaderId())));
     } else {
-      orchestrator.submitCommand(request, timeout, onResult);
+      orchestrator.submitCommand(request, inspection, timeout, onResult);
     }
   }
 
   private void publishState() {
-    if (getClusterMap().version() != publishedMapVersion) {
-      publishedMapVersion = getClusterMap().version();
-      nodes.publishClusterMap(getClusterMap());
+    ClusterMembership membership = getMembership();
+    if (!membership.equals(publishedMembership)) {
+      publishedMembership = membership;
+      directory.updateNodes(membership.nodes());
+      driver.getClusterManager().ifPresent(manager -> manager.installMembership(membership));
     }
     if (getEpoch().number() != publishedEpoch) {
       publishedEpoch = getEpoch().number();
-      shards.installEpoch(getEpoch());
+      driver.getShards().installEpoch(getEpoch());
     }
   }
 
@@ -187,7 +204,8 @@ public final class ControlNode {
     public void onLeadershipGained(long term) {
       orchestrator =
           new Orchestrator(
-              new LeaderContext(log.getState(), settings, loop, group, shards, nodes),
+              new LeaderContext(
+                  log.getState(), settings, loop, group, directory, driver, driver.getShards()),
               bootstrapConfig.tables());
       orchestrator.startTerm(term);
     }

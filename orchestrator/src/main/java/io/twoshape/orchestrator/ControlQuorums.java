@@ -2,9 +2,9 @@ package io.twoshape.orchestrator;
 
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.Gate;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Transitions;
-import io.twoshape.orchestrator.api.Gate;
 import io.twoshape.raft.GroupStatus;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,7 +44,7 @@ final class ControlQuorums {
       for (int nodeId : listNodeIds(site)) {
         if (!hasConnectedWithin(PROBE_INTERVAL, nodeId)) {
           context
-              .nodes()
+              .directory()
               .probeConnection(
                   nodeId, () -> connectedNanosByNode.put(nodeId, context.loop().nanoTime()));
         }
@@ -96,6 +96,6 @@ final class ControlQuorums {
   }
 
   private List<Integer> listNodeIds(Site site) {
-    return context.state().getTopology().getServingNodeIds(NodeInfo.Role.CONTROL, site);
+    return context.state().getMembership().getServingNodeIds(NodeInfo.Role.CONTROL, site);
   }
 }

@@ -1,14 +1,15 @@
 package io.twoshape.orchestrator;
 
 import io.twoshape.core.cluster.Site;
-import io.twoshape.core.driver.NodeDriver;
+import io.twoshape.core.driver.Gate;
+import io.twoshape.core.driver.ShardHealth;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.driver.ShardStatus.Replication;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.DecisionSite;
-import io.twoshape.orchestrator.api.Gate;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +48,10 @@ final class CutoverGates {
     long lagMillisMax = context.settings().cutoverLagMax().toMillis();
     boolean rollback = command instanceof Command.Rollback;
     mirrorGate.observeSourceSaturation(
-        findSaturation(context.listStatuses(context.getEpoch().primarySite())) != null);
+        findHealthProblem(
+                ShardHealth::saturationProblem,
+                context.listStatuses(context.getEpoch().primarySite()))
+            != null);
     // Overload also makes the source's followers and its stream fall behind. The seal ends that
     // load, and the drain timeout bounds an attempt that fails.
     boolean leavesOverload = rollback && mirrorGate.isSourceOverloaded();
@@ -58,7 +62,9 @@ final class CutoverGates {
                 ? "every shard has a leader at both sites, and a quorum at the target"
                 : "every shard has a leader and a quorum at both sites",
             (source, target) ->
-                findMissingQuorum(leavesOverload ? List.of(target) : List.of(source, target))),
+                findHealthProblem(
+                    ShardHealth::quorumProblem,
+                    leavesOverload ? List.of(target) : List.of(source, target))),
         checkShards(
             "replication-lag",
             leavesOverload
@@ -84,7 +90,9 @@ final class CutoverGates {
                     + " ms",
                 (source, target) ->
                     rollback
-                        ? findSaturation(leavesOverload ? List.of(target) : List.of(source, target))
+                        ? findHealthProblem(
+                            ShardHealth::saturationProblem,
+                            leavesOverload ? List.of(target) : List.of(source, target))
                         : findWarmUpOrSaturation(List.of(source, target))),
         createIntervalGate(),
         mirrorGate.createGate(command, leavesOverload));
@@ -149,43 +157,20 @@ final class CutoverGates {
     return check.findProblem(source, target);
   }
 
-  private @Nullable String findMissingQuorum(List<ShardStatus> statuses) {
+  private @Nullable String findHealthProblem(
+      Function<ShardHealth, @Nullable String> selector, List<ShardStatus> statuses) {
     for (ShardStatus status : statuses) {
-      NodeDriver.ReplicaSet replicas = context.nodes().getReplicaSet(status.site(), status.shard());
-      if (replicas == null || 2 * replicas.countHealthyVoters() <= replicas.voters().size()) {
-        return "has no healthy quorum at site " + status.site();
+      String problem = selector.apply(context.driver().getHealth(status.site(), status.shard()));
+      if (problem != null) {
+        return problem;
       }
     }
     return null;
   }
 
   private @Nullable String findWarmUpOrSaturation(List<ShardStatus> statuses) {
-    for (ShardStatus status : statuses) {
-      if (context.nodes().isWarmingUp(status.leaderId())) {
-        return "is led by node "
-            + status.leaderId()
-            + ", which is still warming up after its first start";
-      }
-    }
-    return findSaturation(statuses);
-  }
-
-  /** A pause adds to a backlog, and a saturated node has no capacity to process either. */
-  private @Nullable String findSaturation(List<ShardStatus> statuses) {
-    long delayMillisMax = context.settings().cutoverLagMax().toMillis();
-    for (ShardStatus status : statuses) {
-      long delayMillis = context.nodes().getRequestDelay(status.leaderId()).toMillis();
-      if (delayMillis > delayMillisMax) {
-        return "is led by node "
-            + status.leaderId()
-            + ", which has been behind on its requests for "
-            + delayMillis
-            + " ms, above the limit of "
-            + delayMillisMax
-            + " ms; reduce the load, or use --allow-saturated";
-      }
-    }
-    return null;
+    String warmUp = findHealthProblem(ShardHealth::warmUpProblem, statuses);
+    return warmUp != null ? warmUp : findHealthProblem(ShardHealth::saturationProblem, statuses);
   }
 
   private @Nullable String findLagProblem(

@@ -1,7 +1,7 @@
 package io.twoshape.orchestrator;
 
+import io.twoshape.core.driver.Gate;
 import io.twoshape.core.driver.ShardStatus;
-import io.twoshape.orchestrator.api.Gate;
 
 /** Tracks which shards have the current epoch. */
 final class EpochTracker {

@@ -1,13 +1,14 @@
 package io.twoshape.orchestrator;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.DatabaseDriver;
+import io.twoshape.core.driver.Gate;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
 import io.twoshape.core.epoch.Transitions;
 import io.twoshape.core.schema.Shape;
 import io.twoshape.orchestrator.api.Command;
-import io.twoshape.orchestrator.api.Gate;
 import io.twoshape.orchestrator.api.GatedStep;
 import io.twoshape.orchestrator.log.WorkState;
 import java.util.ArrayList;
@@ -64,12 +65,7 @@ final class Gates {
     }
     gates.addAll(
         switch (command) {
-          case Command.Start start ->
-              List.of(
-                  createPurgeGate(),
-                  createTranslatorGate(step),
-                  new DiskSpaceGate(context, step).createGate(start.allowLowDisk()));
-          case Command.Amend _ -> List.of(createTranslatorGate(step));
+          case Command.Start _ -> List.of(createPurgeGate());
           case Command.Advance advance when phase == Phase.CONTRACT ->
               List.of(createQuietGate(step, step.getTable().shape(), advance.force()));
           case Command.Rollback rollback when phase == Phase.EXPAND ->
@@ -80,6 +76,16 @@ final class Gates {
               List.of(voterMoves.createVotersGate(command), createStandbyPurgeGate());
           default -> List.<Gate>of();
         });
+    gates.addAll(
+        context
+            .driver()
+            .listGates(
+                new DatabaseDriver.GateQuery(
+                    step.transition(),
+                    step.from(),
+                    step.to(),
+                    command instanceof Command.PhaseChange change && change.force(),
+                    command instanceof Command.Start start && start.allowLowDisk())));
     if (command instanceof Command.Advance advance && phase == Phase.CONTRACT) {
       gates.add(work.getLosslessGate().createGate(advance.acceptLoss(), gates));
     }
@@ -118,17 +124,6 @@ final class Gates {
     return active;
   }
 
-  private Gate createTranslatorGate(Step step) {
-    List<String> conflicts =
-        context.shards().findTranslatorConflicts(step.getMigration().translatorVersions());
-    return new Gate(
-        "translators",
-        conflicts.isEmpty(),
-        conflicts.isEmpty()
-            ? "every live node has the plan's translator versions"
-            : conflicts.getFirst());
-  }
-
   private Gate createPurgeGate() {
     boolean purging = Transitions.isPurging(context.getEpoch());
     return new Gate("purge", !purging, purging ? work.describePurge() : "no purge is running");
@@ -143,20 +138,13 @@ final class Gates {
             .anyMatch(
                 status ->
                     !status.replication().peerReachable()
-                        && context.shards().getStatus(standbySite, status.shard()) == null
-                        && hasDeadReplica(standbySite, status.shard()));
+                        && context.driver().getHealth(standbySite, status.shard()).lost());
     return !purge.open() && unreachable
         ? new Gate(
             purge.name(),
             true,
             "site " + standbySite + " is unreachable, and keeps its unpurged copy")
         : purge;
-  }
-
-  private boolean hasDeadReplica(Site site, int shard) {
-    return context.state().getMap().getReplicas(site, shard).stream()
-        .map(context.nodes()::getHeartbeatAge)
-        .anyMatch(silence -> silence.compareTo(context.settings().deadNodeTimeout()) >= 0);
   }
 
   private Gate createQuietGate(Step step, Shape shape, boolean force) {

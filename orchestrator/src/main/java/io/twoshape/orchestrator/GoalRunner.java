@@ -1,6 +1,7 @@
 package io.twoshape.orchestrator;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.Gate;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
@@ -9,7 +10,6 @@ import io.twoshape.core.epoch.Transitions;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandResult;
 import io.twoshape.orchestrator.api.CutoverTimeline;
-import io.twoshape.orchestrator.api.Gate;
 import io.twoshape.orchestrator.api.GatedStep;
 import io.twoshape.orchestrator.log.Change;
 import io.twoshape.orchestrator.log.ControlState;
@@ -28,12 +28,6 @@ final class GoalRunner {
   private static final Duration RETRY_DELAY_MIN = Duration.ofSeconds(1);
   private static final int RETRY_DOUBLINGS_MAX = 3;
 
-  private enum Preflight {
-    NOT_REQUESTED,
-    REQUESTED,
-    COMPLETE
-  }
-
   private final LeaderContext context;
   private final ControlState state;
   private final EpochTracker epochs;
@@ -41,13 +35,13 @@ final class GoalRunner {
   private final CutoverGates cutoverGates;
   private final VoterMovePlanner voterMoves;
   private final CutoverTracer tracer;
-  private final Runnable onProgress;
+  private final Preflight preflight;
   private final Consumer<String> requestPoll;
   private final CommandAttachment attachment;
 
   private @Nullable Step nextStep;
   private CommandResult.@Nullable Refused planningRefusal;
-  private Preflight preflight = Preflight.NOT_REQUESTED;
+
   private int abortCount;
   private long retryNanos;
 
@@ -66,7 +60,7 @@ final class GoalRunner {
     this.cutoverGates = cutoverGates;
     this.voterMoves = voterMoves;
     this.tracer = tracer;
-    this.onProgress = onProgress;
+    preflight = new Preflight(context.shards(), tracer, onProgress);
     this.requestPoll = requestPoll;
     state = context.state();
     attachment = new CommandAttachment(context.loop());
@@ -74,7 +68,7 @@ final class GoalRunner {
 
   void onStateChanged() {
     Goal goal = state.getGoal();
-    preflight = Preflight.NOT_REQUESTED;
+    preflight.cancelRequest();
     nextStep = null;
     planningRefusal = null;
     if (goal != null && !state.getEpoch().sealed()) {
@@ -117,7 +111,7 @@ final class GoalRunner {
   }
 
   boolean isAwaitingPreflight() {
-    return preflight == Preflight.REQUESTED;
+    return preflight.isRequested();
   }
 
   boolean isBlockedBy(ShardStatus status) {
@@ -196,8 +190,7 @@ final class GoalRunner {
       requestPoll.accept(goal.requestId());
       return List.of();
     }
-    if ((step.to().sealed() || step.startsAttempt()) && preflight != Preflight.COMPLETE) {
-      requestPreflight(step);
+    if (!preflight.tryPass(step)) {
       return List.of();
     }
     if (step.to().sealed()) {
@@ -211,32 +204,6 @@ final class GoalRunner {
       tracer.recordEvent(CutoverTimeline.Event.SEAL_PROPOSED);
     }
     return takeStep(goal, step);
-  }
-
-  /**
-   * Before a seal, one round trip finds a node or a link that has failed since its last report.
-   * Before expand, the nodes compile the plan.
-   */
-  private void requestPreflight(Step step) {
-    if (preflight == Preflight.REQUESTED) {
-      return;
-    }
-    preflight = Preflight.REQUESTED;
-    if (step.to().sealed()) {
-      tracer.startTimeline(CutoverTimeline.Event.PREFLIGHT_STARTED);
-      context.shards().refreshStatuses(() -> onPreflightComplete(step));
-    } else {
-      context.shards().prepareTable(step.getTable(), () -> onPreflightComplete(step));
-    }
-  }
-
-  /** The result counts only at this moment, so a gate that opens later needs a new one. */
-  private void onPreflightComplete(Step step) {
-    if (preflight == Preflight.REQUESTED && step.equals(nextStep)) {
-      preflight = Preflight.COMPLETE;
-      onProgress.run();
-      preflight = Preflight.NOT_REQUESTED;
-    }
   }
 
   private void planNextStep(Goal goal) {

@@ -1,11 +1,12 @@
 package io.twoshape.orchestrator;
 
 import io.twoshape.core.cluster.Site;
-import io.twoshape.core.driver.NodeDriver;
+import io.twoshape.core.driver.DatabaseDriver;
 import io.twoshape.core.driver.ShardDriver;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.core.runtime.NodeDirectory;
 import io.twoshape.orchestrator.api.DecisionSite;
 import io.twoshape.orchestrator.api.HistoryEntry;
 import io.twoshape.orchestrator.log.Change;
@@ -21,8 +22,9 @@ record LeaderContext(
     ControlSettings settings,
     EventLoop loop,
     RaftGroup group,
-    ShardDriver shards,
-    NodeDriver nodes) {
+    NodeDirectory directory,
+    DatabaseDriver driver,
+    ShardDriver shards) {
   /** The history's name for what no operator asked for. */
   static final String AUTOMATIC_OPERATOR = "orchestrator";
 
@@ -42,7 +44,7 @@ record LeaderContext(
   }
 
   int getShardCount() {
-    return state.getMap().getShardCount();
+    return state.getMembership().shardCount();
   }
 
   /** Returns the recent statuses at {@code site}. */

@@ -1,11 +1,11 @@
 package io.twoshape.orchestrator;
 
+import io.twoshape.core.driver.Gate;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transitions;
 import io.twoshape.core.schema.Table;
 import io.twoshape.orchestrator.api.Command;
-import io.twoshape.orchestrator.api.Gate;
 import io.twoshape.orchestrator.api.GatedStep;
 import io.twoshape.orchestrator.api.Status;
 import io.twoshape.orchestrator.log.Change;

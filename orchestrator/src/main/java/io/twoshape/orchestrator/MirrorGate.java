@@ -1,5 +1,6 @@
 package io.twoshape.orchestrator;
 
+import io.twoshape.core.driver.Gate;
 import io.twoshape.core.driver.MirrorReport;
 import io.twoshape.core.driver.MirrorStatistics;
 import io.twoshape.core.driver.ShardDriver;
@@ -7,7 +8,6 @@ import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.DecisionSite;
-import io.twoshape.orchestrator.api.Gate;
 import io.twoshape.orchestrator.api.GatedStep;
 import io.twoshape.orchestrator.log.Goal;
 import java.time.Duration;
@@ -148,7 +148,8 @@ final class MirrorGate {
             .allMatch(gate -> gate.open() || CONCURRENT_GATE_NAMES.contains(gate.name()))) {
       lastDueNanos = context.loop().nanoTime();
       if (mirroring == null) {
-        mirroring = context.shards().startMirroring(context.settings().cutoverLagMax());
+        mirroring =
+            context.shards().startMirroring(context.settings().cutoverLagMax()).orElse(null);
       }
       if (verdict == null) {
         verdict = new MirrorVerdict(context.loop(), countTargetLeaderNodes());

@@ -1,5 +1,6 @@
 package io.twoshape.orchestrator;
 
+import io.twoshape.core.driver.ClusterManager;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.epoch.Transition;
 import io.twoshape.core.runtime.EventLoop;
@@ -12,9 +13,8 @@ import io.twoshape.orchestrator.api.HistoryEntry;
 import io.twoshape.orchestrator.api.Status;
 import io.twoshape.orchestrator.log.Change;
 import io.twoshape.orchestrator.log.ControlLog;
-import io.twoshape.orchestrator.log.Topology;
-import io.twoshape.orchestrator.placement.ControlVoters;
-import io.twoshape.orchestrator.placement.PlacementPlanner;
+import io.twoshape.orchestrator.membership.ControlVoters;
+import io.twoshape.orchestrator.membership.MembershipPlanner;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -37,14 +37,14 @@ final class Orchestrator {
   // Raft does not announce the end of a membership change, for which the next cutover may be
   // waiting.
   private static final Duration VOTER_MOVE_TICK_INTERVAL = Duration.ofMillis(10);
-  private static final Duration PLACEMENT_INTERVAL = Duration.ofMillis(500);
+  private static final Duration MEMBERSHIP_INTERVAL = Duration.ofMillis(500);
 
   private final LeaderContext context;
   private final List<Table> initialTables;
   private final EpochTracker epochs;
   private final WorkScheduler work;
   private final ControlVoters voters;
-  private final PlacementPlanner placement;
+  private final MembershipPlanner members;
   private final MirrorGate mirrorGate;
   private final CutoverGates cutoverGates;
   private final ControlQuorums quorums;
@@ -58,7 +58,7 @@ final class Orchestrator {
 
   private EventLoop.Timer tickTimer = () -> {};
   private int outstandingProposalCount;
-  private long nextPlacementNanos;
+  private long nextMembershipNanos;
 
   Orchestrator(LeaderContext context, List<Table> initialTables) {
     this.context = context;
@@ -66,13 +66,9 @@ final class Orchestrator {
     epochs = new EpochTracker(context);
     work = new WorkScheduler(context);
     voters = new ControlVoters(context.state(), context.group());
-    placement =
-        new PlacementPlanner(
-            context.state(),
-            context.nodes(),
-            context.group(),
-            context.loop(),
-            context.settings().deadNodeTimeout());
+    members =
+        new MembershipPlanner(
+            context.state(), context.group(), context.directory(), context.driver());
     mirrorGate = new MirrorGate(context);
     cutoverGates = new CutoverGates(context, mirrorGate);
     quorums = new ControlQuorums(context);
@@ -90,15 +86,15 @@ final class Orchestrator {
             this::makeProgress,
             this::requestPoll);
     seals = new SealDecider(context, epochs, tracer, this::proposeChanges);
-    commands =
-        new CommandQueue(context.loop(), new CommandHandler(context, goals, work, placement));
+    commands = new CommandQueue(context.loop(), new CommandHandler(context, goals, work, members));
     statusBuilder = new StatusBuilder(context, epochs, goals, gates, work);
     usage = new UsageRecorder(context);
-    nextPlacementNanos = context.loop().nanoTime() + PLACEMENT_INTERVAL.toNanos();
+    nextMembershipNanos = context.loop().nanoTime() + MEMBERSHIP_INTERVAL.toNanos();
   }
 
   void startTerm(long term) {
     context.shards().startTerm(term, this::onStatus);
+    context.driver().getClusterManager().ifPresent(ClusterManager::startTerm);
     seals.abortInheritedSeal();
     usage.restoreUsage();
     onStateChanged();
@@ -117,17 +113,26 @@ final class Orchestrator {
     onStateChanged();
   }
 
-  void submitCommand(CommandRequest request, Duration timeout, Consumer<CommandResult> onResult) {
-    commands.addRequest(request, timeout, onResult);
+  /** Returns whether {@code requestId} needs no inspection, because this is a repeated poll. */
+  boolean hasRequest(String requestId) {
+    return commands.hasRequest(requestId);
+  }
+
+  void submitCommand(
+      CommandRequest request,
+      PlanInspection inspection,
+      Duration timeout,
+      Consumer<CommandResult> onResult) {
+    commands.addRequest(request, inspection, timeout, onResult);
     goals.recordPoll(request.id());
     makeProgress();
   }
 
-  CommandResult previewCommand(Command.Goal command) {
+  CommandResult previewCommand(Command.Goal command, PlanInspection inspection) {
     return StepPlanner.<CommandResult>catchRefusal(
         () ->
             new CommandResult.DryRun(
-                new StepPlanner(context.state())
+                new StepPlanner(context.state(), inspection.requireAccepted())
                     .planSteps(command).stream()
                         .map(step -> gates.evaluateGates(step, command))
                         .toList()),
@@ -184,7 +189,7 @@ final class Orchestrator {
               () -> work.findChanges(epochs.isActive()),
               goals::findChanges,
               () -> work.getLosslessGate().findChanges(goals::evaluateNextStep),
-              this::planPlacement,
+              this::planMembership,
               this::planUsage)
           .map(Supplier::get)
           .filter(changes -> !changes.isEmpty())
@@ -201,25 +206,26 @@ final class Orchestrator {
     Step step = new Step(new Transition.CreateTables(initialTables), context.getEpoch());
     return List.of(
         new Change.EpochChange(step.to(), false),
-        context.state().getTopology(),
+        new Change.MembershipChange(context.state().getMembership()),
         context.createEvent(LeaderContext.AUTOMATIC_OPERATOR, step.getDescription(), step.to()));
   }
 
-  private List<Change> planPlacement() {
-    if (context.loop().nanoTime() - nextPlacementNanos < 0 || isOpeningSite()) {
+  private List<Change> planMembership() {
+    if (context.loop().nanoTime() - nextMembershipNanos < 0 || isOpeningSite()) {
       return List.of();
     }
-    nextPlacementNanos = context.loop().nanoTime() + PLACEMENT_INTERVAL.toNanos();
+    nextMembershipNanos = context.loop().nanoTime() + MEMBERSHIP_INTERVAL.toNanos();
     statusBuilder.sampleProgress();
-    Topology topology = placement.planTopology().orElse(null);
-    if (topology == null) {
+    MembershipPlanner.Update update = members.planUpdate().orElse(null);
+    if (update == null) {
       return List.of();
     }
     // A long drain publishes many maps, which must not displace the operators' entries in the
     // history.
-    String action = placement.describeChange(topology.map());
+    String action = update.description();
+    Change change = new Change.MembershipChange(update.membership());
     boolean repeated = context.state().getHistory().getLast().action().equals(action);
-    return repeated ? List.of(topology) : List.of(topology, context.createAutomaticEvent(action));
+    return repeated ? List.of(change) : List.of(change, context.createAutomaticEvent(action));
   }
 
   /** Every entry restarts a preflight, which may take longer than the interval between these. */

@@ -2,7 +2,8 @@ package io.twoshape.orchestrator;
 
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
-import io.twoshape.core.driver.NodeDriver;
+import io.twoshape.core.driver.DiskStatus;
+import io.twoshape.core.driver.ShardHealth;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
@@ -27,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Assembles the {@link Status}. */
 final class StatusBuilder {
-  private static final int PROBLEM_COUNT_MAX = 100;
 
   private final LeaderContext context;
   private final ControlState state;
@@ -88,7 +88,7 @@ final class StatusBuilder {
         nodes,
         context.shards().getShapeUsage(),
         context.shards().getTraffic(),
-        listProblems(shards));
+        listProblems());
   }
 
   private @Nullable GatedStep evaluateNextAdvance() {
@@ -155,13 +155,13 @@ final class StatusBuilder {
     List<Status.ShardInfo> shards = new ArrayList<>();
     for (Site site : Site.values()) {
       for (int shard = 0; shard < context.getShardCount(); shard++) {
-        NodeDriver.ReplicaSet replicas = context.nodes().getReplicaSet(site, shard);
+        ShardHealth health = context.driver().getHealth(site, shard);
         shards.add(
             new Status.ShardInfo(
                 site,
                 shard,
-                state.getMap().getReplicas(site, shard),
-                replicas == null ? 0 : replicas.countHealthyVoters(),
+                health.nodeIds(),
+                health.healthyNodeCount(),
                 context.shards().getStatus(site, shard)));
       }
     }
@@ -180,26 +180,29 @@ final class StatusBuilder {
       }
     }
     List<Status.NodeHealth> nodes = new ArrayList<>();
-    for (NodeInfo node : state.getMap().nodes()) {
+    for (NodeInfo node : state.getMembership().nodes()) {
       int id = node.id();
+      DiskStatus disk =
+          context
+              .driver()
+              .getClusterManager()
+              .map(manager -> manager.findDiskStatus(id))
+              .orElse(null);
       boolean live =
-          id == control.leaderId()
-              || control.healthyMembers().contains(id)
-              || context.nodes().isLive(id);
+          id == control.leaderId() || control.healthyMembers().contains(id) || disk != null;
       nodes.add(
           new Status.NodeHealth(
               node,
               live,
-              state.getTopology().drainingNodeIds().contains(id),
+              state.getMembership().drainingNodeIds().contains(id),
               replicaCounts.getOrDefault(id, 0),
               leaderCounts.getOrDefault(id, 0),
-              context.nodes().findDiskStatus(id)));
+              disk));
     }
     return nodes;
   }
 
-  private List<String> listProblems(List<Status.ShardInfo> shards) {
-    Epoch epoch = state.getEpoch();
+  private List<String> listProblems() {
     List<String> problems = new ArrayList<>();
     if (!work.getRewriteFailure().isEmpty()) {
       problems.add(
@@ -208,38 +211,7 @@ final class StatusBuilder {
               + "; 'migrate rows --failed' lists all such rows");
     }
     state.getWork().findFault().ifPresent(problems::add);
-    shards.stream()
-        .filter(
-            shard ->
-                shard.status() == null
-                    && (shard.site() == epoch.primarySite() || epoch.replicating()))
-        .limit(PROBLEM_COUNT_MAX)
-        .forEach(shard -> problems.add(describeStoppedShard(shard)));
-    LinkProblems.describeLinks(context.nodes().listBrokenLinks())
-        .limit(PROBLEM_COUNT_MAX)
-        .forEach(problems::add);
+    problems.addAll(context.driver().listProblems(state.getEpoch()));
     return problems;
-  }
-
-  private String describeStoppedShard(Status.ShardInfo shard) {
-    String subject = "shard " + shard.shard() + " at site " + shard.site();
-    for (int nodeId : shard.replicas()) {
-      for (NodeDriver.Recovery recovery : context.nodes().getRecoveries(nodeId)) {
-        if (recovery.shard() == shard.shard() && recovery.groupLost()) {
-          return "%s is stopped: most of nodes %s have empty disks; %s"
-              .formatted(
-                  subject,
-                  shard.replicas(),
-                  shard.site() == context.getEpoch().primarySite()
-                      ? "start them on the disks that hold their data"
-                      : "the primary site will recreate it");
-        }
-        if (recovery.shard() == shard.shard()) {
-          return "%s is stopped: node %d has restarted, and cannot vote until nodes %s answer; start them, or run 'node trust-disk' for node %d if its disk is not an old copy"
-              .formatted(subject, nodeId, recovery.awaitedNodeIds(), nodeId);
-        }
-      }
-    }
-    return subject + " has no reporting leader among nodes " + shard.replicas();
   }
 }

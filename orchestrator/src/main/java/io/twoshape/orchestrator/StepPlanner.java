@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a goal into transitions. Methods throw {@link IllegalTransitionException} for an illegal
@@ -31,8 +32,16 @@ final class StepPlanner {
 
   private final ControlState state;
 
+  private final @Nullable Table catalogTable;
+
   StepPlanner(ControlState state) {
+    this(state, state.getCatalogTable());
+  }
+
+  /** A plan applies to {@code catalogTable} or, if that is null, to its table in the epoch. */
+  StepPlanner(ControlState state, @Nullable Table catalogTable) {
     this.state = state;
+    this.catalogTable = catalogTable;
   }
 
   /** Runs {@code action}, and maps a failed validation to {@code onRefused}. */
@@ -44,23 +53,6 @@ final class StepPlanner {
           new CommandResult.Refused(
               String.valueOf(e.getMessage()), e instanceof InvalidInputException));
     }
-  }
-
-  /**
-   * Compiles a plan and returns whether it is valid. Call it off the event loop: a process's first
-   * compilation loads the expression library, which takes longer than an election timeout.
-   */
-  static boolean preloadPlan(Command.PlanChange change, Epoch epoch) {
-    return catchRefusal(
-        () -> {
-          Plan plan = Plan.parse(change.fileName(), change.planText());
-          Table table =
-              change instanceof Command.Amend
-                  ? planAmendment(plan, epoch).getTable()
-                  : plan.attach(plan.selectTable(epoch.tables()), epoch.number() + 1);
-          return table.migration() != null;
-        },
-        _ -> false);
   }
 
   /** Names the target phase, so that the goal keeps its meaning as the phase changes. */
@@ -117,11 +109,14 @@ final class StepPlanner {
     }
     Transition expand =
         new Transition.Expand(
-            plan.attach(plan.selectTable(from.tables()), from.number() + 1), movesSite);
+            plan.attach(
+                plan.selectTable(catalogTable == null ? from.tables() : List.of(catalogTable)),
+                from.number() + 1),
+            movesSite);
     return new Step(expand, from);
   }
 
-  private static Step planAmendment(Plan plan, Epoch from) {
+  static Step planAmendment(Plan plan, Epoch from) {
     Transitions.requireMigrating(from);
     Table current = Transitions.findChangingTable(from).orElseThrow();
     return new Step(new Transition.Amend(plan.amend(current, from.number() + 1)), from);

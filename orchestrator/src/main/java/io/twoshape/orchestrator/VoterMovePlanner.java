@@ -1,13 +1,13 @@
 package io.twoshape.orchestrator;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.Gate;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.DecisionSite;
-import io.twoshape.orchestrator.api.Gate;
 import io.twoshape.orchestrator.log.Change;
 import io.twoshape.orchestrator.log.Goal;
-import io.twoshape.orchestrator.placement.ControlVoters;
+import io.twoshape.orchestrator.membership.ControlVoters;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -137,7 +137,10 @@ final class VoterMovePlanner {
         || !quorums.hasQuorum(source.getOther())) {
       return DecisionSite.SOURCE;
     }
-    return goal.command() instanceof Command.PhaseChange change ? change.decideAt() : null;
+    if (goal.command() instanceof Command.PhaseChange change && change.decideAt() != null) {
+      return change.decideAt();
+    }
+    return context.driver().getCapabilities().decidesAtTarget() ? null : DecisionSite.SOURCE;
   }
 
   private boolean hasBacklog() {

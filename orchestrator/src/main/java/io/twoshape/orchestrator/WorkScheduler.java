@@ -1,6 +1,7 @@
 package io.twoshape.orchestrator;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.Gate;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.driver.WorkOrder;
 import io.twoshape.core.epoch.Epoch;
@@ -9,7 +10,6 @@ import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
 import io.twoshape.core.epoch.Transitions;
 import io.twoshape.orchestrator.api.CommandResult;
-import io.twoshape.orchestrator.api.Gate;
 import io.twoshape.orchestrator.api.Status;
 import io.twoshape.orchestrator.log.Change;
 import io.twoshape.orchestrator.log.ControlState;
@@ -98,11 +98,9 @@ final class WorkScheduler {
       due |= observeVerification(status);
       due |= losslessGate.observeStatus(status);
     }
-    ShardStatus proof = rewritten.findAcknowledgement(status.shard());
-    ShardStatus standby =
-        proof == null ? null : context.shards().getStatus(primarySite.getOther(), status.shard());
-    if (proof != null && standby != null && standby.position() >= proof.position()) {
-      due |= replicated.recordAcknowledgement(rewriteId, standby);
+    ShardStatus finished = rewritten.findAcknowledgement(status.shard());
+    if (finished != null && context.shards().isReplicated(finished)) {
+      due |= replicated.recordAcknowledgement(rewriteId, finished);
     }
     return due;
   }

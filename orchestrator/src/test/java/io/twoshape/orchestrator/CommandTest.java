@@ -3,6 +3,7 @@ package io.twoshape.orchestrator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.Gate;
 import io.twoshape.core.driver.WorkPriority;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.runtime.Disk;
@@ -10,7 +11,6 @@ import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandRequest;
 import io.twoshape.orchestrator.api.CommandResult;
-import io.twoshape.orchestrator.api.Gate;
 import io.twoshape.orchestrator.api.HistoryEntry;
 import java.time.Duration;
 import java.util.ArrayList;

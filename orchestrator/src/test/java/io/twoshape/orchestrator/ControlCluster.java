@@ -2,7 +2,6 @@ package io.twoshape.orchestrator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Epoch;
@@ -14,12 +13,15 @@ import io.twoshape.orchestrator.api.CommandRequest;
 import io.twoshape.orchestrator.api.CommandResult;
 import io.twoshape.orchestrator.api.Status;
 import io.twoshape.plan.SchemaFile;
+import io.twoshape.protocol.ShardMap;
 import io.twoshape.raft.MultiRaft;
 import io.twoshape.raft.RaftHost;
 import io.twoshape.raft.RaftSettings;
 import io.twoshape.simruntime.SimDisk;
 import io.twoshape.simruntime.SimProcess;
 import io.twoshape.simruntime.SimWorld;
+import io.twoshape.storedriver.StoreDriver;
+import io.twoshape.storedriver.placement.Placement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,7 +61,7 @@ final class ControlCluster {
   final SimWorld world;
   final ScriptedStore store;
   final List<Member> members = new ArrayList<>();
-  private final ClusterMap initialMap;
+  private final ShardMap initialMap;
   private int requestCount;
 
   /** Control nodes are 1-3 and 4-6; store nodes are 11-14 and 21-24. */
@@ -71,7 +73,7 @@ final class ControlCluster {
         .forEach(id -> nodes.add(createNode(id, NodeInfo.Role.CONTROL, id <= 3 ? Site.A : Site.B)));
     IntStream.of(11, 12, 13, 14, 21, 22, 23, 24)
         .forEach(id -> nodes.add(createNode(id, NodeInfo.Role.STORE, id < 20 ? Site.A : Site.B)));
-    initialMap = ClusterMap.createInitial(nodes, ScriptedStore.SHARD_COUNT, 3);
+    initialMap = ShardMap.createInitial(nodes, ScriptedStore.SHARD_COUNT, 3);
     store = new ScriptedStore(world, initialMap);
     nodes.subList(0, 6).forEach(node -> addMember(node, true));
     waitUntil(() -> store.countWritableShards(Site.A) == ScriptedStore.SHARD_COUNT);
@@ -290,13 +292,20 @@ final class ControlCluster {
               member.node =
                   new ControlNode(
                       new ControlNode.BootstrapConfig(
-                          initialMap, createTables("orders"), bootstrap),
+                          Placement.createMembership(initialMap),
+                          createTables("orders"),
+                          bootstrap),
                       SETTINGS,
                       process.getLoop(),
                       member.stateDisk,
                       raft,
                       member.driver,
-                      member.driver);
+                      new StoreDriver(
+                          member.driver,
+                          member.driver,
+                          process.getLoop(),
+                          new StoreDriver.Settings(
+                              SETTINGS.cutoverLagMax(), SETTINGS.deadNodeTimeout())));
             });
   }
 }

@@ -3,10 +3,10 @@ package io.twoshape.orchestrator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.Gate;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandResult;
-import io.twoshape.orchestrator.api.Gate;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
-import io.twoshape.core.driver.NodeDriver;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandRequest;
 import io.twoshape.orchestrator.api.HistoryEntry;
+import io.twoshape.store.control.ControlMessage;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -50,7 +50,7 @@ class PlacementTest {
     long mapVersion = store.map.version();
     store.requestRates = shard -> shard == 0 ? 26_000 : 5_000;
     cluster.runForSeconds(10);
-    store.requestRates = _ -> NodeDriver.RATE_UNKNOWN;
+    store.requestRates = _ -> ControlMessage.RATE_UNKNOWN;
     cluster.runForSeconds(10);
     assertThat(store.map.version()).isEqualTo(mapVersion);
 

@@ -1,11 +1,9 @@
 package io.twoshape.orchestrator;
 
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.DiskStatus;
 import io.twoshape.core.driver.MirrorReport;
-import io.twoshape.core.driver.NodeDriver;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.driver.ShardDriver;
 import io.twoshape.core.driver.ShardStatus;
@@ -13,17 +11,23 @@ import io.twoshape.core.driver.TrafficTotals;
 import io.twoshape.core.driver.WorkOrder;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.runtime.Disk;
+import io.twoshape.core.runtime.NodeDirectory;
 import io.twoshape.core.schema.Table;
+import io.twoshape.protocol.ShardMap;
 import io.twoshape.simruntime.SimProcess;
 import io.twoshape.simruntime.SimWorld;
+import io.twoshape.store.control.ReplicaRecovery;
+import io.twoshape.store.control.ReplicaSet;
+import io.twoshape.storedriver.NodeDriver;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One control node's driver for a {@link ScriptedStore}. */
-final class ScriptedDriver implements ShardDriver, NodeDriver {
+final class ScriptedDriver implements ShardDriver, NodeDriver, NodeDirectory {
   private final ScriptedStore store;
   private final SimWorld world;
   private final SimProcess process;
@@ -90,6 +94,9 @@ final class ScriptedDriver implements ShardDriver, NodeDriver {
   }
 
   @Override
+  public void updateNodes(List<NodeInfo> nodes) {}
+
+  @Override
   public void probeConnection(int nodeId, Runnable onConnected) {
     if (!store.expiredCertificateNodeIds.contains(nodeId)) {
       process.getNetwork().probeConnection(nodeId, onConnected);
@@ -125,19 +132,26 @@ final class ScriptedDriver implements ShardDriver, NodeDriver {
   public void restoreShapeUsage(List<ShapeUsage> usages) {}
 
   @Override
-  public Mirroring startMirroring(Duration latencyMax) {
-    store.mirroring = true;
-    return new Mirroring() {
-      @Override
-      public @Nullable List<MirrorReport> listReports() {
-        return store.mirrorReports;
-      }
+  public boolean isReplicated(ShardStatus status) {
+    ShardStatus standby = getStatus(status.site().getOther(), status.shard());
+    return standby != null && standby.position() >= status.position();
+  }
 
-      @Override
-      public void stop() {
-        store.mirroring = false;
-      }
-    };
+  @Override
+  public Optional<Mirroring> startMirroring(Duration latencyMax) {
+    store.mirroring = true;
+    return Optional.of(
+        new Mirroring() {
+          @Override
+          public @Nullable List<MirrorReport> listReports() {
+            return store.mirrorReports;
+          }
+
+          @Override
+          public void stop() {
+            store.mirroring = false;
+          }
+        });
   }
 
   @Override
@@ -151,7 +165,7 @@ final class ScriptedDriver implements ShardDriver, NodeDriver {
   }
 
   @Override
-  public void publishClusterMap(ClusterMap map) {
+  public void publishShardMap(ShardMap map) {
     if (map.version() > store.map.version()) {
       store.map = map;
     }
@@ -203,9 +217,9 @@ final class ScriptedDriver implements ShardDriver, NodeDriver {
   }
 
   @Override
-  public List<NodeDriver.Recovery> getRecoveries(int nodeId) {
+  public List<ReplicaRecovery> getRecoveries(int nodeId) {
     return isLive(nodeId) && !store.deathNanosByNode.isEmpty()
-        ? List.of(new NodeDriver.Recovery(0, List.copyOf(store.deathNanosByNode.keySet()), false))
+        ? List.of(new ReplicaRecovery(0, List.copyOf(store.deathNanosByNode.keySet()), false))
         : List.of();
   }
 

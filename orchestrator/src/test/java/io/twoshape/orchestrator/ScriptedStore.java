@@ -2,7 +2,6 @@ package io.twoshape.orchestrator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.FailedRows;
 import io.twoshape.core.driver.MirrorReport;
@@ -12,6 +11,7 @@ import io.twoshape.core.driver.ShardStatus.Replication;
 import io.twoshape.core.driver.WorkOrder;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Transitions;
+import io.twoshape.protocol.ShardMap;
 import io.twoshape.simruntime.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -67,7 +67,7 @@ final class ScriptedStore {
   final Map<Integer, Long> freeBytesByNode = new HashMap<>();
   final Map<Integer, Long> deathNanosByNode = new HashMap<>();
   final List<Runnable> stepListeners = new ArrayList<>();
-  ClusterMap map;
+  ShardMap map;
   IntToLongFunction requestRates = _ -> 0;
   long controlTerm;
   boolean linkCut;
@@ -85,7 +85,7 @@ final class ScriptedStore {
   List<String> translatorConflicts = List.of();
   List<ShapeUsage> shapeUsage = List.of();
 
-  ScriptedStore(SimWorld world, ClusterMap map) {
+  ScriptedStore(SimWorld world, ShardMap map) {
     this.map = map;
     for (Site site : Site.values()) {
       IntStream.range(0, SHARD_COUNT).forEach(index -> shards.add(new Shard(site, index)));

@@ -3,10 +3,10 @@ package io.twoshape.cli.plan;
 import static io.twoshape.core.driver.ByteSizes.formatBytes;
 
 import io.twoshape.cli.CommandException;
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.plan.Plan;
+import io.twoshape.protocol.ShardMap;
 import java.io.PrintWriter;
 import java.util.Locale;
 import picocli.CommandLine.Option;
@@ -35,7 +35,7 @@ final class MigrationEstimator {
   }
 
   void printEstimates(
-      PrintWriter output, Plan plan, ClusterMap map, Site primary, long rowCount, DryRun dryRun) {
+      PrintWriter output, Plan plan, ShardMap map, Site primary, long rowCount, DryRun dryRun) {
     int replicaCount = map.getReplicas(primary, 0).size();
     int nodeCount = map.getNodeIds(NodeInfo.Role.STORE, primary).size();
     double totalBytes = rowCount * (dryRun.getMeanSourceBytes() + dryRun.getMeanAddedBytes());

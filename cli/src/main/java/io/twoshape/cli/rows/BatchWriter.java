@@ -7,10 +7,10 @@ import io.twoshape.client.TwoshapeException;
 import io.twoshape.client.VersionMismatchException;
 import io.twoshape.client.WriteResult;
 import io.twoshape.client.routing.RequestValidator;
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Limits;
 import io.twoshape.core.row.Mutation;
+import io.twoshape.protocol.ShardMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -55,7 +55,7 @@ final class BatchWriter {
       sendBatch(List.of(mutation));
       return;
     }
-    int shard = ClusterMap.computeShard(mutation.key(), buffers.size());
+    int shard = ShardMap.computeShard(mutation.key(), buffers.size());
     // Encoding now, while the row is in this core's cache, is cheaper than on the event loop.
     Mutation encoded = RequestValidator.encodeMutation(mutation);
     int size = RequestValidator.measureBytes(encoded);

@@ -3,10 +3,10 @@ package io.twoshape.cli.rows;
 import io.twoshape.cli.CommandException;
 import io.twoshape.client.TwoshapeClient;
 import io.twoshape.client.routing.RouterSettings;
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.schema.Shape;
+import io.twoshape.protocol.ShardMap;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.launcher.LocalCluster;
 import java.nio.file.Path;
@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
 /** A client of the running cluster, and the tables that it had when the client connected. */
-public record ClusterConnection(TwoshapeClient client, ClusterMap map, Epoch epoch)
+public record ClusterConnection(TwoshapeClient client, ShardMap map, Epoch epoch)
     implements AutoCloseable {
 
   public static ClusterConnection open(Path directory) {

@@ -7,7 +7,7 @@ import io.twoshape.core.row.RowProblem;
 import io.twoshape.core.row.VersionedRow;
 import io.twoshape.core.schema.Table;
 import io.twoshape.plan.format.RowJson;
-import io.twoshape.rpc.message.Operation;
+import io.twoshape.protocol.Operation;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;

@@ -3,9 +3,9 @@ package io.twoshape.cli.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.client.ScanPage;
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.row.VersionedRow;
+import io.twoshape.protocol.ShardMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
@@ -49,7 +49,7 @@ class RowSamplerTest {
             .mapToObj(formatKey)
             .collect(
                 Collectors.groupingBy(
-                    key -> ClusterMap.computeShard(key, SHARD_COUNT),
+                    key -> ShardMap.computeShard(key, SHARD_COUNT),
                     Collectors.toCollection(TreeSet::new)));
     return new RowSampler(
         SHARD_COUNT,

@@ -5,7 +5,7 @@ import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.schema.Table;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +34,7 @@ public interface ShardDriver {
   /**
    * Installs a committed epoch. A sealed epoch seals the source, and the decision after it opens
    * one site. Every control node calls this, so that each can answer a shard's request for the
-   * epoch.
+   * epoch. A failed installation is retried, and listed by {@link DatabaseDriver#listProblems}.
    */
   void installEpoch(Epoch epoch);
 
@@ -80,13 +80,15 @@ public interface ShardDriver {
 
   /**
    * Has app servers mirror their requests, and count those that take over {@code delayMax} more
-   * than the link's round trip.
+   * than the link's round trip. Returns empty if the database's clients cannot.
    */
-  Mirroring startMirroring(Duration delayMax);
+  Optional<Mirroring> startMirroring(Duration delayMax);
 
   /** Returns the sum over all nodes. It drops when a node restarts. */
   TrafficTotals getTraffic();
 
-  /** Returns a reason for each live node that lacks one of the translator versions. */
-  List<String> findTranslatorConflicts(Map<String, Integer> requiredVersions);
+  /**
+   * Returns whether the standby has everything that the primary had when it sent {@code status}.
+   */
+  boolean isReplicated(ShardStatus status);
 }

@@ -1,7 +1,6 @@
 package io.twoshape.core.runtime;
 
 import io.twoshape.core.cluster.BrokenLink;
-import io.twoshape.core.cluster.NodeInfo;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
@@ -10,7 +9,7 @@ import java.util.function.IntConsumer;
  * Message passing between processes, used on the event loop only. A message may be lost, delayed,
  * reordered or duplicated. A message to the local node is delivered like any other.
  */
-public interface Network {
+public interface Network extends NodeDirectory {
   /** The largest encoded message between nodes. */
   int MESSAGE_BYTES_MAX = 16 << 20;
 
@@ -21,20 +20,6 @@ public interface Network {
 
   /** Opens the connection that {@link #send} would use, so the first message pays no handshake. */
   void connect(int nodeId, Protocol<?> protocol);
-
-  /**
-   * Opens a new connection beside any existing one, calls back if it is authenticated, and closes
-   * it. A later call for the same node may replace the callback.
-   */
-  void probeConnection(int nodeId, Runnable onConnected);
-
-  /** Adds or replaces the addresses of nodes. */
-  void updateNodes(List<NodeInfo> nodes);
-
-  /** Returns {@code node} at the address that this process's configuration gives it, if any. */
-  default NodeInfo applyConfiguredAddress(NodeInfo node) {
-    return node;
-  }
 
   /**
    * Reports the id of a peer whose interactive connection closed or was refused. It is a hint for

@@ -213,7 +213,7 @@ public sealed interface Command {
   @Tag(13)
   record DrainNode(int nodeId) implements NodeCommand {}
 
-  /** Drains a node, live or dead, and then drops it from the cluster map. */
+  /** Drains a node, live or dead, and then drops it from the shard map. */
   @Tag(14)
   record RemoveNode(int nodeId) implements NodeCommand {}
 

@@ -1,5 +1,6 @@
 package io.twoshape.orchestrator.api;
 
+import io.twoshape.core.driver.Gate;
 import java.util.List;
 import java.util.Optional;
 

@@ -1,5 +1,6 @@
 package io.twoshape.orchestrator.log;
 
+import io.twoshape.core.cluster.ClusterMembership;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.codec.Since;
 import io.twoshape.core.codec.Tag;
@@ -26,7 +27,9 @@ public sealed interface Change
         Change.Event,
         Change.Usage,
         Change.Timeline,
-        Topology,
+        Change.MembershipChange,
+        Change.CatalogTable,
+        ReleasedTopology,
         WorkState {
   /**
    * The current epoch.
@@ -80,4 +83,14 @@ public sealed interface Change
   /** The complete timeline, for the history entry of the decision {@code epochNumber}. */
   @Tag(11)
   record Timeline(long epochNumber, CutoverTimeline timeline) implements Change {}
+
+  /** The cluster's nodes, and the driver's placement. */
+  @Tag(12)
+  record MembershipChange(ClusterMembership membership) implements Change {}
+
+  /**
+   * The goal's table as the database's catalog had it, so that every leader plans the same step.
+   */
+  @Tag(13)
+  record CatalogTable(Table table) implements Change {}
 }

@@ -1,6 +1,6 @@
 package io.twoshape.orchestrator.log;
 
-import io.twoshape.core.cluster.ClusterMap;
+import io.twoshape.core.cluster.ClusterMembership;
 import io.twoshape.core.codec.Codec;
 import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.codec.MalformedDataException;
@@ -56,12 +56,13 @@ public final class ControlLog implements StateMachine {
   private ControlState state;
   private byte @Nullable [] initialMetadata;
 
-  public ControlLog(ClusterMap initialMap, EventLoop loop, Disk disk, Listener listener) {
+  public ControlLog(
+      ClusterMembership initialMembership, EventLoop loop, Disk disk, Listener listener) {
     this.loop = loop;
     checkpointFile =
         new VersionedFile<>(disk, CHECKPOINT_FILE, 1, FORMAT_VERSION, CHECKPOINT_CODEC);
     this.listener = listener;
-    state = new ControlState(initialMap);
+    state = new ControlState(initialMembership);
     if (disk.exists(CHECKPOINT_FILE)) {
       // A process crash may have left the file's rename unsynced, and the log is truncated up to
       // it.
@@ -170,7 +171,7 @@ public final class ControlLog implements StateMachine {
   }
 
   private void restoreState(byte[] encoded) {
-    state = new ControlState(state.getMap());
+    state = new ControlState(state.getMembership());
     ENTRY_CODEC.decode(encoded).changes().forEach(state::applyChange);
   }
 

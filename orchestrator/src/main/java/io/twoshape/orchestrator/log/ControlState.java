@@ -1,16 +1,16 @@
 package io.twoshape.orchestrator.log;
 
-import io.twoshape.core.cluster.ClusterMap;
+import io.twoshape.core.cluster.ClusterMembership;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.driver.WorkPriority;
 import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.schema.Table;
 import io.twoshape.orchestrator.api.HistoryEntry;
 import io.twoshape.orchestrator.api.Status;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The committed control state. Only {@link ControlLog} changes it. */
@@ -26,12 +26,13 @@ public final class ControlState {
   private Change.Pacing pacing = new Change.Pacing(false, 0, WorkPriority.LATENCY);
   private Status.Cutovers switches = new Status.Cutovers(0, 0, 0);
   private WorkState work = new WorkState(0, 0, 0, 0, null, null, 0);
-  private Topology topology;
+  private ClusterMembership membership;
   private @Nullable Goal goal;
+  private @Nullable Table catalogTable;
   private Change.@Nullable Scope scope;
 
-  ControlState(ClusterMap initialMap) {
-    topology = new Topology(initialMap, List.of(), List.of(), Map.of());
+  ControlState(ClusterMembership membership) {
+    this.membership = membership;
   }
 
   public Epoch getEpoch() {
@@ -42,12 +43,8 @@ public final class ControlState {
     return epoch.supersedable();
   }
 
-  public Topology getTopology() {
-    return topology;
-  }
-
-  public ClusterMap getMap() {
-    return topology.map();
+  public ClusterMembership getMembership() {
+    return membership;
   }
 
   public WorkState getWork() {
@@ -60,6 +57,10 @@ public final class ControlState {
 
   public Status.Cutovers getCutovers() {
     return switches;
+  }
+
+  public @Nullable Table getCatalogTable() {
+    return catalogTable;
   }
 
   public @Nullable Goal getGoal() {
@@ -109,10 +110,12 @@ public final class ControlState {
     switch (change) {
       case Change.EpochChange value -> epoch = value;
       case Change.GoalChange value -> goal = value.goal();
+      case Change.CatalogTable value -> catalogTable = value.table();
       case Change.Scope value -> scope = value;
       case Change.Pacing value -> pacing = value;
       case Change.CutoverCounts value -> switches = value.switches();
-      case Topology value -> topology = value;
+      case Change.MembershipChange value -> membership = value.membership();
+      case ReleasedTopology value -> membership = value.toMembership();
       case WorkState value -> work = value;
       case Change.DeduplicationEntry deduplicationEntry -> {
         deduplicationEntries.put(deduplicationEntry.requestId(), deduplicationEntry);
@@ -149,9 +152,12 @@ public final class ControlState {
                 epoch,
                 pacing,
                 work,
-                topology,
+                new Change.MembershipChange(membership),
                 new Change.GoalChange(goal),
                 new Change.CutoverCounts(switches)));
+    if (catalogTable != null) {
+      changes.add(new Change.CatalogTable(catalogTable));
+    }
     if (scope != null) {
       changes.add(scope);
     }

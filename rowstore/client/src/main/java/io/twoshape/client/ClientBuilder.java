@@ -110,7 +110,7 @@ public final class ClientBuilder {
   }
 
   /**
-   * Connects, and waits for the cluster map.
+   * Connects, and waits for the shard map.
    *
    * @throws IllegalArgumentException if a setting is missing or invalid
    * @throws TwoshapeException if the token or the certificate is refused, or no node answers

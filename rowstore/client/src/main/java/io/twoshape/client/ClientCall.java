@@ -5,7 +5,7 @@ import io.twoshape.client.routing.CallHandle;
 import io.twoshape.client.routing.CallOutcome;
 import io.twoshape.client.routing.RequestRouter;
 import io.twoshape.core.row.ErrorCode;
-import io.twoshape.rpc.message.Result;
+import io.twoshape.protocol.Result;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;

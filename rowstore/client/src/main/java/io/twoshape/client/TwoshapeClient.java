@@ -1,10 +1,10 @@
 package io.twoshape.client;
 
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.row.RowProblem;
 import io.twoshape.core.schema.Shape;
 import io.twoshape.core.schema.ShapeDefinitions;
-import io.twoshape.rpc.message.ClientMessage;
+import io.twoshape.protocol.ClientMessage;
+import io.twoshape.protocol.ShardMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -61,7 +61,7 @@ public final class TwoshapeClient implements AutoCloseable {
     return runtime.submitCall(TableCalls.createProblemScan(table, problem, shard, afterKey));
   }
 
-  /** Fetches the cluster map and the newest epoch, with its tables, that one store node knows. */
+  /** Fetches the shard map and the newest epoch, with its tables, that one store node knows. */
   public ClientMessage.ClusterDescription describeCluster() {
     return runtime.describeCluster();
   }
@@ -73,7 +73,7 @@ public final class TwoshapeClient implements AutoCloseable {
 
   /** Returns the shard of {@code key}, by which the rows of a batch are grouped. */
   public int computeShard(String key) {
-    return ClusterMap.computeShard(key, shardCount);
+    return ShardMap.computeShard(key, shardCount);
   }
 
   /**

@@ -1,7 +1,7 @@
 package io.twoshape.client;
 
 import io.twoshape.core.row.ErrorCode;
-import io.twoshape.rpc.message.Result;
+import io.twoshape.protocol.Result;
 
 /**
  * A failed request. Unless it is an {@link OutcomeUnknownException}, the request changed nothing

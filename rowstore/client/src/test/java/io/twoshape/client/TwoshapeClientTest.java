@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Epoch;
@@ -13,10 +12,11 @@ import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.row.VersionedRow;
+import io.twoshape.protocol.ClientMessage;
+import io.twoshape.protocol.Operation;
+import io.twoshape.protocol.Result;
+import io.twoshape.protocol.ShardMap;
 import io.twoshape.rpc.loop.NettyEventLoop;
-import io.twoshape.rpc.message.ClientMessage;
-import io.twoshape.rpc.message.Operation;
-import io.twoshape.rpc.message.Result;
 import io.twoshape.rpc.security.NodeCredentials;
 import io.twoshape.rpc.transport.NettyNetwork;
 import java.io.IOException;
@@ -64,8 +64,8 @@ class TwoshapeClientTest {
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       node = new NodeInfo(1, NodeInfo.Role.STORE, Site.A, "127.0.0.1", socket.getLocalPort(), 0);
     }
-    ClusterMap map =
-        new ClusterMap(
+    ShardMap map =
+        new ShardMap(
             1,
             List.of(node),
             Collections.nCopies(2, List.of(1)),

@@ -1,6 +1,5 @@
 package io.twoshape.store;
 
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.driver.MirrorReport;
 import io.twoshape.core.epoch.Epoch;
@@ -8,10 +7,11 @@ import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.runtime.Peer;
-import io.twoshape.rpc.message.ClientMessage;
-import io.twoshape.rpc.message.ClientNames;
-import io.twoshape.rpc.message.Operation;
-import io.twoshape.rpc.message.Result;
+import io.twoshape.protocol.ClientMessage;
+import io.twoshape.protocol.Operation;
+import io.twoshape.protocol.Result;
+import io.twoshape.protocol.ShardMap;
+import io.twoshape.rpc.transport.ClientNames;
 import io.twoshape.store.mirror.MirrorLease;
 import io.twoshape.store.mirror.MirrorMessage;
 import io.twoshape.store.mirror.SealNotifier;
@@ -104,9 +104,7 @@ final class ClientEndpoint {
               ClientMessage.PROTOCOL,
               new ClientMessage.ClusterDescription(
                   describe.callId(),
-                  node.control()
-                      .getClusterMap()
-                      .replaceNodes(node.network()::applyConfiguredAddress),
+                  node.control().getShardMap().replaceNodes(node.network()::applyConfiguredAddress),
                   node.control().getEpoch()));
     } else if (message instanceof ClientMessage.Relay relay && isStoreNode(relay.nodeId())) {
       node.network()
@@ -156,7 +154,7 @@ final class ClientEndpoint {
   }
 
   private boolean isStoreNode(int nodeId) {
-    return node.control().getClusterMap().nodes().stream()
+    return node.control().getShardMap().nodes().stream()
         .anyMatch(target -> target.id() == nodeId && target.role() == NodeInfo.Role.STORE);
   }
 
@@ -262,16 +260,16 @@ final class ClientEndpoint {
   }
 
   private boolean hasOnlyKeysOfShard(ClientMessage.Request request) {
-    int shardCount = node.control().getClusterMap().getShardCount();
+    int shardCount = node.control().getShardMap().getShardCount();
     if (request.operation() instanceof Operation.Write write) {
       for (Mutation mutation : write.mutations()) {
-        if (ClusterMap.computeShard(mutation.key(), shardCount) != request.shard()) {
+        if (ShardMap.computeShard(mutation.key(), shardCount) != request.shard()) {
           return false;
         }
       }
     }
     return !(request.operation() instanceof Operation.Get get)
-        || ClusterMap.computeShard(get.key(), shardCount) == request.shard();
+        || ShardMap.computeShard(get.key(), shardCount) == request.shard();
   }
 
   private void sendReply(ServerCall call, Result result) {
@@ -291,7 +289,7 @@ final class ClientEndpoint {
         call.request().callId(),
         epoch,
         leader == null ? NodeInfo.NO_NODE : leader.getOtherSiteLeaderId(),
-        node.control().getClusterMap().version(),
+        node.control().getShardMap().version(),
         mirrorLease.getLatencyMaxMillis(),
         result);
   }

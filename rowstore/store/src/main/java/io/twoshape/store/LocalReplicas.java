@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Opens and removes a node's replicas so that they follow the cluster map. */
+/** Opens and removes a node's replicas so that they follow the shard map. */
 final class LocalReplicas {
   private static final Logger LOG = LoggerFactory.getLogger(LocalReplicas.class);
 
@@ -96,8 +96,8 @@ final class LocalReplicas {
    * Opens the replicas that the map assigns to this node, and steers every group toward its
    * placement.
    */
-  void followClusterMap(boolean bootstrap) {
-    for (int shard = 0; shard < node.control().getClusterMap().getShardCount(); shard++) {
+  void followShardMap(boolean bootstrap) {
+    for (int shard = 0; shard < node.control().getShardMap().getShardCount(); shard++) {
       List<Integer> placement = getPlacement(shard);
       if (placement.contains(node.self().id())
           && !replicas.containsKey(shard)
@@ -147,7 +147,7 @@ final class LocalReplicas {
   /** Deletes the rows that a crash during a removal has left without a replica. */
   void deleteOrphans() {
     List<String> storeNames = node.stores().listNames();
-    for (int shard = 0; shard < node.control().getClusterMap().getShardCount(); shard++) {
+    for (int shard = 0; shard < node.control().getShardMap().getShardCount(); shard++) {
       if (!replicas.containsKey(shard) && ShardStorage.hasStore(shard, storeNames)) {
         destroyShard(shard, new ShardStorage(shard, node.stores(), disk, node.loop())::destroy);
       }
@@ -160,7 +160,7 @@ final class LocalReplicas {
     destroy.accept(
         () -> {
           shardsBeingDestroyed.remove(shard);
-          followClusterMap(false);
+          followShardMap(false);
         });
   }
 
@@ -179,7 +179,7 @@ final class LocalReplicas {
   }
 
   private List<Integer> getPlacement(int shard) {
-    return node.control().getClusterMap().getReplicas(node.getSite(), shard);
+    return node.control().getShardMap().getReplicas(node.getSite(), shard);
   }
 
   private void onStreamMessage(int senderId, StreamMessage message) {

@@ -4,7 +4,7 @@ import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.codec.Tag;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.core.runtime.Protocol;
-import io.twoshape.rpc.message.ClientMessage;
+import io.twoshape.protocol.ClientMessage;
 
 /**
  * The messages between a relay and the node that a client cannot reach. {@code clientId} identifies

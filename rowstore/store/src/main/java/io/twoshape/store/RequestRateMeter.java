@@ -1,6 +1,6 @@
 package io.twoshape.store;
 
-import io.twoshape.core.driver.NodeDriver;
+import io.twoshape.store.control.ControlMessage;
 
 /** Measures one shard's request rate over consecutive windows. */
 final class RequestRateMeter {
@@ -8,7 +8,7 @@ final class RequestRateMeter {
 
   private long windowStartNanos;
   private long requestCount;
-  private long requestsPerSecond = NodeDriver.RATE_UNKNOWN;
+  private long requestsPerSecond = ControlMessage.RATE_UNKNOWN;
 
   RequestRateMeter(long nowNanos) {
     windowStartNanos = nowNanos;

@@ -1,6 +1,5 @@
 package io.twoshape.store;
 
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.codec.Codec;
@@ -9,6 +8,7 @@ import io.twoshape.core.codec.Since;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.runtime.ChunkSink;
 import io.twoshape.core.runtime.Disk;
+import io.twoshape.protocol.ShardMap;
 import io.twoshape.raft.FileTransfer;
 import io.twoshape.raft.GroupStatus;
 import io.twoshape.raft.Membership;
@@ -230,7 +230,7 @@ public final class ShardReplica implements StateMachine {
    * because it may lack a part of the copy, and of a seal, which a transfer would prolong.
    */
   void followPlacement() {
-    ClusterMap map = shard.node().control().getClusterMap();
+    ShardMap map = shard.node().control().getShardMap();
     List<Integer> placement = map.getReplicas(shard.node().getSite(), shard.index());
     preferredLeaderId = placement.getFirst();
     rebalanceDeferred = defersRebalance();

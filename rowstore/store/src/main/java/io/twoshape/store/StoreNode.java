@@ -1,6 +1,5 @@
 package io.twoshape.store;
 
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.driver.DiskStatus;
 import io.twoshape.core.driver.ShapeUsage;
@@ -11,9 +10,10 @@ import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
+import io.twoshape.protocol.ClientMessage;
+import io.twoshape.protocol.ShardMap;
 import io.twoshape.raft.GroupStatus;
 import io.twoshape.raft.RaftHost;
-import io.twoshape.rpc.message.ClientMessage;
 import io.twoshape.store.control.ControlLink;
 import io.twoshape.store.maintenance.StepScheduler;
 import io.twoshape.store.mirror.MirrorMessage;
@@ -46,7 +46,7 @@ public final class StoreNode implements ControlLink.Node, StoreContext.Control {
    * @param bootstrap whether the disk is one that was prepared for a new cluster
    */
   public record Config(
-      NodeInfo self, ClusterMap initialMap, boolean bootstrap, StoreSettings settings) {}
+      NodeInfo self, ShardMap initialMap, boolean bootstrap, StoreSettings settings) {}
 
   /** Also the batching interval of the replication stream. */
   private static final Duration TICK_INTERVAL = Duration.ofMillis(20);
@@ -54,7 +54,7 @@ public final class StoreNode implements ControlLink.Node, StoreContext.Control {
   private static final Duration REMOVAL_CHECK_INTERVAL = Duration.ofSeconds(1);
 
   private final RaftHost raft;
-  private final ClusterMapFile mapFile;
+  private final ShardMapFile mapFile;
   private final ControlLink controlLink;
   private final LocalReplicas replicas;
   private final TrafficMeter traffic;
@@ -76,7 +76,7 @@ public final class StoreNode implements ControlLink.Node, StoreContext.Control {
     // After a process crash, a power loss could still restore a manifest whose generations and log
     // entries are about to be deleted.
     disk.syncDirectory();
-    mapFile = new ClusterMapFile(disk, loop, config.initialMap);
+    mapFile = new ShardMapFile(disk, loop, config.initialMap);
     network.updateNodes(mapFile.getMap().nodes());
     clock = new MedianClock(config.self, loop, network, mapFile::getMap);
     StoreContext node =
@@ -153,20 +153,20 @@ public final class StoreNode implements ControlLink.Node, StoreContext.Control {
   }
 
   @Override
-  public void onClusterMap(ClusterMap map) {
+  public void onShardMap(ShardMap map) {
     boolean firstMap = mapFile.getMap().version() == 0;
     mapFile.replaceMap(map);
     if (firstMap) {
       openReplicas(false);
     } else {
-      replicas.followClusterMap(false);
+      replicas.followShardMap(false);
     }
   }
 
   /** Needs a placement, which a node that was added later lacks if its map file is lost. */
   private void openReplicas(boolean bootstrap) {
     replicas.openStored(bootstrap);
-    replicas.followClusterMap(bootstrap);
+    replicas.followShardMap(bootstrap);
     replicas.deleteOrphans();
   }
 
@@ -238,7 +238,7 @@ public final class StoreNode implements ControlLink.Node, StoreContext.Control {
   }
 
   @Override
-  public ClusterMap getClusterMap() {
+  public ShardMap getShardMap() {
     return mapFile.getMap();
   }
 

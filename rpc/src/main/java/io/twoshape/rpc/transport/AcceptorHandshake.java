@@ -4,7 +4,6 @@ import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.runtime.Peer;
-import io.twoshape.rpc.message.ClientNames;
 import io.twoshape.rpc.security.NodeCredentials;
 import io.twoshape.rpc.transport.TransportMessage.Claims;
 import java.util.function.Consumer;

@@ -22,7 +22,7 @@ final class AddressBook {
     NodeInfo configured = applyConfiguredAddress(node);
     if (!node.equals(learnedNodes.put(node.id(), node)) && !node.equals(configured)) {
       LOG.warn(
-          "node {} is configured at {}, which replaces {} in the cluster map",
+          "node {} is configured at {}, which replaces {} in the shard map",
           node.id(),
           configured.formatAddress(),
           node.formatAddress());

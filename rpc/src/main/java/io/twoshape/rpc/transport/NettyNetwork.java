@@ -15,7 +15,6 @@ import io.twoshape.core.runtime.Peer;
 import io.twoshape.core.runtime.Protocol;
 import io.twoshape.core.runtime.Protocol.TrafficClass;
 import io.twoshape.rpc.loop.NettyEventLoop;
-import io.twoshape.rpc.message.ClientNames;
 import io.twoshape.rpc.security.ClientCredentials;
 import io.twoshape.rpc.security.NodeCredentials;
 import io.twoshape.rpc.transport.FrameCodec.Frame;

@@ -54,7 +54,7 @@ final class PeerVerifier {
   void verifyConnection(Connection connection, Remote remote) {
     Claimants claimants = getClaimants(remote);
     NodeInfo node = addresses.findNode(remote.peer().id());
-    // An unknown node may be the one that delivers the cluster map.
+    // An unknown node may be the one that delivers the shard map.
     if (!remote.inbound() || node == null) {
       setVerifiedProcess(remote);
     }

@@ -1,7 +1,7 @@
 package io.twoshape.server.config;
 
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.protocol.ShardMap;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -48,14 +48,14 @@ public record ClusterConfig(
         .orElseThrow(() -> new ConfigurationException("cluster.json has no node with id " + id));
   }
 
-  public ClusterMap createInitialMap() {
+  public ShardMap createInitialMap() {
     List<NodeInfo> bootstrapMembers =
         Stream.concat(nodes.stream(), removedNodes.stream())
             .filter(node -> node.id() <= foundingNodeCount)
             .sorted(Comparator.comparingInt(NodeEntry::id))
             .map(NodeEntry::toNodeInfo)
             .toList();
-    return ClusterMap.createInitial(bootstrapMembers, shardCount, replicationFactor);
+    return ShardMap.createInitial(bootstrapMembers, shardCount, replicationFactor);
   }
 
   /** Counts the nodes on the host of {@code node}, itself included. */

@@ -1,7 +1,7 @@
 package io.twoshape.server.config;
 
 import io.netty.util.NetUtil;
-import io.twoshape.core.cluster.ClusterMap;
+import io.twoshape.core.cluster.ClusterMembership;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import java.net.InetAddress;
@@ -36,7 +36,7 @@ public record Topology(
 
   public static void checkSharding(int shardCount, int replicationFactor) {
     ConfigurationException.requireRange(
-        "the shard count", shardCount, 1, ClusterMap.SHARD_COUNT_MAX);
+        "the shard count", shardCount, 1, ClusterMembership.SHARD_COUNT_MAX);
     if (replicationFactor != 3 && replicationFactor != 5) {
       throw new ConfigurationException(
           "the replication factor is " + replicationFactor + "; expected 3 or 5");

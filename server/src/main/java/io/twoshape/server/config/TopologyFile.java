@@ -1,6 +1,6 @@
 package io.twoshape.server.config;
 
-import io.twoshape.core.cluster.ClusterMap;
+import io.twoshape.core.cluster.ClusterMembership;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.plan.input.YamlNode;
@@ -42,7 +42,7 @@ public final class TopologyFile {
         "settings",
         "sites");
     int shardCount =
-        root.getInt("shards", Topology.DEFAULT_SHARD_COUNT, 1, ClusterMap.SHARD_COUNT_MAX);
+        root.getInt("shards", Topology.DEFAULT_SHARD_COUNT, 1, ClusterMembership.SHARD_COUNT_MAX);
     int replicationFactor = root.getInt("replication_factor", 3, 3, 5);
     runAt(
         root.find("replication_factor").orElse(root),

@@ -1,7 +1,7 @@
 package io.twoshape.server.gateway;
 
 import io.twoshape.core.codec.ByteWriter;
-import io.twoshape.rpc.message.SessionId;
+import io.twoshape.protocol.SessionId;
 import io.twoshape.server.http.HttpExchange;
 import java.util.UUID;
 import java.util.regex.Pattern;

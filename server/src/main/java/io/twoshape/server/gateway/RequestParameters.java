@@ -5,7 +5,7 @@ import io.twoshape.client.routing.CallOptions;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.RefusalException;
-import io.twoshape.rpc.message.ClientNames;
+import io.twoshape.rpc.transport.ClientNames;
 import io.twoshape.server.http.HttpExchange;
 import java.util.function.Supplier;
 

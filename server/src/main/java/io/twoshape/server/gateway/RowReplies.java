@@ -9,7 +9,7 @@ import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.VersionedRow;
 import io.twoshape.plan.format.RowJson;
-import io.twoshape.rpc.message.Result;
+import io.twoshape.protocol.Result;
 import io.twoshape.server.http.HttpExchange;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

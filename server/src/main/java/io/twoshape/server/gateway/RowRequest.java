@@ -10,7 +10,7 @@ import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.row.VersionedRow;
 import io.twoshape.plan.format.RowJson;
-import io.twoshape.rpc.message.Result;
+import io.twoshape.protocol.Result;
 import io.twoshape.server.http.HttpExchange;
 import java.util.List;
 import java.util.Set;

@@ -11,8 +11,8 @@ import io.twoshape.core.row.Limits;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.row.VersionedRow;
 import io.twoshape.core.schema.Shape;
-import io.twoshape.rpc.message.Operation;
-import io.twoshape.rpc.message.Result;
+import io.twoshape.protocol.Operation;
+import io.twoshape.protocol.Result;
 import io.twoshape.server.http.HttpExchange;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -87,7 +87,7 @@ final class ScanRequest {
         description -> {
           shardCount = description.map(cluster -> cluster.map().getShardCount()).orElse(0);
           if (shardCount == 0) {
-            exchange.sendError(ErrorCode.UNAVAILABLE, "the cluster map is not available");
+            exchange.sendError(ErrorCode.UNAVAILABLE, "the shard map is not available");
           } else if (cursor.shard() < 0 || cursor.shard() >= shardCount) {
             exchange.sendError(
                 ErrorCode.BAD_REQUEST, "query parameter 'cursor' is not of this cluster");

@@ -3,12 +3,14 @@ package io.twoshape.server.node;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.orchestrator.ControlNode;
+import io.twoshape.orchestrator.ControlSettings;
 import io.twoshape.plan.SchemaFile;
 import io.twoshape.server.http.EpochSource;
 import io.twoshape.server.http.HttpRoutes;
 import io.twoshape.server.monitoring.MonitoringApi;
 import io.twoshape.server.operator.OperatorApi;
-import io.twoshape.store.control.StoreShardDriver;
+import io.twoshape.storedriver.StoreDriver;
+import io.twoshape.storedriver.placement.Placement;
 import java.util.Optional;
 
 /** The control log, the orchestrator and the operator API. */
@@ -18,9 +20,10 @@ final class ControlService implements NodeService {
 
   ControlService(NodeRuntime runtime) {
     this.runtime = runtime;
+    ControlSettings settings = runtime.config().settings().toControlSettings();
     ControlNode.BootstrapConfig bootstrapConfig =
         new ControlNode.BootstrapConfig(
-            runtime.createInitialMap(),
+            Placement.createMembership(runtime.createInitialMap()),
             SchemaFile.load(runtime.directory().getSchemaFile()),
             runtime.bootstrap());
     control =
@@ -28,14 +31,19 @@ final class ControlService implements NodeService {
             .loop()
             .call(
                 () -> {
-                  StoreShardDriver driver = new StoreShardDriver(runtime.loop(), runtime.network());
+                  StoreDriver driver =
+                      StoreDriver.create(
+                          runtime.loop(),
+                          runtime.network(),
+                          new StoreDriver.Settings(
+                              settings.cutoverLagMax(), settings.deadNodeTimeout()));
                   return new ControlNode(
                       bootstrapConfig,
-                      runtime.config().settings().toControlSettings(),
+                      settings,
                       runtime.loop(),
                       runtime.openStateDisk(),
                       runtime.raft(),
-                      driver,
+                      runtime.network(),
                       driver);
                 });
   }

@@ -1,8 +1,8 @@
 package io.twoshape.server.node;
 
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.Network;
+import io.twoshape.protocol.ShardMap;
 import io.twoshape.raft.RaftHost;
 import io.twoshape.rpc.loop.NettyEventLoop;
 import io.twoshape.rpc.security.NodeCredentials;
@@ -39,10 +39,10 @@ record NodeRuntime(
    * Returns the map to use until the control log supplies one. A node that joins later gets version
    * 0, and today's addresses, since the founding control nodes may be gone.
    */
-  ClusterMap createInitialMap() {
-    ClusterMap first = config.createInitialMap();
+  ShardMap createInitialMap() {
+    ShardMap first = config.createInitialMap();
     return self.id() <= config.foundingNodeCount()
         ? first
-        : new ClusterMap(0, config.getNodeInfos(), first.replicasA(), first.replicasB());
+        : new ShardMap(0, config.getNodeInfos(), first.replicasA(), first.replicasB());
   }
 }

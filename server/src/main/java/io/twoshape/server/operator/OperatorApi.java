@@ -82,7 +82,7 @@ public final class OperatorApi {
     }
     int leaderId = control.getLeaderId();
     Optional<NodeInfo> leader =
-        control.getClusterMap().nodes().stream()
+        control.getMembership().nodes().stream()
             .filter(node -> node.id() == leaderId && leaderId != self.id())
             .findFirst();
     if (leader.isEmpty()) {

@@ -2,7 +2,6 @@ package io.twoshape.server.warmup;
 
 import io.twoshape.client.routing.RequestRouter;
 import io.twoshape.client.routing.RouterSettings;
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.runtime.Disk;
@@ -11,6 +10,7 @@ import io.twoshape.core.runtime.Peer;
 import io.twoshape.core.schema.Table;
 import io.twoshape.orchestrator.ControlNode;
 import io.twoshape.orchestrator.ControlSettings;
+import io.twoshape.protocol.ShardMap;
 import io.twoshape.raft.MultiRaft;
 import io.twoshape.raft.RaftHost;
 import io.twoshape.raft.RaftSettings;
@@ -21,10 +21,11 @@ import io.twoshape.rpc.transport.LinkConditions;
 import io.twoshape.rpc.transport.NettyNetwork;
 import io.twoshape.server.disk.FileTrees;
 import io.twoshape.store.StoreNode;
-import io.twoshape.store.control.StoreShardDriver;
 import io.twoshape.store.lsm.LsmSettings;
 import io.twoshape.store.lsm.LsmStores;
 import io.twoshape.store.shard.StoreSettings;
+import io.twoshape.storedriver.StoreDriver;
+import io.twoshape.storedriver.placement.Placement;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -75,8 +76,8 @@ final class WarmUpCluster {
   }
 
   void startNodes(List<Table> tables, LinkConditions link) {
-    ClusterMap map =
-        ClusterMap.createInitial(List.copyOf(networks.keySet()), SHARD_COUNT, REPLICA_COUNT);
+    ShardMap map =
+        ShardMap.createInitial(List.copyOf(networks.keySet()), SHARD_COUNT, REPLICA_COUNT);
     networks.forEach(
         (node, network) -> {
           network.updateNodes(map.nodes());
@@ -118,20 +119,25 @@ final class WarmUpCluster {
     networks.put(new NodeInfo(id, role, site, host, network.getPort(), 0), network);
   }
 
-  private void startNode(NodeInfo node, Network network, ClusterMap map, List<Table> tables) {
+  private void startNode(NodeInfo node, Network network, ShardMap map, List<Table> tables) {
     RaftHost raft =
         MultiRaft.open(node.id(), RAFT_SETTINGS, loop, network, createDisk(node, "log"));
     Disk disk = createDisk(node, "state");
     if (node.role() == NodeInfo.Role.CONTROL) {
-      StoreShardDriver driver = new StoreShardDriver(loop, network);
+      StoreDriver driver =
+          StoreDriver.create(
+              loop,
+              network,
+              new StoreDriver.Settings(
+                  CONTROL_SETTINGS.cutoverLagMax(), CONTROL_SETTINGS.deadNodeTimeout()));
       controlNodes.add(
           new ControlNode(
-              new ControlNode.BootstrapConfig(map, tables, true),
+              new ControlNode.BootstrapConfig(Placement.createMembership(map), tables, true),
               CONTROL_SETTINGS,
               loop,
               disk,
               raft,
-              driver,
+              network,
               driver));
     } else {
       var _ =

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twoshape.client.routing.RequestRouter;
 import io.twoshape.client.routing.RouterSettings;
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Epoch;
@@ -13,9 +12,10 @@ import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.row.VersionedRow;
 import io.twoshape.core.runtime.Peer;
+import io.twoshape.protocol.ClientMessage;
+import io.twoshape.protocol.Result;
+import io.twoshape.protocol.ShardMap;
 import io.twoshape.rpc.loop.NettyEventLoop;
-import io.twoshape.rpc.message.ClientMessage;
-import io.twoshape.rpc.message.Result;
 import io.twoshape.rpc.security.NodeCredentials;
 import io.twoshape.rpc.transport.NettyNetwork;
 import io.twoshape.server.Json;
@@ -66,8 +66,8 @@ class ScanRequestTest {
 
   private static NodeInfo startStoreNode(NettyEventLoop loop) throws IOException {
     NodeInfo node = new NodeInfo(1, NodeInfo.Role.STORE, Site.A, HOST, findFreePort(), 0);
-    ClusterMap map =
-        new ClusterMap(
+    ShardMap map =
+        new ShardMap(
             1,
             List.of(node),
             Collections.nCopies(2, List.of(1)),

@@ -8,7 +8,7 @@ import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.VersionedRow;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandResult;
-import io.twoshape.rpc.message.Result;
+import io.twoshape.protocol.Result;
 import io.twoshape.simruntime.SimWorld;
 import io.twoshape.simulator.cluster.ClusterSettings;
 import io.twoshape.simulator.cluster.Coverage;

@@ -2,7 +2,6 @@ package io.twoshape.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ShardStatus;
@@ -11,6 +10,7 @@ import io.twoshape.core.row.VersionedRow;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandResult;
+import io.twoshape.protocol.ShardMap;
 import io.twoshape.simruntime.Envelope;
 import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simulator.cluster.Group;
@@ -83,7 +83,7 @@ class BackfillScheduleTest extends ScriptedCluster {
     String deletedKey =
         harness.scanTable("v1").stream()
             .map(VersionedRow::key)
-            .filter(key -> ClusterMap.computeShard(key, 2) == 0)
+            .filter(key -> ShardMap.computeShard(key, 2) == 0)
             .toList()
             .get(10);
     startSlowBackfill();

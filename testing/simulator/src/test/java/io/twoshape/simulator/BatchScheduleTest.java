@@ -2,7 +2,6 @@ package io.twoshape.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.row.Mutation;
@@ -10,9 +9,10 @@ import io.twoshape.core.row.Row;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.schema.RecordMapper;
 import io.twoshape.plan.RecordMappers;
-import io.twoshape.rpc.message.ClientMessage;
-import io.twoshape.rpc.message.Operation;
-import io.twoshape.rpc.message.Result;
+import io.twoshape.protocol.ClientMessage;
+import io.twoshape.protocol.Operation;
+import io.twoshape.protocol.Result;
+import io.twoshape.protocol.ShardMap;
 import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simulator.workload.Shipments;
 import io.twoshape.store.control.ControlMessage;
@@ -31,7 +31,7 @@ class BatchScheduleTest extends ScriptedCluster {
   private static final List<String> KEYS =
       IntStream.iterate(0, i -> i + 1)
           .mapToObj(i -> "b" + i)
-          .filter(key -> ClusterMap.computeShard(key, SETTINGS.shardCount()) == 0)
+          .filter(key -> ShardMap.computeShard(key, SETTINGS.shardCount()) == 0)
           .limit(20)
           .toList();
   private static final List<Mutation> PUTS =

@@ -3,7 +3,7 @@ package io.twoshape.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
-import io.twoshape.rpc.message.Result;
+import io.twoshape.protocol.Result;
 import io.twoshape.simulator.workload.AppClient;
 import io.twoshape.store.state.ShardChange;
 import java.time.Duration;

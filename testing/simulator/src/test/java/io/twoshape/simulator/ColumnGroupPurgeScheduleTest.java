@@ -7,7 +7,7 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.row.VersionedRow;
 import io.twoshape.core.runtime.EventLoop;
-import io.twoshape.rpc.message.Result;
+import io.twoshape.protocol.Result;
 import io.twoshape.simruntime.SimDisk;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.invariant.StoredRowChecks;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.Command;
-import io.twoshape.rpc.message.Result;
+import io.twoshape.protocol.Result;
 import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.SimNode;

@@ -16,8 +16,8 @@ import io.twoshape.orchestrator.ControlNode;
 import io.twoshape.orchestrator.ControlSettings;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandResult;
+import io.twoshape.protocol.Result;
 import io.twoshape.raft.RaftSettings;
-import io.twoshape.rpc.message.Result;
 import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simruntime.SimProcess;
 import io.twoshape.simruntime.SimWorld;
@@ -184,7 +184,7 @@ class ControlScaleTest {
       SimNode failedNode = cluster.getNodes(NodeInfo.Role.STORE, Site.B).getFirst();
       cluster.retireNode(failedNode);
       world.runFor(DEAD_NODE_TIMEOUT.multipliedBy(2));
-      assertThat(getControlLeader().getClusterMap().version()).isGreaterThan(1);
+      assertThat(getControlLeader().getMembership().version()).isGreaterThan(1);
     }
 
     private void sendWrites() {

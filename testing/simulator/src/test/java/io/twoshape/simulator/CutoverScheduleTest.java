@@ -8,7 +8,7 @@ import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.DecisionSite;
-import io.twoshape.rpc.message.Result;
+import io.twoshape.protocol.Result;
 import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.SimNode;

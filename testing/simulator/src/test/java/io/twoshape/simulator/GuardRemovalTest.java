@@ -57,7 +57,7 @@ class GuardRemovalTest {
         "true",
         "UNIQUE_EPOCH.*"),
     SETTLED_VOTERS_GATE(
-        "orchestrator.placement.ControlVoters",
+        "orchestrator.membership.ControlVoters",
         "return !status.changingMembership()",
         "return true || !status.changingMembership()",
         "SETTLED_VOTERS.*"),

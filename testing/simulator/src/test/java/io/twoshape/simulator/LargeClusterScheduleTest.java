@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.checker.history.Event;
 import io.twoshape.checker.history.Outcome;
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.ControlSettings;
 import io.twoshape.orchestrator.api.Command;
+import io.twoshape.protocol.ShardMap;
 import io.twoshape.raft.RaftSettings;
 import io.twoshape.simruntime.SimProcess;
 import io.twoshape.simruntime.SimWorld;
@@ -183,7 +183,7 @@ class LargeClusterScheduleTest {
   private static String findKey(int shard) {
     return Stream.iterate(0, index -> index + 1)
         .map(index -> "k" + index)
-        .filter(key -> ClusterMap.computeShard(key, SHARD_COUNT) == shard)
+        .filter(key -> ShardMap.computeShard(key, SHARD_COUNT) == shard)
         .findFirst()
         .orElseThrow();
   }

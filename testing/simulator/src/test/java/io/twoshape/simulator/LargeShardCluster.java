@@ -1,10 +1,10 @@
 package io.twoshape.simulator;
 
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.row.Bytes;
 import io.twoshape.core.row.Mutation;
-import io.twoshape.rpc.message.Result;
+import io.twoshape.protocol.Result;
+import io.twoshape.protocol.ShardMap;
 import io.twoshape.simruntime.Envelope;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.workload.AppClient;
@@ -20,7 +20,7 @@ abstract class LargeShardCluster extends ScriptedCluster {
   static final List<String> KEYS =
       IntStream.iterate(10_000, index -> index + 1)
           .mapToObj(index -> "large" + index)
-          .filter(key -> ClusterMap.computeShard(key, SETTINGS.shardCount()) == 0)
+          .filter(key -> ShardMap.computeShard(key, SETTINGS.shardCount()) == 0)
           .limit(600)
           .toList();
   static final long SHARD_BYTES = (long) KEYS.size() * VALUE_BYTES;

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 
 /** Loads a second copy of the project's classes, in which one source file has been patched. */
@@ -29,7 +30,17 @@ final class PatchedClassLoader extends URLClassLoader {
       throws IOException {
     String module = className.substring(0, className.indexOf('.'));
     Path sourceFile =
-        Path.of("..", module, "src/main/java/io/twoshape", className.replace('.', '/') + ".java");
+        Stream.of("../..", "../../rowstore")
+            .map(
+                parent ->
+                    Path.of(
+                        parent,
+                        module,
+                        "src/main/java/io/twoshape",
+                        className.replace('.', '/') + ".java"))
+            .filter(Files::exists)
+            .findFirst()
+            .orElseThrow();
     String source = Files.readString(sourceFile);
     assertThat(source).as("the guard in %s", sourceFile).containsOnlyOnce(original);
     Path patchedFile =

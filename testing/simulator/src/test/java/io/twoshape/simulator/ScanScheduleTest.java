@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.runtime.EventLoop;
-import io.twoshape.rpc.message.Operation;
-import io.twoshape.rpc.message.Result;
+import io.twoshape.protocol.Operation;
+import io.twoshape.protocol.Result;
 import io.twoshape.simulator.cluster.SimNode;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.checker.history.Event;
 import io.twoshape.checker.history.Outcome;
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Epoch;
@@ -17,8 +16,9 @@ import io.twoshape.orchestrator.ControlSettings;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.DecisionSite;
 import io.twoshape.orchestrator.api.Status;
+import io.twoshape.protocol.Result;
+import io.twoshape.protocol.ShardMap;
 import io.twoshape.raft.RaftSettings;
-import io.twoshape.rpc.message.Result;
 import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simruntime.SimNetwork;
 import io.twoshape.simruntime.SimWorld;
@@ -201,7 +201,7 @@ abstract class ScriptedCluster {
   static String findKey(int shard) {
     return IntStream.range(0, 100)
         .mapToObj(i -> "a" + i)
-        .filter(key -> ClusterMap.computeShard(key, SETTINGS.shardCount()) == shard)
+        .filter(key -> ShardMap.computeShard(key, SETTINGS.shardCount()) == shard)
         .findFirst()
         .orElseThrow();
   }

@@ -2,7 +2,6 @@ package io.twoshape.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Epoch;
@@ -13,8 +12,9 @@ import io.twoshape.core.row.Row;
 import io.twoshape.core.schema.Table;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.Status;
-import io.twoshape.rpc.message.Operation;
-import io.twoshape.rpc.message.Result;
+import io.twoshape.protocol.Operation;
+import io.twoshape.protocol.Result;
+import io.twoshape.protocol.ShardMap;
 import io.twoshape.simruntime.SimWorld;
 import io.twoshape.simulator.cluster.ClusterSettings;
 import io.twoshape.simulator.cluster.Group;
@@ -179,7 +179,7 @@ class SeveralTablesTest {
     List<Mutation> batch = new ArrayList<>();
     for (int index = 0; index < keyCount; index++) {
       String key = "k" + index;
-      if (ClusterMap.computeShard(key, getShardCount()) != shard || random.nextBoolean()) {
+      if (ShardMap.computeShard(key, getShardCount()) != shard || random.nextBoolean()) {
         continue;
       }
       if (random.nextInt(4) == 0 && labels.remove(key) != null) {

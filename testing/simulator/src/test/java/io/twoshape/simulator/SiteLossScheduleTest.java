@@ -6,7 +6,7 @@ import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.Command;
-import io.twoshape.rpc.message.Result;
+import io.twoshape.protocol.Result;
 import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simruntime.SimDisk;
 import io.twoshape.simulator.cluster.Group;

@@ -9,7 +9,7 @@ import io.twoshape.orchestrator.api.CutoverTimeline;
 import io.twoshape.orchestrator.api.CutoverTimeline.Event;
 import io.twoshape.orchestrator.api.DecisionSite;
 import io.twoshape.orchestrator.api.HistoryEntry;
-import io.twoshape.rpc.message.Result;
+import io.twoshape.protocol.Result;
 import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.invariant.VoterInvariants;

@@ -2,7 +2,7 @@ package io.twoshape.client.routing;
 
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.Row;
-import io.twoshape.rpc.message.Operation;
+import io.twoshape.protocol.Operation;
 
 /**
  * A write that was sent, and whose call ended without a final answer. It holds the request id, so

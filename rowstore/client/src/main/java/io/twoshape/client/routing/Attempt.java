@@ -1,6 +1,6 @@
 package io.twoshape.client.routing;
 
-import io.twoshape.rpc.message.ClientMessage.Reply;
+import io.twoshape.protocol.ClientMessage.Reply;
 import org.jspecify.annotations.Nullable;
 
 /** One request of a call to one node. While it is in flight, it is in that node's list. */

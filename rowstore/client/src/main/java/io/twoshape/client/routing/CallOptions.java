@@ -1,7 +1,7 @@
 package io.twoshape.client.routing;
 
 import io.twoshape.core.schema.ShapeDefinitions;
-import io.twoshape.rpc.message.SessionId;
+import io.twoshape.protocol.SessionId;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 

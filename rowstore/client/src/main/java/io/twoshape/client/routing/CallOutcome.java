@@ -1,7 +1,7 @@
 package io.twoshape.client.routing;
 
 import io.twoshape.core.epoch.EpochSummary;
-import io.twoshape.rpc.message.Result;
+import io.twoshape.protocol.Result;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,8 +2,8 @@ package io.twoshape.client.routing;
 
 import io.twoshape.core.row.Limits;
 import io.twoshape.core.row.Mutation;
-import io.twoshape.rpc.message.Operation;
-import io.twoshape.rpc.message.SessionId;
+import io.twoshape.protocol.Operation;
+import io.twoshape.protocol.SessionId;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -2,14 +2,14 @@ package io.twoshape.client.routing;
 
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
-import io.twoshape.rpc.message.ClientMessage;
-import io.twoshape.rpc.message.ClientMessage.ClusterDescription;
+import io.twoshape.protocol.ClientMessage;
+import io.twoshape.protocol.ClientMessage.ClusterDescription;
+import io.twoshape.protocol.ShardMap;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -20,7 +20,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The newest cluster map and epoch that the client knows, and the requests that refresh them. */
+/** The newest shard map and epoch that the client knows, and the requests that refresh them. */
 final class ClusterView {
   private static final long REFRESH_INTERVAL_NANOS = 250_000_000;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
@@ -36,7 +36,7 @@ final class ClusterView {
   private final IntObjectMap<NodeState> nodes = new IntObjectHashMap<>();
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private List<NodeInfo> contacts;
-  private ClusterMap map = new ClusterMap(0, List.of(), List.of(), List.of());
+  private ShardMap map = new ShardMap(0, List.of(), List.of(), List.of());
   private EpochSummary epoch = Epoch.INITIAL.summarize();
 
   // Copies of the map's fields, which save each request two cache misses.
@@ -69,7 +69,7 @@ final class ClusterView {
     return shardCount > 0 && epoch.number() > 0;
   }
 
-  ClusterMap getMap() {
+  ShardMap getMap() {
     return map;
   }
 

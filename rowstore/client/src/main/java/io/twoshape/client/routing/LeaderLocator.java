@@ -2,8 +2,8 @@ package io.twoshape.client.routing;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.row.ErrorCode;
-import io.twoshape.rpc.message.ClientMessage.Reply;
-import io.twoshape.rpc.message.Result;
+import io.twoshape.protocol.ClientMessage.Reply;
+import io.twoshape.protocol.Result;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
@@ -46,7 +46,7 @@ final class LeaderLocator {
   private final Queue<Long> probeCallIds = new ArrayDeque<>(0);
   private @Nullable NodeState leader;
 
-  /** The first replica in version {@code mapVersion} of the cluster map. */
+  /** The first replica in version {@code mapVersion} of the shard map. */
   private @Nullable NodeState preferredLeader;
 
   private long mapVersion;

@@ -1,10 +1,10 @@
 package io.twoshape.client.routing;
 
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.RefusalException;
-import io.twoshape.rpc.message.Operation;
+import io.twoshape.protocol.Operation;
+import io.twoshape.protocol.ShardMap;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +32,7 @@ sealed interface Payload {
     @Override
     public int prepareForShard(int shardCount) {
       RequestValidator.validateKey(key);
-      return ClusterMap.computeShard(key, shardCount);
+      return ShardMap.computeShard(key, shardCount);
     }
 
     @Override
@@ -96,9 +96,9 @@ sealed interface Payload {
     @Override
     public int prepareForShard(int shardCount) {
       mutations = RequestValidator.encodeMutations(mutations);
-      int shard = ClusterMap.computeShard(mutations.get(0).key(), shardCount);
+      int shard = ShardMap.computeShard(mutations.get(0).key(), shardCount);
       for (int i = 1; i < mutations.size(); i++) {
-        if (ClusterMap.computeShard(mutations.get(i).key(), shardCount) != shard) {
+        if (ShardMap.computeShard(mutations.get(i).key(), shardCount) != shard) {
           throw new RefusalException(
               ErrorCode.BAD_REQUEST,
               "the keys of mutations 0 and " + i + " belong to different shards");

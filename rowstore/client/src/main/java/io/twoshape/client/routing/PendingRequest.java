@@ -1,6 +1,6 @@
 package io.twoshape.client.routing;
 
-import io.twoshape.rpc.message.ClientMessage.Reply;
+import io.twoshape.protocol.ClientMessage.Reply;
 
 /** A request that has been sent and awaits its reply. */
 interface PendingRequest {

@@ -8,10 +8,10 @@ import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
 import io.twoshape.core.schema.ShapeDefinitions;
-import io.twoshape.rpc.message.ClientMessage;
-import io.twoshape.rpc.message.ClientMessage.ClusterDescription;
-import io.twoshape.rpc.message.ClientMessage.Reply;
-import io.twoshape.rpc.message.Operation;
+import io.twoshape.protocol.ClientMessage;
+import io.twoshape.protocol.ClientMessage.ClusterDescription;
+import io.twoshape.protocol.ClientMessage.Reply;
+import io.twoshape.protocol.Operation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -39,7 +39,7 @@ public final class RequestRouter {
   private boolean closed;
 
   /**
-   * Creates a router that fetches the cluster map from one of the store nodes in {@code seeds} on
+   * Creates a router that fetches the shard map from one of the store nodes in {@code seeds} on
    * first use.
    */
   public RequestRouter(
@@ -58,8 +58,7 @@ public final class RequestRouter {
   }
 
   /**
-   * Fetches the cluster map and the schemas from any store node. The result is empty after a
-   * timeout.
+   * Fetches the shard map and the schemas from any store node. The result is empty after a timeout.
    */
   public void describeCluster(Consumer<Optional<ClusterDescription>> onResult) {
     if (closed) {

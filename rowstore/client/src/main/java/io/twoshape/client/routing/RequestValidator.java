@@ -8,7 +8,7 @@ import io.twoshape.core.row.Limits;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.row.Row;
-import io.twoshape.rpc.message.ClientNames;
+import io.twoshape.rpc.transport.ClientNames;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

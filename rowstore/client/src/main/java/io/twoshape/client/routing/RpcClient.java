@@ -1,9 +1,9 @@
 package io.twoshape.client.routing;
 
 import io.twoshape.core.runtime.Network;
-import io.twoshape.rpc.message.ClientMessage;
-import io.twoshape.rpc.message.ClientMessage.Reply;
-import io.twoshape.rpc.message.ClientMessage.Request;
+import io.twoshape.protocol.ClientMessage;
+import io.twoshape.protocol.ClientMessage.Reply;
+import io.twoshape.protocol.ClientMessage.Request;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;

@@ -5,7 +5,7 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.runtime.EventLoop;
-import io.twoshape.rpc.message.ClientMessage.Reply;
+import io.twoshape.protocol.ClientMessage.Reply;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -89,7 +89,7 @@ final class ShardView {
     return leaderChanged;
   }
 
-  /** Learns the epoch, the version of the cluster map and whether to mirror from a reply. */
+  /** Learns the epoch, the version of the shard map and whether to mirror from a reply. */
   void observeVersions(NodeState sender, Reply reply) {
     sender.mirrorLatencyMaxMillis = reply.mirrorLatencyMaxMillis();
     cluster.observeEpoch(reply.epoch());

@@ -2,8 +2,8 @@ package io.twoshape.client.routing;
 
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.runtime.EventLoop;
-import io.twoshape.rpc.message.Result;
-import io.twoshape.rpc.message.SessionId;
+import io.twoshape.protocol.Result;
+import io.twoshape.protocol.SessionId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.row.ErrorCode;
-import io.twoshape.rpc.message.Operation;
-import io.twoshape.rpc.message.Result;
-import io.twoshape.rpc.message.SessionId;
+import io.twoshape.protocol.Operation;
+import io.twoshape.protocol.Result;
+import io.twoshape.protocol.SessionId;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -2,13 +2,13 @@ package io.twoshape.client.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.Row;
-import io.twoshape.rpc.message.Result;
+import io.twoshape.protocol.Result;
+import io.twoshape.protocol.ShardMap;
 import io.twoshape.simruntime.NetworkFaults;
 import java.time.Duration;
 import java.util.Collections;
@@ -97,7 +97,7 @@ class FailoverTest extends RouterFixture {
 
   private void freezeLeaderOfFourShards() {
     map =
-        new ClusterMap(
+        new ShardMap(
             2,
             NODES,
             Collections.nCopies(4, List.of(1, 2, 3)),
@@ -131,7 +131,7 @@ class FailoverTest extends RouterFixture {
     startNode(7);
     NodeInfo added = new NodeInfo(7, NodeInfo.Role.STORE, Site.A, "node7", 1, 0);
     map =
-        new ClusterMap(
+        new ShardMap(
             2,
             Stream.concat(NODES.stream(), Stream.of(added)).toList(),
             List.of(List.of(7, 2, 3)),

@@ -3,7 +3,7 @@ package io.twoshape.client.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.row.ErrorCode;
-import io.twoshape.rpc.message.Result;
+import io.twoshape.protocol.Result;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

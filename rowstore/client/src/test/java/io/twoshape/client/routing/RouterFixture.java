@@ -1,6 +1,5 @@
 package io.twoshape.client.routing;
 
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Epoch;
@@ -9,10 +8,11 @@ import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.runtime.Peer;
-import io.twoshape.rpc.message.ClientMessage;
-import io.twoshape.rpc.message.ClientMessage.Request;
-import io.twoshape.rpc.message.Operation;
-import io.twoshape.rpc.message.Result;
+import io.twoshape.protocol.ClientMessage;
+import io.twoshape.protocol.ClientMessage.Request;
+import io.twoshape.protocol.Operation;
+import io.twoshape.protocol.Result;
+import io.twoshape.protocol.ShardMap;
 import io.twoshape.simruntime.SimProcess;
 import io.twoshape.simruntime.SimWorld;
 import java.time.Duration;
@@ -56,7 +56,7 @@ abstract class RouterFixture {
           new RouterSettings(Duration.ofSeconds(10), 5000));
   private final List<Delivery> heldDeliveries = new ArrayList<>();
   private Epoch epoch = createEpoch(5, Site.A, false);
-  ClusterMap map = ClusterMap.createInitial(NODES, 1, 3);
+  ShardMap map = ShardMap.createInitial(NODES, 1, 3);
   Epoch describedEpoch = epoch;
 
   /** Replaces the answer of the primary's leader when it is not null. */

@@ -2,15 +2,15 @@ package io.twoshape.client.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.runtime.Network;
 import io.twoshape.core.runtime.Peer;
-import io.twoshape.rpc.message.ClientMessage;
-import io.twoshape.rpc.message.Operation;
-import io.twoshape.rpc.message.Result;
+import io.twoshape.protocol.ClientMessage;
+import io.twoshape.protocol.Operation;
+import io.twoshape.protocol.Result;
+import io.twoshape.protocol.ShardMap;
 import io.twoshape.simruntime.SimProcess;
 import io.twoshape.simruntime.SimWorld;
 import io.twoshape.simruntime.Traffic;
@@ -33,7 +33,7 @@ final class StandbyWarmUpTest {
                     new NodeInfo(
                         id, NodeInfo.Role.STORE, id == 1 ? Site.A : Site.B, "node" + id, 1, 0))
             .toList();
-    startPrimary(ClusterMap.createInitial(nodes, LEADER_COUNT, 1));
+    startPrimary(ShardMap.createInitial(nodes, LEADER_COUNT, 1));
     SimProcess client = world.startClient(Site.A, Peer.Role.APP, "app");
     RequestRouter router =
         new RequestRouter(
@@ -57,7 +57,7 @@ final class StandbyWarmUpTest {
   }
 
   /** Starts node 1, which leads every shard and announces a different standby leader for each. */
-  private void startPrimary(ClusterMap map) {
+  private void startPrimary(ShardMap map) {
     Epoch epoch = RouterFixture.createEpoch(2, Site.A, false);
     Network network = world.startNode(1, Site.A).getNetwork();
     network.register(

@@ -1,6 +1,5 @@
 package io.twoshape.store.control;
 
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.driver.DiskStatus;
 import io.twoshape.core.driver.ShapeUsage;
@@ -11,6 +10,7 @@ import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
 import io.twoshape.core.runtime.Peer;
+import io.twoshape.protocol.ShardMap;
 import io.twoshape.raft.GroupStatus;
 import io.twoshape.store.control.ControlMessage.Committed;
 import io.twoshape.store.control.ControlMessage.Fetch;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A store node's end of the control protocol. Use it on the event loop only. */
 public final class ControlLink {
-  static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(250);
+  public static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(250);
 
   // Writes are paused during a seal, so a lost drain proof must not wait for the next heartbeat.
   private static final Duration SEAL_RETRY_DELAY_MIN = Duration.ofMillis(60);
@@ -42,7 +42,7 @@ public final class ControlLink {
     void onWork(WorkOrder order);
 
     /** Delivers a newer map, whose addresses the network already has. */
-    void onClusterMap(ClusterMap map);
+    void onShardMap(ShardMap map);
 
     /** Returns the newest epoch that a shard led by this node has committed. */
     Epoch findNewestLeaderEpoch();
@@ -80,7 +80,7 @@ public final class ControlLink {
   private final NodeReportBuilder reports;
   private final PlanPreloader planPreloader;
 
-  private ClusterMap map;
+  private ShardMap map;
   private Epoch epoch = Epoch.INITIAL;
   private Order order = new Order(0, 0, 0, null, WorkOrder.NONE);
   private int controlLeaderId = NodeInfo.NO_NODE;
@@ -90,7 +90,7 @@ public final class ControlLink {
   private boolean reportQueued;
   private boolean heartbeatDue;
 
-  public ControlLink(NodeInfo self, ClusterMap map, EventLoop loop, Network network, Node node) {
+  public ControlLink(NodeInfo self, ShardMap map, EventLoop loop, Network network, Node node) {
     this.self = self;
     this.map = map;
     this.loop = loop;
@@ -247,11 +247,11 @@ public final class ControlLink {
     }
   }
 
-  private void acceptMap(@Nullable ClusterMap received) {
+  private void acceptMap(@Nullable ShardMap received) {
     if (received != null && received.version() > map.version()) {
       map = received;
       network.updateNodes(received.nodes());
-      node.onClusterMap(received);
+      node.onShardMap(received);
     }
   }
 

@@ -1,11 +1,9 @@
 package io.twoshape.store.control;
 
 import io.twoshape.core.cluster.BrokenLink;
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.codec.Tag;
 import io.twoshape.core.driver.DiskStatus;
-import io.twoshape.core.driver.NodeDriver;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.driver.TrafficTotals;
@@ -14,6 +12,7 @@ import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.core.runtime.Protocol;
 import io.twoshape.core.schema.Table;
+import io.twoshape.protocol.ShardMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * The control protocol. Every message states a whole value, so losing or repeating one is harmless.
  */
 public sealed interface ControlMessage {
+  long RATE_UNKNOWN = -1;
+
   Protocol<ControlMessage> PROTOCOL =
       new Protocol<>(
           4,
@@ -48,7 +49,7 @@ public sealed interface ControlMessage {
 
   /** Committed values, which are valid whoever sends them. */
   @Tag(3)
-  record Committed(@Nullable Epoch epoch, @Nullable ClusterMap map) implements ControlMessage {}
+  record Committed(@Nullable Epoch epoch, @Nullable ShardMap map) implements ControlMessage {}
 
   /**
    * A store node's report, which also acknowledges the order that it follows.
@@ -81,7 +82,7 @@ public sealed interface ControlMessage {
   record MapChange(MapDelta delta) implements ControlMessage {}
 
   /** One shard, as its leader sees it. */
-  record ShardReport(ShardStatus status, NodeDriver.ReplicaSet replicas, long requestsPerSecond) {}
+  record ShardReport(ShardStatus status, ReplicaSet replicas, long requestsPerSecond) {}
 
   /**
    * The periodic part of a report.
@@ -92,7 +93,7 @@ public sealed interface ControlMessage {
       long mapVersion,
       DiskStatus disk,
       Map<String, List<Integer>> translatorVersions,
-      List<NodeDriver.Recovery> recoveries,
+      List<ReplicaRecovery> recoveries,
       List<BrokenLink> brokenLinks,
       Usage usage,
       TrafficTotals traffic,

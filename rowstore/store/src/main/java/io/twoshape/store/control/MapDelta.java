@@ -1,10 +1,10 @@
 package io.twoshape.store.control;
 
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.codec.Checksums;
 import io.twoshape.core.codec.Codec;
 import io.twoshape.core.codec.Codecs;
+import io.twoshape.protocol.ShardMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The difference between two cluster maps. Sending whole maps would cost nodes times shards.
+ * The difference between two shard maps. Sending whole maps would cost nodes times shards.
  *
  * @param changedA the new replicas of each shard that changed at site A
  * @param checksum of the resulting map, since a node's first map comes from its own configuration
@@ -28,9 +28,9 @@ public record MapDelta(
     Map<Integer, List<Integer>> changedA,
     Map<Integer, List<Integer>> changedB,
     int checksum) {
-  private static final Codec<ClusterMap> MAP_CODEC = Codecs.derive(ClusterMap.class);
+  private static final Codec<ShardMap> MAP_CODEC = Codecs.derive(ShardMap.class);
 
-  static MapDelta computeDelta(ClusterMap base, ClusterMap target) {
+  public static MapDelta computeDelta(ShardMap base, ShardMap target) {
     return new MapDelta(
         base.version(),
         target.version(),
@@ -42,12 +42,12 @@ public record MapDelta(
   }
 
   /** Returns the target map, or empty if {@code base} is not what the sender assumed. */
-  Optional<ClusterMap> applyTo(ClusterMap base) {
+  Optional<ShardMap> applyTo(ShardMap base) {
     List<NodeInfo> nodes =
         Stream.concat(subtractNodes(base.nodes(), removedNodes).stream(), addedNodes.stream())
             .toList();
-    ClusterMap target =
-        new ClusterMap(
+    ShardMap target =
+        new ShardMap(
             version,
             nodes,
             applyChanges(base.replicasA(), changedA),
@@ -77,7 +77,7 @@ public record MapDelta(
         .toList();
   }
 
-  private static int computeChecksum(ClusterMap map) {
+  private static int computeChecksum(ShardMap map) {
     return Checksums.computeCrc32c(MAP_CODEC.encode(map));
   }
 }

@@ -1,14 +1,13 @@
 package io.twoshape.store.control;
 
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
-import io.twoshape.core.driver.NodeDriver;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.driver.TrafficTotals;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
 import io.twoshape.plan.Translators;
+import io.twoshape.protocol.ShardMap;
 import io.twoshape.raft.GroupStatus;
 import io.twoshape.raft.Membership;
 import io.twoshape.store.control.ControlMessage.Heartbeat;
@@ -61,8 +60,7 @@ final class NodeReportBuilder {
         reports.add(
             new ShardReport(
                 status,
-                new NodeDriver.ReplicaSet(
-                    members.voters(), members.learners(), group.healthyMembers()),
+                new ReplicaSet(members.voters(), members.learners(), group.healthyMembers()),
                 node.sampleRequestsPerSecond(status.shard())));
       }
     }
@@ -83,14 +81,13 @@ final class NodeReportBuilder {
         work.verification().done() ? work.verification().id() : 0);
   }
 
-  Heartbeat createHeartbeat(List<GroupStatus> groups, ClusterMap map) {
-    List<NodeDriver.Recovery> recoveries =
+  Heartbeat createHeartbeat(List<GroupStatus> groups, ShardMap map) {
+    List<ReplicaRecovery> recoveries =
         groups.stream()
             .filter(
                 group -> group.lost() || (group.recovering() && !group.awaitedMembers().isEmpty()))
             .map(
-                group ->
-                    new NodeDriver.Recovery(group.groupId(), group.awaitedMembers(), group.lost()))
+                group -> new ReplicaRecovery(group.groupId(), group.awaitedMembers(), group.lost()))
             .toList();
     int siteNodeCount = Math.max(1, map.getNodeIds(NodeInfo.Role.STORE, site).size());
     TrafficTotals traffic = node.getTraffic();

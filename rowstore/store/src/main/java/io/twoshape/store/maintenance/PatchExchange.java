@@ -98,7 +98,7 @@ public final class PatchExchange {
   }
 
   private void sendPatch(RewritePatch patch) {
-    for (int nodeId : node.control().getClusterMap().getReplicas(node.getSite(), shard.index())) {
+    for (int nodeId : node.control().getShardMap().getReplicas(node.getSite(), shard.index())) {
       if (nodeId != node.self().id()) {
         node.network().send(nodeId, PROTOCOL, new Message(shard.index(), patch));
       }

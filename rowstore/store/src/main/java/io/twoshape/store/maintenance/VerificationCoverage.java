@@ -43,7 +43,7 @@ public final class VerificationCoverage {
     MaintenanceMessage notice =
         new MaintenanceMessage.Unverified(shard.index(), shard.state().getPosition());
     node.control()
-        .getClusterMap()
+        .getShardMap()
         .getReplicas(shard.state().getEpoch().primarySite(), shard.index())
         .forEach(nodeId -> node.network().send(nodeId, MaintenanceMessage.PROTOCOL, notice));
   }

@@ -5,8 +5,8 @@ import io.twoshape.core.codec.Tag;
 import io.twoshape.core.driver.MirrorReport;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.core.runtime.Protocol;
-import io.twoshape.rpc.message.ClientMessage;
-import io.twoshape.rpc.message.Result;
+import io.twoshape.protocol.ClientMessage;
+import io.twoshape.protocol.Result;
 import java.util.List;
 
 /** The messages about mirroring between nodes. */

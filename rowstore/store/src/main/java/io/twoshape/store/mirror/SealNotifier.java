@@ -2,7 +2,7 @@ package io.twoshape.store.mirror;
 
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.runtime.Network;
-import io.twoshape.rpc.message.ClientMessage;
+import io.twoshape.protocol.ClientMessage;
 import java.util.LinkedHashSet;
 import java.util.Set;
 

@@ -1,7 +1,7 @@
 package io.twoshape.store.serving;
 
 import io.twoshape.core.runtime.EventLoop;
-import io.twoshape.rpc.message.Operation;
+import io.twoshape.protocol.Operation;
 import io.twoshape.store.shard.ShardContext;
 import java.util.function.Consumer;
 

@@ -1,6 +1,6 @@
 package io.twoshape.store.serving;
 
-import io.twoshape.rpc.message.SessionId;
+import io.twoshape.protocol.SessionId;
 import io.twoshape.store.shard.ShardContext;
 import java.time.Duration;
 import java.util.Comparator;

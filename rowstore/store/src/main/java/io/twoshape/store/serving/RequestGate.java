@@ -3,7 +3,7 @@ package io.twoshape.store.serving;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Limits;
-import io.twoshape.rpc.message.Operation;
+import io.twoshape.protocol.Operation;
 import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
 import java.time.Duration;

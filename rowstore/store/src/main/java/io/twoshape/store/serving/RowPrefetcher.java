@@ -3,7 +3,7 @@ package io.twoshape.store.serving;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.schema.Table;
-import io.twoshape.rpc.message.Operation;
+import io.twoshape.protocol.Operation;
 import io.twoshape.store.shard.ShardContext;
 import java.util.List;
 import java.util.function.Consumer;

@@ -3,9 +3,9 @@ package io.twoshape.store.serving;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.runtime.Peer;
-import io.twoshape.rpc.message.ClientMessage;
-import io.twoshape.rpc.message.Operation;
-import io.twoshape.rpc.message.Result;
+import io.twoshape.protocol.ClientMessage;
+import io.twoshape.protocol.Operation;
+import io.twoshape.protocol.Result;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package io.twoshape.store.serving;
 
 import io.twoshape.core.cluster.NodeInfo;
-import io.twoshape.rpc.message.Operation;
-import io.twoshape.rpc.message.Result;
+import io.twoshape.protocol.Operation;
+import io.twoshape.protocol.Result;
 import io.twoshape.store.mirror.MirrorMessage;
 import io.twoshape.store.shard.ShardContext;
 import java.time.Duration;

@@ -4,7 +4,7 @@ import io.twoshape.core.driver.LatencyCounts;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.driver.TrafficTotals;
 import io.twoshape.core.row.ErrorCode;
-import io.twoshape.rpc.message.Result;
+import io.twoshape.protocol.Result;
 import io.twoshape.store.pacing.LatencyGovernor;
 import io.twoshape.store.shard.StoreContext;
 import java.util.ArrayList;

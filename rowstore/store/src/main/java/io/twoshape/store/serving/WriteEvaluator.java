@@ -6,7 +6,7 @@ import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Limits;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.RefusalException;
-import io.twoshape.rpc.message.Result;
+import io.twoshape.protocol.Result;
 import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.state.ShardChange;
 import java.util.LinkedHashMap;

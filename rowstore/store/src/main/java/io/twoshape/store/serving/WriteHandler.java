@@ -2,9 +2,9 @@ package io.twoshape.store.serving;
 
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
-import io.twoshape.rpc.message.Operation;
-import io.twoshape.rpc.message.Result;
-import io.twoshape.rpc.message.SessionId;
+import io.twoshape.protocol.Operation;
+import io.twoshape.protocol.Result;
+import io.twoshape.protocol.SessionId;
 import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
 import io.twoshape.store.state.SessionTable;

@@ -1,12 +1,12 @@
 package io.twoshape.store.shard;
 
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.core.runtime.Protocol;
+import io.twoshape.protocol.ShardMap;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -33,19 +33,18 @@ public final class MedianClock {
   private final NodeInfo self;
   private final EventLoop loop;
   private final Network network;
-  private final Supplier<ClusterMap> clusterMap;
+  private final Supplier<ShardMap> shardMap;
 
   /** Each peer's wall-clock time minus this node's monotonic time. */
   private final Map<Integer, Long> offsetsMillis = new TreeMap<>();
 
   private volatile long medianOffsetMillis;
 
-  public MedianClock(
-      NodeInfo self, EventLoop loop, Network network, Supplier<ClusterMap> clusterMap) {
+  public MedianClock(NodeInfo self, EventLoop loop, Network network, Supplier<ShardMap> shardMap) {
     this.self = self;
     this.loop = loop;
     this.network = network;
-    this.clusterMap = clusterMap;
+    this.shardMap = shardMap;
     network.register(PROTOCOL, this::onReading);
     queryPeers();
     loop.scheduleRepeating(QUERY_INTERVAL, this::queryPeers);
@@ -59,7 +58,7 @@ public final class MedianClock {
   private void queryPeers() {
     // The next ids, in a ring, so that no node answers more queries than another.
     List<Integer> peerIds =
-        clusterMap.get().getNodeIds(NodeInfo.Role.STORE, self.site()).stream()
+        shardMap.get().getNodeIds(NodeInfo.Role.STORE, self.site()).stream()
             .filter(id -> id != self.id())
             .sorted(Comparator.comparingLong(id -> Integer.toUnsignedLong(id - self.id())))
             .limit(PEER_COUNT)

@@ -7,9 +7,9 @@ import java.util.List;
 
 /** One local replica, as its parts see it. */
 public record ShardContext(int index, StoreContext node, ShardState state, RaftGroup group) {
-  /** Returns the node ids that the cluster map assigns this shard at the other site. */
+  /** Returns the node ids that the shard map assigns this shard at the other site. */
   public List<Integer> getRemoteReplicas() {
-    return node.control().getClusterMap().getReplicas(node.getSite().getOther(), index);
+    return node.control().getShardMap().getReplicas(node.getSite().getOther(), index);
   }
 
   /**

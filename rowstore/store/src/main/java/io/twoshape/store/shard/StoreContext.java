@@ -1,12 +1,12 @@
 package io.twoshape.store.shard;
 
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.WorkOrder;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
+import io.twoshape.protocol.ShardMap;
 import io.twoshape.raft.RaftHost;
 import io.twoshape.store.pacing.LatencyGovernor;
 import io.twoshape.store.state.Catalog;
@@ -31,7 +31,7 @@ public record StoreContext(
 
     WorkOrder getWorkOrder();
 
-    ClusterMap getClusterMap();
+    ShardMap getShardMap();
 
     /** Asks for a newer epoch. */
     void fetchEpoch();

@@ -4,7 +4,7 @@ import io.twoshape.core.codec.ByteReader;
 import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.core.codec.Codec;
 import io.twoshape.core.codec.Codecs;
-import io.twoshape.rpc.message.SessionId;
+import io.twoshape.protocol.SessionId;
 import io.twoshape.store.state.SessionTable.SessionImage;
 import io.twoshape.store.state.SessionTable.SessionSize;
 import java.util.Arrays;

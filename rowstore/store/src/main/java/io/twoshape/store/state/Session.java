@@ -1,8 +1,8 @@
 package io.twoshape.store.state;
 
 import io.twoshape.core.cluster.Site;
-import io.twoshape.rpc.message.Result;
-import io.twoshape.rpc.message.SessionId;
+import io.twoshape.protocol.Result;
+import io.twoshape.protocol.SessionId;
 import io.twoshape.store.state.SessionTable.CachedResponse;
 import io.twoshape.store.state.SessionTable.SessionImage;
 import java.util.NavigableMap;

@@ -7,8 +7,8 @@ import io.twoshape.core.codec.Since;
 import io.twoshape.core.codec.Tag;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.epoch.Epoch;
-import io.twoshape.rpc.message.Result;
-import io.twoshape.rpc.message.SessionId;
+import io.twoshape.protocol.Result;
+import io.twoshape.protocol.SessionId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

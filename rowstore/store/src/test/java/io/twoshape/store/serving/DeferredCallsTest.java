@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.runtime.EventLoop;
-import io.twoshape.rpc.message.Operation;
+import io.twoshape.protocol.Operation;
 import io.twoshape.simruntime.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;

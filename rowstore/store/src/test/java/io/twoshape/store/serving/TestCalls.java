@@ -3,10 +3,10 @@ package io.twoshape.store.serving;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.runtime.Peer;
-import io.twoshape.rpc.message.ClientMessage;
-import io.twoshape.rpc.message.Operation;
-import io.twoshape.rpc.message.Result;
-import io.twoshape.rpc.message.SessionId;
+import io.twoshape.protocol.ClientMessage;
+import io.twoshape.protocol.Operation;
+import io.twoshape.protocol.Result;
+import io.twoshape.protocol.SessionId;
 import java.time.Duration;
 import java.util.List;
 

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.codec.ByteSlice;
-import io.twoshape.rpc.message.Result;
-import io.twoshape.rpc.message.SessionId;
+import io.twoshape.protocol.Result;
+import io.twoshape.protocol.SessionId;
 import io.twoshape.store.state.ShardChange;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -1,9 +1,9 @@
 package io.twoshape.simulator.cluster;
 
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.schema.Table;
+import io.twoshape.protocol.ShardMap;
 import io.twoshape.raft.GroupStatus;
 import io.twoshape.simruntime.SimDisk;
 import io.twoshape.simruntime.SimWorld;
@@ -40,8 +40,8 @@ public final class SimCluster {
             i < settings.controlNodesPerSite() ? NodeInfo.Role.CONTROL : NodeInfo.Role.STORE, site);
       }
     }
-    ClusterMap map =
-        ClusterMap.createInitial(nodeInfos, settings.shardCount(), settings.replicationFactor());
+    ShardMap map =
+        ShardMap.createInitial(nodeInfos, settings.shardCount(), settings.replicationFactor());
     nodeInfos.forEach(info -> nodes.add(new SimNode(this, info, map)));
   }
 
@@ -49,7 +49,7 @@ public final class SimCluster {
   public SimNode startNewNode(NodeInfo.Role role, Site site) {
     NodeInfo info = allocateNode(role, site);
     nodes.add(
-        new SimNode(this, info, new ClusterMap(0, List.copyOf(nodeInfos), List.of(), List.of())));
+        new SimNode(this, info, new ShardMap(0, List.copyOf(nodeInfos), List.of(), List.of())));
     return nodes.getLast();
   }
 

@@ -1,10 +1,10 @@
 package io.twoshape.simulator.cluster;
 
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
 import io.twoshape.orchestrator.ControlNode;
+import io.twoshape.protocol.ShardMap;
 import io.twoshape.raft.GroupStatus;
 import io.twoshape.raft.MultiRaft;
 import io.twoshape.raft.RaftHost;
@@ -14,8 +14,9 @@ import io.twoshape.simruntime.SimProcess;
 import io.twoshape.simulator.storage.SimStores;
 import io.twoshape.store.ShardReplica;
 import io.twoshape.store.StoreNode;
-import io.twoshape.store.control.StoreShardDriver;
 import io.twoshape.store.shard.ShardContext;
+import io.twoshape.storedriver.StoreDriver;
+import io.twoshape.storedriver.placement.Placement;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimNode {
   private final SimCluster cluster;
   private final NodeInfo info;
-  private final ClusterMap initialMap;
+  private final ShardMap initialMap;
   private SimDisk disk;
   private SimProcess process;
   private SimStores stores;
@@ -33,7 +34,7 @@ public final class SimNode {
   private @Nullable StoreNode store;
   private @Nullable ControlNode control;
 
-  SimNode(SimCluster cluster, NodeInfo info, ClusterMap initialMap) {
+  SimNode(SimCluster cluster, NodeInfo info, ShardMap initialMap) {
     this.cluster = cluster;
     this.info = info;
     this.initialMap = initialMap;
@@ -83,15 +84,21 @@ public final class SimNode {
               raft,
               stores);
     } else {
-      StoreShardDriver driver = new StoreShardDriver(loop, network);
+      StoreDriver driver =
+          StoreDriver.create(
+              loop,
+              network,
+              new StoreDriver.Settings(
+                  settings.control().cutoverLagMax(), settings.control().deadNodeTimeout()));
       control =
           new ControlNode(
-              new ControlNode.BootstrapConfig(initialMap, cluster.getTables(), bootstrap),
+              new ControlNode.BootstrapConfig(
+                  Placement.createMembership(initialMap), cluster.getTables(), bootstrap),
               settings.control(),
               loop,
               disk.getDirectory("state"),
               raft,
-              driver,
+              network,
               driver);
     }
   }

@@ -1,14 +1,15 @@
 package io.twoshape.simulator.invariant;
 
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.row.Bytes;
+import io.twoshape.protocol.ShardMap;
 import io.twoshape.simruntime.SimDisk;
 import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.SimCluster;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.store.shard.ShardContext;
+import io.twoshape.storedriver.placement.Placement;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,9 @@ public final class StoredRowChecks {
     if (controlLeader == null) {
       return Optional.of("the control log has no leader");
     }
-    ClusterMap map = Objects.requireNonNull(controlLeader.findControl()).getClusterMap();
+    ShardMap map =
+        Placement.createShardMap(
+            Objects.requireNonNull(controlLeader.findControl()).getMembership());
     for (int shard = 0; shard < map.getShardCount(); shard++) {
       Set<Map<String, Bytes>> distinctContents = new HashSet<>();
       for (SimNode node : listCurrentNodes(cluster, epoch)) {

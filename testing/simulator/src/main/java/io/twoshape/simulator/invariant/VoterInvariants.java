@@ -53,9 +53,10 @@ public final class VoterInvariants implements ReplicaObserver {
   }
 
   private static boolean hasVotersAt(ControlNode control, Site site) {
-    return control
-        .getClusterMap()
-        .getNodeIds(NodeInfo.Role.CONTROL, site)
+    return control.getMembership().nodes().stream()
+        .filter(node -> node.role() == NodeInfo.Role.CONTROL && node.site() == site)
+        .map(NodeInfo::id)
+        .toList()
         .containsAll(control.getGroupStatus().membership().voters());
   }
 }

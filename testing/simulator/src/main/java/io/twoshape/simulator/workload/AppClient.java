@@ -8,17 +8,17 @@ import io.twoshape.client.routing.CallHandle;
 import io.twoshape.client.routing.CallOptions;
 import io.twoshape.client.routing.RequestRouter;
 import io.twoshape.client.routing.RouterSettings;
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.row.VersionedRow;
 import io.twoshape.core.runtime.Peer;
-import io.twoshape.rpc.message.ClientMessage;
-import io.twoshape.rpc.message.Operation;
-import io.twoshape.rpc.message.Result;
-import io.twoshape.rpc.message.SessionId;
+import io.twoshape.protocol.ClientMessage;
+import io.twoshape.protocol.Operation;
+import io.twoshape.protocol.Result;
+import io.twoshape.protocol.SessionId;
+import io.twoshape.protocol.ShardMap;
 import io.twoshape.simruntime.SimProcess;
 import io.twoshape.simulator.cluster.SimCluster;
 import io.twoshape.simulator.cluster.SimNode;
@@ -142,7 +142,7 @@ public final class AppClient {
       Consumer<ClientMessage.Reply> onReply) {
     router.sendOnce(
         node.getId(),
-        ClusterMap.computeShard(key, shardCount),
+        ShardMap.computeShard(key, shardCount),
         epoch,
         Shipments.TABLE,
         shape,

@@ -1,6 +1,5 @@
 package io.twoshape.simulator.workload;
 
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.row.Mutation;
@@ -8,7 +7,8 @@ import io.twoshape.core.row.Row;
 import io.twoshape.core.schema.Shape;
 import io.twoshape.core.schema.Table;
 import io.twoshape.plan.Plan;
-import io.twoshape.rpc.message.Result;
+import io.twoshape.protocol.Result;
+import io.twoshape.protocol.ShardMap;
 import io.twoshape.simulator.cluster.Coverage;
 import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.RandomChoices;
@@ -183,7 +183,7 @@ public final class RandomLoad {
     SimNode leader =
         random.nextInt(3) == 0
             ? cluster.findLeader(
-                new Group(site, ClusterMap.computeShard(key, cluster.getSettings().shardCount())))
+                new Group(site, ShardMap.computeShard(key, cluster.getSettings().shardCount())))
             : null;
     List<SimNode> nodes = cluster.getNodes(NodeInfo.Role.STORE, site);
     // A paused node is the most likely to answer from stale state.

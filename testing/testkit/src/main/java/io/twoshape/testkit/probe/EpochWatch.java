@@ -1,9 +1,9 @@
 package io.twoshape.testkit.probe;
 
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.orchestrator.api.Status;
-import io.twoshape.rpc.message.Operation;
+import io.twoshape.protocol.Operation;
+import io.twoshape.protocol.ShardMap;
 import io.twoshape.testkit.data.ShipmentGenerator;
 import io.twoshape.testkit.measure.RunClock;
 import io.twoshape.testkit.scenario.Fault;
@@ -32,7 +32,7 @@ public final class EpochWatch implements AutoCloseable {
       String key =
           IntStream.iterate(0, index -> index + 1)
               .mapToObj(index -> "epoch-watch-" + index)
-              .filter(candidate -> ClusterMap.computeShard(candidate, shardCount) == shard)
+              .filter(candidate -> ShardMap.computeShard(candidate, shardCount) == shard)
               .findFirst()
               .orElseThrow();
       return new Leader(nodeId, shard, key);

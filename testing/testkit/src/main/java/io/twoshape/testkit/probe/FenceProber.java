@@ -2,7 +2,6 @@ package io.twoshape.testkit.probe;
 
 import io.twoshape.checker.history.Event;
 import io.twoshape.checker.history.Outcome;
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.EpochSummary;
@@ -10,9 +9,10 @@ import io.twoshape.core.row.Limits;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.Row;
 import io.twoshape.orchestrator.api.Status;
-import io.twoshape.rpc.message.ClientMessage;
-import io.twoshape.rpc.message.Operation;
-import io.twoshape.rpc.message.SessionId;
+import io.twoshape.protocol.ClientMessage;
+import io.twoshape.protocol.Operation;
+import io.twoshape.protocol.SessionId;
+import io.twoshape.protocol.ShardMap;
 import io.twoshape.testkit.data.ShipmentGenerator;
 import io.twoshape.testkit.measure.RunClock;
 import io.twoshape.testkit.workload.ClusterClient;
@@ -106,7 +106,7 @@ public final class FenceProber {
   private void sendProbe(Event.Probe probe) {
     long sequence = ++probeCount;
     String key = workload.keys().getPrefix() + "probe-" + sequence;
-    int shard = ClusterMap.computeShard(key, workload.shardCount());
+    int shard = ShardMap.computeShard(key, workload.shardCount());
     Mutation mutation =
         new Mutation(Mutation.Kind.PUT, key, Row.of("status", "probe"), Mutation.ANY_VERSION);
     Operation write =

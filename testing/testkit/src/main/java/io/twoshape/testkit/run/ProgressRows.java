@@ -7,7 +7,7 @@ import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.Row;
-import io.twoshape.rpc.message.Result;
+import io.twoshape.protocol.Result;
 import io.twoshape.server.ClusterException;
 import io.twoshape.server.Deadline;
 import io.twoshape.testkit.data.ShipmentGenerator;

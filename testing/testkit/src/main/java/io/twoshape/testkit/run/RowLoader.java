@@ -1,10 +1,10 @@
 package io.twoshape.testkit.run;
 
 import io.twoshape.checker.history.Event;
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.row.Limits;
 import io.twoshape.core.row.Mutation;
-import io.twoshape.rpc.message.Result;
+import io.twoshape.protocol.Result;
+import io.twoshape.protocol.ShardMap;
 import io.twoshape.testkit.data.ShipmentGenerator;
 import io.twoshape.testkit.measure.RunListener;
 import io.twoshape.testkit.task.TaskGroup;
@@ -78,7 +78,7 @@ final class RowLoader {
   }
 
   private int computeShard(int rowIndex) {
-    return ClusterMap.computeShard(workload.keys().formatRowKey(rowIndex), workload.shardCount());
+    return ShardMap.computeShard(workload.keys().formatRowKey(rowIndex), workload.shardCount());
   }
 
   private void loadBatch(ClusterClient client, List<Integer> indexes) {

@@ -1,6 +1,6 @@
 package io.twoshape.testkit.scenario;
 
-import io.twoshape.core.cluster.ClusterMap;
+import io.twoshape.core.cluster.ClusterMembership;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.orchestrator.api.DecisionSite;
 import io.twoshape.plan.input.InvalidInputException;
@@ -110,7 +110,7 @@ public final class ScenarioFile {
       throw node.get("replication_factor").createError("'replication_factor' must be 3 or 5");
     }
     return new Scenario.ClusterSize(
-        node.getInt("shards", 8, 1, ClusterMap.SHARD_COUNT_MAX),
+        node.getInt("shards", 8, 1, ClusterMembership.SHARD_COUNT_MAX),
         node.getInt("nodes_per_site", replicationFactor, replicationFactor, 200),
         node.getInt("control_nodes_per_site", 3, 1, 5),
         replicationFactor,

@@ -8,7 +8,7 @@ import io.twoshape.client.routing.CallOptions;
 import io.twoshape.client.routing.CallOutcome;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.VersionedRow;
-import io.twoshape.rpc.message.Result;
+import io.twoshape.protocol.Result;
 import io.twoshape.testkit.measure.RunClock;
 import java.util.List;
 import java.util.Optional;

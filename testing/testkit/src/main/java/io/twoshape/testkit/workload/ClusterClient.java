@@ -5,9 +5,9 @@ import io.twoshape.client.routing.CallOutcome;
 import io.twoshape.client.routing.RequestRouter;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.protocol.ClientMessage;
+import io.twoshape.protocol.Result;
 import io.twoshape.rpc.loop.NettyEventLoop;
-import io.twoshape.rpc.message.ClientMessage;
-import io.twoshape.rpc.message.Result;
 import io.twoshape.rpc.transport.NettyNetwork;
 import io.twoshape.server.ClusterException;
 import io.twoshape.testkit.data.ShipmentGenerator;
@@ -58,7 +58,7 @@ public final class ClusterClient {
     return outcome.result();
   }
 
-  /** Fetches the cluster map and the epoch, from another thread. */
+  /** Fetches the shard map and the epoch, from another thread. */
   public ClientMessage.ClusterDescription describeCluster() {
     Optional<ClientMessage.ClusterDescription> description =
         awaitReply(RequestRouter::describeCluster);

@@ -1,6 +1,6 @@
 package io.twoshape.testkit.workload;
 
-import io.twoshape.core.cluster.ClusterMap;
+import io.twoshape.protocol.ShardMap;
 import io.twoshape.testkit.data.ShipmentGenerator;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -42,7 +42,7 @@ public final class KeySpace {
   public Stream<String> streamKeysOfShard(int shard, int shardCount) {
     return IntStream.range(0, loadedCount)
         .mapToObj(this::formatRowKey)
-        .filter(key -> ClusterMap.computeShard(key, shardCount) == shard);
+        .filter(key -> ShardMap.computeShard(key, shardCount) == shard);
   }
 
   int getLoadedCount() {

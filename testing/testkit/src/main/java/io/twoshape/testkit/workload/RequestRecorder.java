@@ -5,11 +5,11 @@ import static io.twoshape.testkit.data.ShipmentGenerator.TABLE;
 import io.twoshape.checker.format.HistoryRecorder;
 import io.twoshape.checker.history.Event;
 import io.twoshape.client.routing.CallOutcome;
-import io.twoshape.core.cluster.ClusterMap;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.Row;
-import io.twoshape.rpc.message.Result;
+import io.twoshape.protocol.Result;
+import io.twoshape.protocol.ShardMap;
 import io.twoshape.testkit.measure.LatencySeries;
 import io.twoshape.testkit.measure.LoadMeasurements;
 import io.twoshape.testkit.measure.RequestFailures;
@@ -130,7 +130,7 @@ final class RequestRecorder {
         latencyMicros / 1e3,
         (request.sentMicros - request.intendedMicros) / 1e3,
         request.clientIndex,
-        ClusterMap.computeShard(mutation.key(), shardCount));
+        ShardMap.computeShard(mutation.key(), shardCount));
   }
 
   private static Event.Write createWriteEvent(

@@ -3,7 +3,7 @@ package io.twoshape.testkit.workload;
 import io.twoshape.checker.history.Outcome;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
-import io.twoshape.rpc.message.Result;
+import io.twoshape.protocol.Result;
 import java.util.Set;
 
 /** Interprets the answer to a write. */

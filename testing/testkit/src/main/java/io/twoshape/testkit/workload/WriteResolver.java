@@ -4,7 +4,7 @@ import io.twoshape.client.routing.AbandonedWrite;
 import io.twoshape.client.routing.CallOptions;
 import io.twoshape.client.routing.CallOutcome;
 import io.twoshape.client.routing.RequestRouter;
-import io.twoshape.rpc.message.Result;
+import io.twoshape.protocol.Result;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;

@@ -2,7 +2,7 @@ package io.twoshape.testkit.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twoshape.core.cluster.ClusterMap;
+import io.twoshape.protocol.ShardMap;
 import io.twoshape.testkit.scenario.LoadProfile;
 import io.twoshape.testkit.scenario.LoadProfile.KeyDistribution;
 import java.time.Duration;
@@ -49,7 +49,7 @@ class KeyChooserTest {
   void hotShardKeysShareOneShard() {
     assertThat(countKeys(KeyDistribution.HOT_SHARD, 0).keySet())
         .hasSizeGreaterThan(1000)
-        .allMatch(key -> ClusterMap.computeShard(key, SHARD_COUNT) == 0);
+        .allMatch(key -> ShardMap.computeShard(key, SHARD_COUNT) == 0);
   }
 
   @Test

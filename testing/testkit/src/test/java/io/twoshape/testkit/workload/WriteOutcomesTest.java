@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.Row;
-import io.twoshape.rpc.message.Result;
+import io.twoshape.protocol.Result;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

@@ -1,0 +1,51 @@
+package io.twoshape.core.driver;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.epoch.Transition;
+import io.twoshape.core.schema.Table;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Everything that the orchestrator knows about a database. Unless stated otherwise, it calls these
+ * methods on its event loop, during a term of {@link #getShards}, and they must not block.
+ */
+public interface DatabaseDriver {
+  /**
+   * What differs between databases.
+   *
+   * @param hasCatalog whether tables come from the database, and not from schema files
+   * @param decidesAtTarget whether the control voters move before a seal by default. That saves a
+   *     link round trip, but a link cut during the seal then leaves no site writable
+   */
+  record Capabilities(boolean hasCatalog, boolean decidesAtTarget) {}
+
+  /** A step, and the operator's options that may open its gates. */
+  record GateQuery(
+      Transition transition, Epoch from, Epoch to, boolean force, boolean allowLowDisk) {}
+
+  Capabilities getCapabilities();
+
+  ShardDriver getShards();
+
+  /** Returns empty if twoshape runs none of the database's processes. */
+  Optional<ClusterManager> getClusterManager();
+
+  /**
+   * Checks a plan that would start or amend a migration at {@code epoch}. It runs off the loop,
+   * also outside a term, and may block.
+   *
+   * @return the plan's table as the catalog has it, or empty without a catalog
+   * @throws RefusalException if the database cannot run the plan
+   */
+  Optional<Table> inspectPlan(String fileName, String planText, Epoch epoch);
+
+  ShardHealth getHealth(Site site, int shard);
+
+  /** Returns the database's own conditions for a step. */
+  List<Gate> listGates(GateQuery query);
+
+  /** Returns what needs an operator, including why an epoch or a table cannot be installed. */
+  List<String> listProblems(Epoch epoch);
+}

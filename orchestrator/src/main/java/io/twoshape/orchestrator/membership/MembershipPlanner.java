@@ -1,0 +1,78 @@
+package io.twoshape.orchestrator.membership;
+
+import io.twoshape.core.cluster.ClusterMembership;
+import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.driver.ClusterManager;
+import io.twoshape.core.driver.DatabaseDriver;
+import io.twoshape.core.runtime.NodeDirectory;
+import io.twoshape.orchestrator.log.ControlState;
+import io.twoshape.raft.RaftGroup;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Derives the next membership from finished removals, new addresses and the driver's placement. */
+public final class MembershipPlanner {
+  /** A new membership, and its entry in the history. */
+  public record Update(ClusterMembership membership, String description) {}
+
+  private final ControlState state;
+  private final RaftGroup controlGroup;
+  private final NodeDirectory directory;
+  private final DatabaseDriver driver;
+
+  public MembershipPlanner(
+      ControlState state, RaftGroup controlGroup, NodeDirectory directory, DatabaseDriver driver) {
+    this.state = state;
+    this.controlGroup = controlGroup;
+    this.directory = directory;
+    this.driver = driver;
+  }
+
+  public Optional<Update> planUpdate() {
+    ClusterMembership current = state.getMembership();
+    List<Integer> departedIds =
+        current.drainingNodeIds().stream()
+            .filter(id -> current.removedNodeIds().contains(id) && countRemainingReplicas(id) == 0)
+            .sorted()
+            .toList();
+    List<NodeInfo> nodes =
+        current.nodes().stream()
+            .filter(node -> !departedIds.contains(node.id()))
+            .map(directory::applyConfiguredAddress)
+            .toList();
+    Optional<ClusterManager.PlacementChange> change =
+        driver.getClusterManager().flatMap(manager -> manager.planPlacement(state.getEpoch()));
+    String description;
+    if (!Set.copyOf(current.nodes()).containsAll(nodes)) {
+      description = "change the addresses of nodes";
+    } else if (!departedIds.isEmpty()) {
+      description = "remove nodes " + departedIds;
+    } else if (change.isPresent()) {
+      description = change.get().description();
+    } else {
+      return Optional.empty();
+    }
+    ClusterMembership next =
+        current
+            .createNextVersion(
+                nodes,
+                change.map(ClusterManager.PlacementChange::placement).orElse(current.placement()))
+            .withDrains(
+                current.drainingNodeIds().stream().filter(id -> !departedIds.contains(id)).toList(),
+                current.removedNodeIds());
+    return Optional.of(new Update(next, description));
+  }
+
+  /** Returns how many groups may still include the node. */
+  public long countRemainingReplicas(int nodeId) {
+    NodeInfo node = state.getMembership().findNode(nodeId).orElse(null);
+    if (node == null) {
+      return 0;
+    }
+    if (node.role() == NodeInfo.Role.CONTROL) {
+      return controlGroup.getStatus().membership().contains(nodeId) ? 1 : 0;
+    }
+    return driver.getClusterManager().orElseThrow().countRemainingShards(node);
+  }
+}

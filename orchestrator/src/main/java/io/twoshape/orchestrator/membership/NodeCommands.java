@@ -1,0 +1,97 @@
+package io.twoshape.orchestrator.membership;
+
+import io.twoshape.core.cluster.ClusterMembership;
+import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.driver.ClusterManager;
+import io.twoshape.core.driver.DatabaseDriver;
+import io.twoshape.orchestrator.api.Command;
+import io.twoshape.orchestrator.api.CommandRefusedException;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Validates and applies an operator's changes to the set of nodes. */
+public final class NodeCommands {
+  private final DatabaseDriver driver;
+
+  public NodeCommands(DatabaseDriver driver) {
+    this.driver = driver;
+  }
+
+  /** Returns the membership after {@code command}, or throws {@link CommandRefusedException}. */
+  public ClusterMembership applyCommand(ClusterMembership membership, Command.NodeCommand command) {
+    return switch (command) {
+      case Command.AddNode(NodeInfo node) -> addNode(membership, node);
+      case Command.DrainNode(int nodeId) ->
+          drainNode(membership, nodeId, membership.removedNodeIds());
+      case Command.UndoDrain(int nodeId) -> undoDrain(membership, nodeId);
+      case Command.RemoveNode(int nodeId) -> removeNode(membership, nodeId);
+    };
+  }
+
+  private ClusterMembership addNode(ClusterMembership membership, NodeInfo node) {
+    if (node.role() == NodeInfo.Role.STORE) {
+      var _ = getManager();
+    }
+    if (node.id() <= 0 || membership.removedNodeIds().contains(node.id())) {
+      throw new CommandRefusedException(
+          "node id " + node.id() + " must be positive and never used by a removed node");
+    }
+    for (NodeInfo other : membership.nodes()) {
+      boolean sameAddress = other.host().equals(node.host()) && other.port() == node.port();
+      if (other.id() == node.id() ? !other.equals(node) : sameAddress) {
+        throw new CommandRefusedException(
+            "node " + other.id() + " already exists at " + other.host() + ":" + other.port());
+      }
+    }
+    return membership.createNextVersion(
+        appendDistinct(membership.nodes(), node), membership.placement());
+  }
+
+  /** Repeating a removal succeeds, so that an interrupted command can still update cluster.json. */
+  private ClusterMembership removeNode(ClusterMembership membership, int nodeId) {
+    return membership.removedNodeIds().contains(nodeId)
+        ? membership
+        : drainNode(membership, nodeId, appendDistinct(membership.removedNodeIds(), nodeId));
+  }
+
+  private ClusterMembership undoDrain(ClusterMembership membership, int nodeId) {
+    if (membership.removedNodeIds().contains(nodeId)) {
+      throw new CommandRefusedException("the removal of node " + nodeId + " cannot be undone");
+    }
+    if (!membership.drainingNodeIds().contains(nodeId)) {
+      throw new CommandRefusedException("node " + nodeId + " is not drained");
+    }
+    return membership.withDrains(
+        membership.drainingNodeIds().stream().filter(id -> id != nodeId).toList(),
+        membership.removedNodeIds());
+  }
+
+  private ClusterMembership drainNode(
+      ClusterMembership membership, int nodeId, List<Integer> removedNodeIds) {
+    NodeInfo node =
+        membership
+            .findNode(nodeId)
+            .orElseThrow(
+                () -> new CommandRefusedException("node " + nodeId + " is not in the cluster"));
+    ClusterMembership drained =
+        membership.withDrains(appendDistinct(membership.drainingNodeIds(), nodeId), removedNodeIds);
+    int requiredCount = node.role() == NodeInfo.Role.STORE ? getManager().getNodeCountMin() : 1;
+    if (drained.getServingNodeIds(node.role(), node.site()).size() < requiredCount) {
+      throw new CommandRefusedException(
+          "site %s needs at least %d %s nodes: add one before draining node %d"
+              .formatted(node.site(), requiredCount, node.role(), nodeId));
+    }
+    return drained;
+  }
+
+  private static <T> List<T> appendDistinct(List<T> values, T value) {
+    return Stream.concat(values.stream(), Stream.of(value)).distinct().toList();
+  }
+
+  private ClusterManager getManager() {
+    return driver
+        .getClusterManager()
+        .orElseThrow(
+            () -> new CommandRefusedException("this cluster's database has no store nodes"));
+  }
+}

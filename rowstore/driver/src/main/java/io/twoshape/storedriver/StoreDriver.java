@@ -1,0 +1,174 @@
+package io.twoshape.storedriver;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.ClusterManager;
+import io.twoshape.core.driver.DatabaseDriver;
+import io.twoshape.core.driver.Gate;
+import io.twoshape.core.driver.ShardDriver;
+import io.twoshape.core.driver.ShardHealth;
+import io.twoshape.core.driver.ShardStatus;
+import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.epoch.Transition;
+import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.core.runtime.Network;
+import io.twoshape.core.schema.Table;
+import io.twoshape.store.control.ReplicaRecovery;
+import io.twoshape.store.control.ReplicaSet;
+import io.twoshape.storedriver.placement.PlacementPlanner;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the orchestrator's questions about the row store. */
+public final class StoreDriver implements DatabaseDriver {
+  private static final int PROBLEM_COUNT_MAX = 100;
+
+  /**
+   * The store's thresholds.
+   *
+   * @param requestDelayMax the delay above which a leader counts as saturated
+   * @param deadNodeTimeout how long a node may send no heartbeat before its replicas are rebuilt
+   */
+  public record Settings(Duration requestDelayMax, Duration deadNodeTimeout) {}
+
+  private final ShardDriver shards;
+  private final NodeDriver nodes;
+  private final Settings settings;
+  private final PlacementPlanner placement;
+
+  public StoreDriver(ShardDriver shards, NodeDriver nodes, EventLoop loop, Settings settings) {
+    this.shards = shards;
+    this.nodes = nodes;
+    this.settings = settings;
+    placement = new PlacementPlanner(nodes, loop, settings.deadNodeTimeout());
+  }
+
+  /** Returns a driver that reaches the store nodes through {@code network}. */
+  public static StoreDriver create(EventLoop loop, Network network, Settings settings) {
+    StoreShardDriver protocol = new StoreShardDriver(loop, network);
+    return new StoreDriver(protocol, protocol, loop, settings);
+  }
+
+  @Override
+  public Capabilities getCapabilities() {
+    return new Capabilities(/* hasCatalog= */ false, /* decidesAtTarget= */ true);
+  }
+
+  @Override
+  public ShardDriver getShards() {
+    return shards;
+  }
+
+  @Override
+  public Optional<ClusterManager> getClusterManager() {
+    return Optional.of(placement);
+  }
+
+  @Override
+  public Optional<Table> inspectPlan(String fileName, String planText, Epoch epoch) {
+    return Optional.empty();
+  }
+
+  @Override
+  public ShardHealth getHealth(Site site, int shard) {
+    List<Integer> nodeIds = placement.getMap().getReplicas(site, shard);
+    ReplicaSet replicas = nodes.getReplicaSet(site, shard);
+    int healthyCount = replicas == null ? 0 : replicas.countHealthyVoters();
+    String quorumProblem =
+        replicas == null || 2 * healthyCount <= replicas.voters().size()
+            ? "has no healthy quorum at site " + site
+            : null;
+    ShardStatus status = shards.getStatus(site, shard);
+    if (status == null) {
+      boolean lost =
+          nodeIds.stream()
+              .map(nodes::getHeartbeatAge)
+              .anyMatch(age -> age.compareTo(settings.deadNodeTimeout()) >= 0);
+      return new ShardHealth(nodeIds, healthyCount, quorumProblem, null, null, lost);
+    }
+    int leaderId = status.leaderId();
+    String warmUpProblem =
+        nodes.isWarmingUp(leaderId)
+            ? "is led by node " + leaderId + ", which is still warming up after its first start"
+            : null;
+    return new ShardHealth(
+        nodeIds, healthyCount, quorumProblem, findSaturation(leaderId), warmUpProblem, false);
+  }
+
+  @Override
+  public List<Gate> listGates(GateQuery query) {
+    return switch (query.transition()) {
+      case Transition.Expand expand ->
+          List.of(
+              createTranslatorGate(expand.table()),
+              new DiskSpaceGate(shards, nodes, placement.getMap(), query).createGate());
+      case Transition.Amend amend -> List.of(createTranslatorGate(amend.table()));
+      default -> List.of();
+    };
+  }
+
+  @Override
+  public List<String> listProblems(Epoch epoch) {
+    Stream<String> stoppedShards =
+        Stream.of(Site.values())
+            .filter(site -> site == epoch.primarySite() || epoch.replicating())
+            .flatMap(
+                site ->
+                    IntStream.range(0, placement.getMap().getShardCount())
+                        .filter(shard -> shards.getStatus(site, shard) == null)
+                        .mapToObj(shard -> describeStoppedShard(epoch, site, shard)));
+    return Stream.concat(
+            stoppedShards.limit(PROBLEM_COUNT_MAX),
+            LinkProblems.describeLinks(nodes.listBrokenLinks()).limit(PROBLEM_COUNT_MAX))
+        .toList();
+  }
+
+  /** A pause adds to a backlog, and a saturated node has no capacity to process either. */
+  private @Nullable String findSaturation(int leaderId) {
+    long delayMillis = nodes.getRequestDelay(leaderId).toMillis();
+    long delayMillisMax = settings.requestDelayMax().toMillis();
+    return delayMillis <= delayMillisMax
+        ? null
+        : "is led by node %s, which has been behind on its requests for %s ms, above the limit of %s ms; reduce the load, or use --allow-saturated"
+            .formatted(leaderId, delayMillis, delayMillisMax);
+  }
+
+  private Gate createTranslatorGate(Table table) {
+    List<String> conflicts =
+        nodes.findTranslatorConflicts(
+            Objects.requireNonNull(table.migration()).translatorVersions());
+    return new Gate(
+        "translators",
+        conflicts.isEmpty(),
+        conflicts.isEmpty()
+            ? "every live node has the plan's translator versions"
+            : conflicts.getFirst());
+  }
+
+  private String describeStoppedShard(Epoch epoch, Site site, int shard) {
+    List<Integer> nodeIds = placement.getMap().getReplicas(site, shard);
+    String subject = "shard " + shard + " at site " + site;
+    for (int nodeId : nodeIds) {
+      for (ReplicaRecovery recovery : nodes.getRecoveries(nodeId)) {
+        if (recovery.shard() == shard && recovery.groupLost()) {
+          return "%s is stopped: most of nodes %s have empty disks; %s"
+              .formatted(
+                  subject,
+                  nodeIds,
+                  site == epoch.primarySite()
+                      ? "start them on the disks that hold their data"
+                      : "the primary site will recreate it");
+        }
+        if (recovery.shard() == shard) {
+          return "%s is stopped: node %d has restarted, and cannot vote until nodes %s answer; start them, or run 'node trust-disk' for node %d if its disk is not an old copy"
+              .formatted(subject, nodeId, recovery.awaitedNodeIds(), nodeId);
+        }
+      }
+    }
+    return subject + " has no reporting leader among nodes " + nodeIds;
+  }
+}

@@ -1,0 +1,163 @@
+package io.twoshape.storedriver.placement;
+
+import io.twoshape.core.cluster.ClusterMembership;
+import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.ClusterManager;
+import io.twoshape.core.driver.DiskStatus;
+import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.protocol.ShardMap;
+import io.twoshape.store.control.ReplicaSet;
+import io.twoshape.storedriver.NodeDriver;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Derives the next placement from node health. Store nodes carry out the moves. */
+public final class PlacementPlanner implements ClusterManager {
+  private record Installed(ClusterMembership membership, Placement placement, ShardMap map) {}
+
+  private final NodeDriver nodes;
+  private final EventLoop loop;
+  private final Duration deadNodeTimeout;
+  private final Map<Site, Long> reachableSinceNanos = new EnumMap<>(Site.class);
+  private final Set<Site> balancingSites = EnumSet.noneOf(Site.class);
+  private ShardWeights shardWeights;
+  private @Nullable Installed installed;
+
+  public PlacementPlanner(NodeDriver nodes, EventLoop loop, Duration deadNodeTimeout) {
+    this.nodes = nodes;
+    this.loop = loop;
+    this.deadNodeTimeout = deadNodeTimeout;
+    shardWeights = new ShardWeights(nodes);
+  }
+
+  /** Returns the committed map. */
+  public ShardMap getMap() {
+    return getInstalled().map();
+  }
+
+  @Override
+  public void installMembership(ClusterMembership membership) {
+    boolean changed = installed == null || installed.map().version() != membership.version();
+    installed =
+        new Installed(
+            membership, Placement.decode(membership), Placement.createShardMap(membership));
+    if (changed) {
+      nodes.publishShardMap(getMap());
+    }
+  }
+
+  @Override
+  public void startTerm() {
+    reachableSinceNanos.clear();
+    balancingSites.clear();
+    shardWeights = new ShardWeights(nodes);
+  }
+
+  @Override
+  public Optional<PlacementChange> planPlacement(Epoch epoch) {
+    Placement current = getInstalled().placement();
+    // The standby uses the primary's weights, so it is balanced before a cutover.
+    Map<Integer, Integer> weights = shardWeights.computeWeights(current, epoch, loop.nanoTime());
+    Placement next = new Placement(planSite(Site.A, weights), planSite(Site.B, weights), weights);
+    return next.equals(current)
+        ? Optional.empty()
+        : Optional.of(new PlacementChange(next.encode(), describeChange(next)));
+  }
+
+  /** A shard without a report counts. */
+  @Override
+  public long countRemainingShards(NodeInfo node) {
+    return IntStream.range(0, getMap().getShardCount())
+        .filter(
+            shard -> {
+              ReplicaSet reported = nodes.getReplicaSet(node.site(), shard);
+              return reported == null
+                  || reported.contains(node.id())
+                  || getMap().getReplicas(node.site(), shard).contains(node.id());
+            })
+        .count();
+  }
+
+  @Override
+  public int getNodeCountMin() {
+    return getMap().getReplicas(Site.A, 0).size();
+  }
+
+  @Override
+  public @Nullable DiskStatus findDiskStatus(int nodeId) {
+    return nodes.findDiskStatus(nodeId);
+  }
+
+  private String describeChange(Placement next) {
+    Set<Integer> evacuatedIds = new TreeSet<>();
+    for (Site site : Site.values()) {
+      for (int shard = 0; shard < getMap().getShardCount(); shard++) {
+        List<Integer> kept = (site == Site.A ? next.replicasA() : next.replicasB()).get(shard);
+        getMap().getReplicas(site, shard).stream()
+            .filter(id -> !kept.contains(id))
+            .forEach(evacuatedIds::add);
+      }
+    }
+    evacuatedIds.removeIf(
+        id -> nodes.isLive(id) && !getMembership().drainingNodeIds().contains(id));
+    return evacuatedIds.isEmpty()
+        ? "balance replicas and leaders"
+        : "rebuild the replicas of nodes " + evacuatedIds + " elsewhere";
+  }
+
+  private List<List<Integer>> planSite(Site site, Map<Integer, Integer> weights) {
+    List<Integer> servingIds = getMembership().getServingNodeIds(NodeInfo.Role.STORE, site);
+    List<Integer> liveIds = servingIds.stream().filter(nodes::isLive).toList();
+    PlacementPass pass = new PlacementPass(getMap(), site, nodes, liveIds);
+    if (2 * liveIds.size() <= servingIds.size()) {
+      // Missing heartbeats from half a site mean a cut link or an outage, and does not count
+      // against any
+      // node.
+      reachableSinceNanos.remove(site);
+      return pass.getPlacement();
+    }
+    long reachableNanos =
+        loop.nanoTime() - reachableSinceNanos.computeIfAbsent(site, _ -> loop.nanoTime());
+    List<Integer> deadIds =
+        reachableNanos < deadNodeTimeout.toNanos()
+            ? List.of()
+            : servingIds.stream()
+                .filter(
+                    id ->
+                        !nodes.isLive(id)
+                            && nodes.getHeartbeatAge(id).compareTo(deadNodeTimeout) >= 0)
+                .toList();
+    // Balancing starts at a wide spread, and then runs until it has nothing left to move.
+    if (pass.isSkewed()) {
+      balancingSites.add(site);
+    }
+    pass.evacuateNodes(deadIds, getMembership().drainingNodeIds());
+    if (balancingSites.contains(site)) {
+      pass.balanceReplicas();
+    }
+    if (!pass.hasIncomingReplicas()) {
+      balancingSites.remove(site);
+    }
+    pass.balanceLeaders(weights);
+    return pass.getPlacement();
+  }
+
+  private ClusterMembership getMembership() {
+    return getInstalled().membership();
+  }
+
+  private Installed getInstalled() {
+    return Objects.requireNonNull(installed, "no membership is installed");
+  }
+}
