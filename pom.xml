@@ -12,18 +12,22 @@
     <module>core</module>
     <module>testing/simruntime</module>
     <module>plan</module>
+    <module>translators/postal-address</module>
     <module>raft</module>
     <module>rpc</module>
     <module>rowstore/protocol</module>
+    <module>rowstore/lsm</module>
     <module>rowstore/store</module>
     <module>rowstore/driver</module>
     <module>orchestrator</module>
     <module>rowstore/client</module>
     <module>server</module>
     <module>testing/checker</module>
+    <module>testing/plan-tests</module>
     <module>testing/driver-contract</module>
     <module>testing/testkit</module>
     <module>testing/simulator</module>
+    <module>testing/benchmarks</module>
     <module>examples/apps</module>
     <module>testing/ycsb</module>
     <module>cli</module>
@@ -32,7 +36,8 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+    <test.jvm.options/>
+    <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow ${test.jvm.options}</argLine>
     <!-- Seconds after which a module's unit tests, or the tests on real processes, are killed. -->
     <surefire.timeout>1200</surefire.timeout>
     <failsafe.timeout>3600</failsafe.timeout>

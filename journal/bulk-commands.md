@@ -160,7 +160,7 @@ rests on few runs.
 
 ## Translation per row
 
-`testing/benchmarks/Translation.java` measures 1.16 to 1.35 µs per record for backfill, 1.15 to 1.31 for
+`testing/benchmarks/run Translation` measures 1.16 to 1.35 µs per record for backfill, 1.15 to 1.31 for
 verification and 0.29 to 0.32 for purge. Of a rewrite's samples, the address scanner has half, encoding
 a quarter and indexing the cells a sixth.
 

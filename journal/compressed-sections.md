@@ -9,7 +9,7 @@ Block codecs had been [rejected](range-split-runs.md), because a point read woul
 
 ## Codec
 
-`testing/benchmarks/BlockCompression.java`, last of four rounds, in CPU µs on an overloaded machine. Shipments have 293-byte values. The second data set is the 63,441 records of Debian 12's package index without their field names, 607 bytes each.
+`testing/benchmarks/run BlockCompression`, last of four rounds, in CPU µs on an overloaded machine. Shipments have 293-byte values. The second data set is the 63,441 records of Debian 12's package index without their field names, 607 bytes each.
 
 | Codec | Shipments: bytes | Encode a row | Decode for one read | Packages: bytes | Encode | Decode |
 | --- | --- | --- | --- | --- | --- | --- |

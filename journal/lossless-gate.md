@@ -18,7 +18,7 @@ and on each shard until the contract epoch reaches its log.
 Only the last was built; the others were rejected by reasoning. The leader computes the difference, so followers and the standby only add it, and the count
 survives a cutover. A verification replaces it by its own count plus the differences since its mark.
 
-`testing/benchmarks/Translation.java`, address split, three runs on a machine with a load average of 50 on 32 cores, in ns per row:
+`testing/benchmarks/run Translation`, address split, three runs on a machine with a load average of 50 on 32 cores, in ns per row:
 
 | Step | Runs |
 | --- | --- |

@@ -23,7 +23,7 @@ The compilers took another 20 CPU-seconds in those 14 s, which does not grow wit
 
 ## Options
 
-`testing/benchmarks/MigrationCost.java` runs each stage on the real engine and mappers: one replica, 150,000 rows, **no traffic**, a load of about two threads per core.
+`testing/benchmarks/run MigrationCost` runs each stage on the real engine and mappers: one replica, 150,000 rows, **no traffic**, a load of about two threads per core.
 Cells are the median and range of five alternating rounds. The prototypes have no recovery, compaction or protocol.
 
 | Stage, one replica | µs per row | Bytes |

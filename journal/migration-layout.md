@@ -9,7 +9,7 @@ The comparisons below came afterwards, on 8 cores of a busy machine.
 
 ## Layouts: prototypes only, without traffic
 
-`testing/benchmarks/MigrationLayouts.java` (last in b7695b9) runs each layout on real RocksDB, with the real mappers and 400,000 generated shipments.
+`testing/benchmarks/run MigrationLayouts` (last in b7695b9) runs each layout on real RocksDB, with the real mappers and 400,000 generated shipments.
 It has one replica, and no log, version check, concurrent writes or record cache. Only generations exist in the product.
 
 - **Generations**: scan, translate, bulk-load a new store, delete the old one.

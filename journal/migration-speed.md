@@ -19,7 +19,7 @@ Cluster figures below are single runs on 11 cores, while other work shared the d
 
 ## The mapper
 
-`testing/benchmarks/Translation.java` with the nodes' JVM options. Nanoseconds of CPU per row in three runs, with the four versions side by side,
+`testing/benchmarks/run Translation` with the nodes' JVM options. Nanoseconds of CPU per row in three runs, with the four versions side by side,
 and then bytes allocated. Each column adds one change.
 
 | | Before | One reused record buffer | Split on UTF-8 | Sparse lexicon table |

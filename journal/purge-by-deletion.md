@@ -21,7 +21,7 @@ In return there is no new file format, and a purged run is an ordinary run with 
 
 ## Results
 
-`testing/benchmarks/StorageEngine.java DIRECTORY 10 157000 560 MAPPED_MIB`, without its put phases: 360-byte rows, uniform keys, files in the page cache.
+`testing/benchmarks/run StorageEngine DIRECTORY 10 157000 560 MAPPED_MIB`, without its put phases: 360-byte rows, uniform keys, files in the page cache.
 CPU µs per row, over three runs with mapping and three without.
 
 | Operation | Whole records | With companions |

@@ -24,7 +24,7 @@ So the bound costs 26-37% more writes. Over 168 hours, the peaks were 1.45 and 1
 - **Small stores keep the old trigger.** Below 64 MiB a run is one file, and merging it at a quarter would have rewritten the shards of `dovetail-local` four times as often, to save megabytes.
 - **A bug:** a step that appended to a small fragment could end before its first new key, and then repeated for ever. `LsmBoundsTest` found it.
 
-`testing/benchmarks/StorageEngine.java DIRECTORY 10 157000 560 2000` on a memory file system, three runs of each version side by side on a loaded machine, in CPU µs.
+`testing/benchmarks/run StorageEngine DIRECTORY 10 157000 560 2000` on a memory file system, three runs of each version side by side on a loaded machine, in CPU µs.
 Its 56 MB stores have one fragment per run, as in `dovetail-local`. Reads of runs with many fragments add one binary search, and were not timed.
 
 | Operation | Before | After |
@@ -43,7 +43,7 @@ Separately, a deleted prefix is compacted by itself. With that alone, the scan o
 
 ## Block codecs: rejected
 
-`testing/benchmarks/BlockCompression.java`, on 100,000 generated shipments, in CPU µs over three rounds. These rows are generated not to compress better than 2:1.
+`testing/benchmarks/run BlockCompression`, on 100,000 generated shipments, in CPU µs over three rounds. These rows are generated not to compress better than 2:1.
 
 | Codec and block | Size | Compression per row | Decompression per point read |
 | --- | --- | --- | --- |

@@ -39,7 +39,7 @@ The log alone, on a memory file system of a shared machine: 16 groups with 940 e
 | Writing and archiving | 3,700 to 3,900 ns, or 6% of a core. The copy runs off the event loop |
 | Reading back | 684 ns, one run |
 
-`testing/benchmarks/Outage.java` runs the whole hour through three nodes' Raft and log, with default settings, in simulated time. Its entries hold ten writes each, so the segments' index is a tenth of the above.
+`testing/benchmarks/run Outage` runs the whole hour through three nodes' Raft and log, with default settings, in simulated time. Its entries hold ten writes each, so the segments' index is a tenth of the above.
 Start-up is the median CPU time of eight alternating pairs, on a busy machine.
 
 | Outage, at 911a70d | Retained per node | Transfers | Catch-up at one thread's share | Start-up without and with the backlog | Heap |

@@ -22,7 +22,7 @@ It runs over `Disk`, so the simulator runs it too: 200 seeds took 146 s of CPU, 
 
 ## Result
 
-`testing/benchmarks/StorageEngine.java DIRECTORY 10 157000 560 0`, three alternating runs, JIT compilation included. For RocksDB, only the line that opens the stores differs.
+`testing/benchmarks/run StorageEngine DIRECTORY 10 157000 560 0`, three alternating runs, JIT compilation included. For RocksDB, only the line that opens the stores differs.
 
 | Operation | RocksDB, with our cache and batching | `store.lsm` (25e4019) |
 | --- | --- | --- |

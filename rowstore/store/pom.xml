@@ -44,5 +44,10 @@
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.twoshape</groupId>
+      <artifactId>twoshape-lsm</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -35,5 +35,11 @@
       <artifactId>encoder</artifactId>
       <version>1.6.0</version>
     </dependency>
+    <dependency>
+      <groupId>io.twoshape</groupId>
+      <artifactId>twoshape-postal-address</artifactId>
+      <version>${project.version}</version>
+      <scope>runtime</scope>
+    </dependency>
   </dependencies>
 </project>

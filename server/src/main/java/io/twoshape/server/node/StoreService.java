@@ -5,6 +5,8 @@ import io.twoshape.client.routing.RouterSettings;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.Peer;
+import io.twoshape.lsm.LsmSettings;
+import io.twoshape.lsm.LsmStores;
 import io.twoshape.rpc.loop.NettyEventLoop;
 import io.twoshape.rpc.transport.NettyNetwork;
 import io.twoshape.server.config.MemoryBudget;
@@ -15,8 +17,6 @@ import io.twoshape.server.http.EpochSource;
 import io.twoshape.server.http.HttpRoutes;
 import io.twoshape.server.monitoring.MonitoringApi;
 import io.twoshape.store.StoreNode;
-import io.twoshape.store.lsm.LsmSettings;
-import io.twoshape.store.lsm.LsmStores;
 import io.twoshape.store.shard.StoreSettings;
 import java.util.Optional;
 

@@ -6,14 +6,14 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.twoshape.core.runtime.Disk;
+import io.twoshape.lsm.LsmSettings;
+import io.twoshape.lsm.LsmStores;
+import io.twoshape.lsm.NotCachedException;
+import io.twoshape.lsm.SortedStore;
 import io.twoshape.plan.record.RecordSplitter;
 import io.twoshape.plan.record.RecordSplitter.Role;
 import io.twoshape.rpc.loop.NettyEventLoop;
 import io.twoshape.server.Posix;
-import io.twoshape.store.lsm.LsmSettings;
-import io.twoshape.store.lsm.LsmStores;
-import io.twoshape.store.storage.NotCachedException;
-import io.twoshape.store.storage.SortedStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.twoshape.core.codec.ByteSlice;
+import io.twoshape.lsm.LsmSettings;
+import io.twoshape.lsm.LsmStores;
+import io.twoshape.lsm.SortedStore;
 import io.twoshape.rpc.loop.NettyEventLoop;
-import io.twoshape.store.lsm.LsmSettings;
-import io.twoshape.store.lsm.LsmStores;
-import io.twoshape.store.storage.SortedStore;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.twoshape.simulator;
 
-import io.twoshape.plan.address.PostalAddressTranslator;
 import io.twoshape.plan.spi.Translator;
+import io.twoshape.postaladdress.PostalAddressTranslator;
 import java.util.List;
 
 /** The address translator with two bugs: it throws on one address, and gets every city wrong. */

@@ -104,7 +104,7 @@ class GuardRemovalTest {
         "",
         "(IDENTICAL_LOGS|SINGLE_LEADER).*"),
     CHECKPOINT_BINDING(
-        "store.lsm.StoreFiles",
+        "lsm.StoreFiles",
         "checkpointIds.contains(checkpointId)",
         "true",
         "(CLEAN_VERIFICATION|CONVERGED_REPLICAS|VALID_HISTORY).*"),

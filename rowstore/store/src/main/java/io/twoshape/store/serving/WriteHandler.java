@@ -2,6 +2,7 @@ package io.twoshape.store.serving;
 
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
+import io.twoshape.lsm.NotCachedException;
 import io.twoshape.protocol.Operation;
 import io.twoshape.protocol.Result;
 import io.twoshape.protocol.SessionId;
@@ -9,7 +10,6 @@ import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
 import io.twoshape.store.state.SessionTable;
 import io.twoshape.store.state.ShardChange;
-import io.twoshape.store.storage.NotCachedException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;

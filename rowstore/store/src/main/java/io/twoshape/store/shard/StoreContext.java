@@ -6,11 +6,11 @@ import io.twoshape.core.driver.WorkOrder;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
+import io.twoshape.lsm.SortedStores;
 import io.twoshape.protocol.ShardMap;
 import io.twoshape.raft.RaftHost;
 import io.twoshape.store.pacing.LatencyGovernor;
 import io.twoshape.store.state.Catalog;
-import io.twoshape.store.storage.SortedStores;
 import java.time.Duration;
 
 /** The services of one store node, and the latest that it has heard from the control log. */

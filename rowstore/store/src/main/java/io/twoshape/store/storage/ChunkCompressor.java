@@ -2,6 +2,7 @@ package io.twoshape.store.storage;
 
 import com.github.luben.zstd.Zstd;
 import io.twoshape.core.codec.ByteSlice;
+import io.twoshape.lsm.SectionBatch;
 
 /** Applies Zstandard to the chunks of one copy. Each result is valid until the next call. */
 public final class ChunkCompressor {

@@ -4,6 +4,7 @@ import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.codec.Codec;
 import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.codec.Tag;
+import io.twoshape.lsm.SectionBatch;
 import io.twoshape.plan.record.RecordSplitter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

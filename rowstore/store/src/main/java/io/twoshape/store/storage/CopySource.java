@@ -4,6 +4,8 @@ import io.twoshape.core.codec.ByteReader;
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.core.runtime.ChunkSource;
+import io.twoshape.lsm.SectionBatch;
+import io.twoshape.lsm.SortedStore;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

@@ -1,5 +1,7 @@
 package io.twoshape.store.storage;
 
+import io.twoshape.lsm.SortedStore;
+import io.twoshape.lsm.SortedStores;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,8 @@
 package io.twoshape.store.storage;
 
 import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.lsm.SortedStore;
+import io.twoshape.lsm.SortedStores;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;

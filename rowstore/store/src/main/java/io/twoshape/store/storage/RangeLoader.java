@@ -2,6 +2,8 @@ package io.twoshape.store.storage;
 
 import io.twoshape.core.codec.ByteReader;
 import io.twoshape.core.codec.ByteSlice;
+import io.twoshape.lsm.SectionBatch;
+import io.twoshape.lsm.SortedStore;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -2,6 +2,7 @@ package io.twoshape.store.storage;
 
 import com.google.common.collect.Iterables;
 import io.twoshape.core.codec.ByteSlice;
+import io.twoshape.lsm.SortedStore;
 import io.twoshape.plan.record.RecordSplitter;
 import java.util.Arrays;
 import java.util.List;

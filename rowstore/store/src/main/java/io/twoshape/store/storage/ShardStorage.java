@@ -5,6 +5,7 @@ import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.VersionedFile;
+import io.twoshape.lsm.SortedStores;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;

@@ -1,6 +1,7 @@
 package io.twoshape.store.storage;
 
 import io.twoshape.core.schema.RecordMapper;
+import io.twoshape.lsm.SortedStore;
 import io.twoshape.plan.record.RecordSplitter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;

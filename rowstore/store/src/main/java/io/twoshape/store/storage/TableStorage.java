@@ -3,6 +3,7 @@ package io.twoshape.store.storage;
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.schema.Table;
+import io.twoshape.lsm.SortedStore;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;

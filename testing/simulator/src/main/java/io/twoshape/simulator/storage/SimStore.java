@@ -2,10 +2,10 @@ package io.twoshape.simulator.storage;
 
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.row.Bytes;
+import io.twoshape.lsm.NotCachedException;
+import io.twoshape.lsm.SectionBatch;
+import io.twoshape.lsm.SortedStore;
 import io.twoshape.plan.record.RecordSplitter;
-import io.twoshape.store.storage.NotCachedException;
-import io.twoshape.store.storage.SectionBatch;
-import io.twoshape.store.storage.SortedStore;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Map;
