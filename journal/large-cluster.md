@@ -74,6 +74,9 @@ The runs also showed three errors of measurement:
 - Each further generator began at the full rate until it had read the first step, so the first second had writes of 0.7-0.9 s. It now starts at that step's rate.
 - Only the leaders' links were capped, but followers send copies too.
 
+A third run corrected all three. It had no faults, 4 cores for the busiest shard, and 10 Mbit/s of the link per shard. Backfill and copy took 92 s instead of 37, and the 21 cutovers paused writes for
+64-141 ms, with a median of 83 against 59 ms in the control windows. Queueing on the capped link made the status report broken links that were not, and at times an unknown lag.
+
 **Failed:** 390 store nodes on the same machines, to give each app server 195 leaders. Thirteen idle JVMs nearly saturate two cores, so the cluster took 100 s to bootstrap, lost leaders after expand,
 and was stopped unchecked. Each generator then had about 1,000 connections and used 40-100% of its core at 103 requests/s, in part to search for those leaders. The loader's connections are now closed
 before the load starts. Whether one core suffices for 594 connections at the full load is not shown.
