@@ -1,5 +1,8 @@
 package io.twoshape.cli;
 
+import io.twoshape.server.config.ClusterDirectory;
+import io.twoshape.server.driver.RowSource;
+import io.twoshape.storenode.rows.StoreRowSource;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +18,11 @@ public final class DirectoryOption {
 
   public Path getPath() {
     return Objects.requireNonNullElse(getRoot().directory, Path.of(".twoshape"));
+  }
+
+  /** Connects to the database of the cluster in this directory. */
+  public RowSource openRowSource() {
+    return new StoreRowSource(ClusterDirectory.open(getPath()));
   }
 
   public boolean isSpecified() {

@@ -1,6 +1,5 @@
 package io.twoshape.cli;
 
-import io.twoshape.client.TwoshapeException;
 import io.twoshape.plan.input.InvalidInputException;
 import io.twoshape.server.ClusterException;
 import io.twoshape.server.config.ConfigurationException;
@@ -53,8 +52,7 @@ final class ErrorReporter {
       case FileAlreadyExistsException _ ->
           CommandException.forBadInput(message + ": a file with this name already exists");
       case AccessDeniedException _ -> CommandException.forFailure(message + ": permission denied");
-      case ClusterException _, TwoshapeException _, IOException _ ->
-          CommandException.forFailure(message);
+      case ClusterException _, IOException _ -> CommandException.forFailure(message);
       default -> null;
     };
   }

@@ -160,7 +160,7 @@ public final class MigrateCommand {
       name = "rows",
       description = "List the failed, lossy or unparsed rows as JSON Lines, with key and reason.")
   void printProblemRows(@Mixin ProblemRowLister lister) {
-    lister.printRows(directory.getPath());
+    lister.printRows(directory);
   }
 
   @Command(name = "history", description = "Show who did what, and when.")

@@ -6,14 +6,13 @@ import io.twoshape.cli.ExitStatus;
 import io.twoshape.cli.rowfile.FileShape;
 import io.twoshape.cli.rowfile.PageWriter;
 import io.twoshape.cli.rowfile.RowFormat;
-import io.twoshape.client.AsyncTableClient;
-import io.twoshape.core.row.Limits;
 import io.twoshape.core.schema.Shape;
 import io.twoshape.core.schema.Table;
+import io.twoshape.server.driver.RowSource;
+import io.twoshape.server.driver.RowTransfer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.Iterator;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Callable;
@@ -28,8 +27,6 @@ import picocli.CommandLine.Spec;
 /** {@code twoshape export}. */
 @Command(name = "export", description = "Print a table's rows as JSON Lines or CSV.")
 public final class ExportCommand implements Callable<Integer> {
-  private static final int SHARDS_PER_WORKER = 4;
-
   @Spec CommandSpec command;
   @Mixin DirectoryOption directory;
   @Mixin TableOption tableOption;
@@ -65,12 +62,13 @@ public final class ExportCommand implements Callable<Integer> {
     if (fileFormat.isTextDump()) {
       throw CommandException.forBadInput("--format must be csv, tsv or jsonl for an export");
     }
-    try (ClusterConnection cluster = ClusterConnection.open(directory.getPath())) {
-      Table table = tableOption.selectTable(cluster.epoch());
+    try (RowSource source = directory.openRowSource()) {
+      RowTransfer transfer = source.getTransfer();
+      Table table = tableOption.selectTable(source.listTables());
       Shape shape =
           shapeName == null
               ? table.getDefaultReadShape()
-              : ClusterConnection.selectShape("readable", shapeName, table.getReadableShapes());
+              : TableOption.selectShape("readable", shapeName, table.getReadableShapes());
       if (unparsedOnly && table.getReadableShapes().getLast().constraints().isEmpty()) {
         throw CommandException.forBadInput(
             "--unparsed: table "
@@ -84,7 +82,7 @@ public final class ExportCommand implements Callable<Integer> {
               output -> {
                 PageWriter writer = new PageWriter(fileFormat, fileShape, output);
                 writer.writeHeader();
-                copyTable(table, shape, cluster.client().getShardCount(), writer);
+                copyTable(transfer, table, shape, writer);
                 return writer.getRowCount();
               });
       command
@@ -97,30 +95,12 @@ public final class ExportCommand implements Callable<Integer> {
     return ExitStatus.DONE;
   }
 
-  private void copyTable(Table table, Shape shape, int shardCount, PageWriter writer) {
-    Queue<Integer> shards = new ArrayDeque<>(IntStream.range(0, shardCount).boxed().toList());
+  private void copyTable(RowTransfer transfer, Table table, Shape shape, PageWriter writer) {
+    Queue<Integer> shards =
+        new ArrayDeque<>(IntStream.range(0, transfer.getShardCount()).boxed().toList());
     WorkQueue.<Integer>processItems(
         shards::poll,
-        workerShards -> {
-          // One client receives all its rows on one thread, so each worker has its own.
-          try (ClusterConnection connection = ClusterConnection.open(directory.getPath())) {
-            copyRows(
-                connection.client().getBoundTable(table.name(), shape).async(),
-                workerShards,
-                writer);
-          }
-        });
-  }
-
-  private void copyRows(AsyncTableClient rows, Iterator<Integer> shards, PageWriter writer) {
-    int limit = Limits.BATCH_ROW_COUNT_MAX;
-    ShardScans.scanShards(
-        shards,
-        SHARDS_PER_WORKER,
-        (shard, afterKey) ->
-            unparsedOnly
-                ? rows.scanUnparsedPage(shard, afterKey, limit)
-                : rows.scanPage(shard, afterKey, limit),
-        writer::writePage);
+        workerShards ->
+            transfer.scanRows(table, shape, workerShards, unparsedOnly, writer::writePage));
   }
 }

@@ -5,11 +5,12 @@ import io.twoshape.cli.DirectoryOption;
 import io.twoshape.cli.ExitStatus;
 import io.twoshape.core.schema.Shape;
 import io.twoshape.core.schema.Table;
+import io.twoshape.server.driver.RowSource;
+import io.twoshape.server.driver.RowTransfer;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -30,9 +31,6 @@ import picocli.CommandLine.Spec;
 public final class ImportCommand implements Callable<Integer> {
 
   private static final long GENERATED_COUNT_MAX = 1_000_000_000_000L;
-
-  /** Longer than the default, because a bulk load can stall storage for seconds. */
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
 
   @Spec CommandSpec command;
   @Mixin DirectoryOption directory;
@@ -74,20 +72,16 @@ public final class ImportCommand implements Callable<Integer> {
       throw CommandException.forBadInput(
           "--generate must be between 0 and " + GENERATED_COUNT_MAX + ", not " + count);
     }
-    try (ClusterConnection cluster = openConnection()) {
-      Table table = tableOption.selectTable(cluster.epoch());
+    try (RowSource source = directory.openRowSource()) {
+      RowTransfer transfer = source.getTransfer();
+      Table table = tableOption.selectTable(source.listTables());
       List<Shape> shapes =
           shapeName == null
               ? table.getWritableShapes()
-              : List.of(
-                  ClusterConnection.selectShape("writable", shapeName, table.getWritableShapes()));
+              : List.of(TableOption.selectShape("writable", shapeName, table.getWritableShapes()));
       Importer importer =
           new Importer(
-              cluster.client(),
-              this::openConnection,
-              table,
-              command.commandLine().getOut(),
-              command.commandLine().getErr());
+              transfer, table, command.commandLine().getOut(), command.commandLine().getErr());
       if (file == null) {
         importer.importGeneratedRows(shapes.getFirst(), count, seed);
       } else {
@@ -95,10 +89,6 @@ public final class ImportCommand implements Callable<Integer> {
       }
     }
     return ExitStatus.DONE;
-  }
-
-  private ClusterConnection openConnection() {
-    return ClusterConnection.open(directory.getPath(), REQUEST_TIMEOUT);
   }
 
   private void importFile(Importer importer, Path source, List<Shape> shapes) throws IOException {

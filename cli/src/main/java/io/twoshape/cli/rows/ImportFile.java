@@ -10,6 +10,7 @@ import io.twoshape.core.schema.Shape;
 import io.twoshape.core.schema.Table;
 import io.twoshape.plan.input.InvalidInputException;
 import io.twoshape.plan.input.TextFiles;
+import io.twoshape.server.driver.RowTransfer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -43,7 +44,7 @@ record ImportFile(String name, Path path, ImportOptions options, Table table, Sh
    *
    * @param liveRows reads the row that a write would change
    */
-  long validateRows(ImportValidator.LiveRows liveRows) {
+  long validateRows(RowTransfer.Reader liveRows) {
     ImportValidator validator = new ImportValidator(name, table, shape, liveRows);
     Queue<long[]> keyHashes = new ConcurrentLinkedQueue<>();
     processChunks(
@@ -56,7 +57,7 @@ record ImportFile(String name, Path path, ImportOptions options, Table table, Sh
   /** Runs {@code worker} on several threads, each with its share of the file's chunks. */
   void processMutations(Consumer<Iterator<List<Mutation>>> worker) {
     processChunks(
-        WorkQueue.WORKER_COUNT,
+        RowTransfer.WORKER_COUNT,
         chunks ->
             worker.accept(Iterators.transform(chunks, rows -> decodeChunk(rows, (_, _) -> {}))));
   }

@@ -1,8 +1,5 @@
 package io.twoshape.cli.rows;
 
-import io.twoshape.client.ReadResult;
-import io.twoshape.client.TwoshapeException;
-import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.row.Row;
@@ -14,21 +11,19 @@ import io.twoshape.core.schema.Table;
 import io.twoshape.core.schema.UnparsedConstraint;
 import io.twoshape.plan.RecordMappers;
 import io.twoshape.plan.input.InvalidInputException;
+import io.twoshape.server.FutureResults;
+import io.twoshape.server.driver.RowTransfer;
+import io.twoshape.server.driver.RowTransfer.LiveRow;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Predicts whether the store would refuse an imported row. Thread-safe. */
+/** Predicts whether the database would refuse an imported row. Thread-safe. */
 final class ImportValidator {
-  /** Reads the cluster's current rows. */
-  interface LiveRows {
-    CompletableFuture<Optional<ReadResult>> readRow(String shapeName, String key);
-  }
-
   private final String fileName;
   private final RecordMapper mapper;
   private final String shapeName;
-  private final LiveRows liveRows;
+  private final RowTransfer.Reader liveRows;
 
   private final String sourceShapeName;
 
@@ -38,7 +33,7 @@ final class ImportValidator {
   /** The columns of each {@link UnparsedConstraint}. */
   private final List<List<String>> constrainedNames;
 
-  ImportValidator(String fileName, Table table, Shape shape, LiveRows liveRows) {
+  ImportValidator(String fileName, Table table, Shape shape, RowTransfer.Reader liveRows) {
     this.fileName = fileName;
     this.liveRows = liveRows;
     mapper = RecordMappers.create(table);
@@ -76,30 +71,18 @@ final class ImportValidator {
     if (!needsLiveRow) {
       return Optional.empty();
     }
-    CompletableFuture<Optional<ReadResult>> read = readLiveRow(mutation.key());
+    CompletableFuture<Optional<LiveRow>> read = liveRows.readRow(mutation.key());
     return Optional.of(
-        () -> validateAgainstLiveRow(mutation, line, ClusterConnection.awaitResult(read)));
+        () -> validateAgainstLiveRow(mutation, line, FutureResults.awaitResult(read)));
   }
 
-  /** A row that the plan cannot translate is readable only in the source shape. */
-  private CompletableFuture<Optional<ReadResult>> readLiveRow(String key) {
-    return liveRows
-        .readRow(shapeName, key)
-        .exceptionallyCompose(
-            error ->
-                error instanceof TwoshapeException refusal
-                        && refusal.getCode() == ErrorCode.TRANSLATION_FAILED
-                    ? liveRows.readRow(sourceShapeName, key)
-                    : CompletableFuture.failedFuture(error));
-  }
-
-  private byte[] rebuildRecord(ReadResult row) {
+  private byte[] rebuildRecord(LiveRow row) {
     return (row.shape().equals(sourceShapeName) ? sourceMapper : mapper)
         .put(null, row.shape(), row.columns(), 1);
   }
 
-  private void validateAgainstLiveRow(Mutation mutation, long line, Optional<ReadResult> live) {
-    long liveVersion = live.map(ReadResult::version).orElse(Mutation.ABSENT);
+  private void validateAgainstLiveRow(Mutation mutation, long line, Optional<LiveRow> live) {
+    long liveVersion = live.map(LiveRow::version).orElse(Mutation.ABSENT);
     if (mutation.expectedVersion() != Mutation.ANY_VERSION
         && mutation.expectedVersion() != liveVersion) {
       return;

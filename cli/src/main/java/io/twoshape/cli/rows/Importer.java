@@ -3,9 +3,6 @@ package io.twoshape.cli.rows;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Iterators;
 import io.twoshape.cli.CommandException;
-import io.twoshape.client.AsyncTableClient;
-import io.twoshape.client.TwoshapeClient;
-import io.twoshape.client.TwoshapeException;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.schema.Column;
@@ -13,15 +10,14 @@ import io.twoshape.core.schema.Shape;
 import io.twoshape.core.schema.Table;
 import io.twoshape.plan.format.RowJson;
 import io.twoshape.plan.input.InvalidInputException;
+import io.twoshape.server.ClusterException;
+import io.twoshape.server.driver.RowTransfer;
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -40,8 +36,7 @@ final class Importer {
     void processMutations(Consumer<Iterator<List<Mutation>>> worker);
   }
 
-  private final TwoshapeClient client;
-  private final Supplier<ClusterConnection> connector;
+  private final RowTransfer transfer;
   private final Table table;
   private final PrintWriter results;
   private final PrintWriter progress;
@@ -50,18 +45,8 @@ final class Importer {
   private final AtomicLong writtenCount = new AtomicLong();
   private final AtomicLong skippedCount = new AtomicLong();
 
-  /**
-   * Each worker calls {@code connector}, because one client's thread sends only about 450,000
-   * rows/s.
-   */
-  Importer(
-      TwoshapeClient client,
-      Supplier<ClusterConnection> connector,
-      Table table,
-      PrintWriter results,
-      PrintWriter progress) {
-    this.client = client;
-    this.connector = connector;
+  Importer(RowTransfer transfer, Table table, PrintWriter results, PrintWriter progress) {
+    this.transfer = transfer;
     this.table = table;
     this.results = results;
     this.progress = progress;
@@ -94,18 +79,12 @@ final class Importer {
   /** Imports the file in the first of {@code shapes} in which all of it is valid. */
   void importFile(String name, Path path, ImportOptions options, List<Shape> shapes) {
     requireDistinguishable(shapes.getFirst(), shapes.getLast());
-    Map<String, AsyncTableClient> rowsByShape = new HashMap<>();
-    for (Shape shape : table.getReadableShapes()) {
-      rowsByShape.put(shape.name(), client.getBoundTable(table.name(), shape).async());
-    }
-    ImportValidator.LiveRows liveRows =
-        (shapeName, key) -> Objects.requireNonNull(rowsByShape.get(shapeName)).get(key);
     Set<String> defects = new LinkedHashSet<>();
     for (Shape shape : shapes) {
       ImportFile file = new ImportFile(name, path, options, table, shape);
       long rowCount;
       try {
-        rowCount = file.validateRows(liveRows);
+        rowCount = file.validateRows(transfer.createReader(table, shape));
       } catch (InvalidInputException e) {
         defects.add(e.getMessage());
         continue;
@@ -138,7 +117,7 @@ final class Importer {
       Shape shape, long rowCount, MutationSource source, Consumer<String> onSkippedKey) {
     try {
       source.processMutations(chunks -> writeChunks(shape, rowCount, chunks, onSkippedKey));
-    } catch (TwoshapeException e) {
+    } catch (ClusterException e) {
       throw CommandException.forFailure(
           String.format(
               Locale.ROOT,
@@ -164,13 +143,11 @@ final class Importer {
 
   private void writeChunks(
       Shape shape, long rowCount, Iterator<List<Mutation>> chunks, Consumer<String> onSkippedKey) {
-    try (ClusterConnection connection = connector.get()) {
-      AsyncTableClient rows = connection.client().getBoundTable(table.name(), shape).async();
-      BatchWriter writer = new BatchWriter(client.getShardCount(), rows, onSkippedKey);
+    try (RowTransfer.Writer writer = transfer.openWriter(table, shape, onSkippedKey)) {
       try {
         chunks.forEachRemaining(
             chunk -> {
-              chunk.forEach(writer::addMutation);
+              writer.addMutations(chunk);
               reportProgress(chunk.size(), rowCount);
             });
         writer.finishWrites();

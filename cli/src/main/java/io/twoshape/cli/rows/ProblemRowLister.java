@@ -1,26 +1,22 @@
 package io.twoshape.cli.rows;
 
 import io.twoshape.cli.CommandException;
-import io.twoshape.core.epoch.Transitions;
+import io.twoshape.cli.DirectoryOption;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.row.RowProblem;
-import io.twoshape.core.row.VersionedRow;
 import io.twoshape.core.schema.Table;
 import io.twoshape.plan.format.RowJson;
-import io.twoshape.protocol.Operation;
+import io.twoshape.server.driver.RowSource;
+import io.twoshape.server.driver.RowSource.ProblemRow;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.IntStream;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options and the scan of {@code twoshape migrate rows}. */
 public final class ProblemRowLister {
-  private static final int PARALLEL_SCAN_COUNT_MAX = 16;
-
   static final class Selection {
     @Option(
         names = "--failed",
@@ -51,13 +47,16 @@ public final class ProblemRowLister {
   @Mixin TableOption tableOption = new TableOption();
 
   /** Prints each selected row's key, version and reason as JSON Lines. */
-  public void printRows(Path directory) {
+  public void printRows(DirectoryOption directory) {
     RowProblem problem = selection.getProblem();
-    try (ClusterConnection cluster = ClusterConnection.open(directory)) {
+    try (RowSource source = directory.openRowSource()) {
+      List<Table> tables = source.listTables();
       Table table =
-          Transitions.findChangingTable(cluster.epoch())
+          tables.stream()
+              .filter(candidate -> candidate.migration() != null && !candidate.isRolledBack())
+              .findFirst()
               .filter(_ -> tableOption.name == null)
-              .orElseGet(() -> tableOption.selectTable(cluster.epoch()));
+              .orElseGet(() -> tableOption.selectTable(tables));
       if (problem != RowProblem.UNPARSED && table.migration() == null) {
         throw CommandException.forFailure(
             "table "
@@ -65,11 +64,9 @@ public final class ProblemRowLister {
                 + " has no migration; 'plan check' tries a plan before it starts");
       }
       LongAdder rowCount = new LongAdder();
-      ShardScans.scanShards(
-          IntStream.range(0, cluster.client().getShardCount()).iterator(),
-          PARALLEL_SCAN_COUNT_MAX,
-          (shard, afterKey) ->
-              cluster.client().scanProblemPage(table.name(), problem, shard, afterKey),
+      source.listProblemRows(
+          table,
+          problem,
           rows -> {
             printPage(rows);
             rowCount.add(rows.size());
@@ -79,16 +76,15 @@ public final class ProblemRowLister {
     }
   }
 
-  private static void printPage(List<VersionedRow> rows) {
+  private static void printPage(List<ProblemRow> rows) {
     StringBuilder lines = new StringBuilder();
-    for (VersionedRow row : rows) {
-      Row line =
-          Row.builder()
-              .set("key", row.key())
-              .set("version", row.version())
-              .set("reason", row.columns().get(Operation.Scan.REASON_COLUMN))
-              .build();
-      lines.append(RowJson.format(line)).append('\n');
+    for (ProblemRow row : rows) {
+      Row.Builder line = Row.builder().set("key", row.key());
+      if (row.version() != null) {
+        line.set("version", row.version());
+      }
+      line.set("reason", row.reason());
+      lines.append(RowJson.format(line.build())).append('\n');
     }
     System.out.writeBytes(lines.toString().getBytes(StandardCharsets.UTF_8));
     if (System.out.checkError()) {

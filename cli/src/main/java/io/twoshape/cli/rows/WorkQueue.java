@@ -1,6 +1,8 @@
 package io.twoshape.cli.rows;
 
 import com.google.common.collect.AbstractIterator;
+import io.twoshape.server.FutureResults;
+import io.twoshape.server.driver.RowTransfer;
 import java.util.Iterator;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -21,8 +23,6 @@ final class WorkQueue<T> {
   static final int LOCAL_WORKER_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() * 3 / 4, 2, 16);
 
-  static final int WORKER_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
-
   private final Supplier<@Nullable T> source;
   private final NavigableMap<Long, RuntimeException> failuresByItemIndex = new TreeMap<>();
   private long nextItemIndex;
@@ -39,7 +39,7 @@ final class WorkQueue<T> {
    * @param source returns null at its end; called by one thread at a time
    */
   static <T> void processItems(Supplier<@Nullable T> source, Consumer<Iterator<T>> worker) {
-    processItems(WORKER_COUNT, source, worker);
+    processItems(RowTransfer.WORKER_COUNT, source, worker);
   }
 
   static <T> void processItems(
@@ -49,7 +49,7 @@ final class WorkQueue<T> {
       Stream.generate(() -> CompletableFuture.runAsync(() -> queue.runWorker(worker), threads))
           .limit(workerCount)
           .toList()
-          .forEach(ClusterConnection::awaitResult);
+          .forEach(FutureResults::awaitResult);
     }
     if (!queue.failuresByItemIndex.isEmpty()) {
       throw queue.failuresByItemIndex.firstEntry().getValue();

@@ -51,6 +51,6 @@ class ImportFileTest {
     ImportOptions options = new ImportOptions();
     options.format = RowFormat.CSV;
     return new ImportFile("f", path, options, TABLE, TABLE.shape())
-        .validateRows((_, _) -> CompletableFuture.completedFuture(Optional.empty()));
+        .validateRows(_ -> CompletableFuture.completedFuture(Optional.empty()));
   }
 }

@@ -1,4 +1,4 @@
-package io.twoshape.cli.plan;
+package io.twoshape.storenode.rows;
 
 import io.twoshape.client.ScanPage;
 import io.twoshape.core.row.Limits;

@@ -1,4 +1,4 @@
-package io.twoshape.cli.plan;
+package io.twoshape.storenode.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,8 +1,9 @@
-package io.twoshape.cli.rows;
+package io.twoshape.storenode.rows;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.twoshape.client.AsyncTableClient;
 import io.twoshape.client.ReadResult;
+import io.twoshape.client.TwoshapeClient;
 import io.twoshape.client.TwoshapeException;
 import io.twoshape.client.VersionMismatchException;
 import io.twoshape.client.WriteResult;
@@ -10,7 +11,10 @@ import io.twoshape.client.routing.RequestValidator;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Limits;
 import io.twoshape.core.row.Mutation;
+import io.twoshape.core.schema.Shape;
 import io.twoshape.protocol.ShardMap;
+import io.twoshape.server.FutureResults;
+import io.twoshape.server.driver.RowTransfer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -25,32 +29,40 @@ import java.util.stream.Stream;
  * Groups mutations by shard and keeps a bounded number of batches in flight. A conditional update
  * is sent alone, because a batch applies entirely or not at all. Used by one thread.
  */
-final class BatchWriter {
-  private static final int IN_FLIGHT_COUNT_MAX = 96 / WorkQueue.WORKER_COUNT;
+final class BatchWriter implements RowTransfer.Writer {
+  private static final int IN_FLIGHT_COUNT_MAX = 96 / RowTransfer.WORKER_COUNT;
   private static final int BATCH_BYTES_MAX = Limits.REQUEST_BYTES_MAX / 4;
-  private static final int BUFFERED_BYTES_MAX = (32 << 20) / WorkQueue.WORKER_COUNT;
+  private static final int BUFFERED_BYTES_MAX = (32 << 20) / RowTransfer.WORKER_COUNT;
 
   private record Request(List<Mutation> mutations, CompletableFuture<WriteResult> result) {}
 
+  private final TwoshapeClient client;
   private final AsyncTableClient rows;
   private final Consumer<String> onSkippedKey;
   private final List<List<Mutation>> buffers;
   private final int[] bufferedBytes;
   private final int batchBytesMax;
-  private final BlockingQueue<Request> answered = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Request> completedRequests = new LinkedBlockingQueue<>();
   private int inFlightCount;
   private long writtenCount;
   private long skippedCount;
 
-  BatchWriter(int shardCount, AsyncTableClient rows, Consumer<String> onSkippedKey) {
-    this.rows = rows;
+  BatchWriter(TwoshapeClient client, String table, Shape shape, Consumer<String> onSkippedKey) {
+    int shardCount = client.getShardCount();
+    this.client = client;
+    rows = client.getBoundTable(table, shape).async();
     this.onSkippedKey = onSkippedKey;
     buffers = Stream.<List<Mutation>>generate(ArrayList::new).limit(shardCount).toList();
     bufferedBytes = new int[shardCount];
     batchBytesMax = Math.min(BATCH_BYTES_MAX, BUFFERED_BYTES_MAX / shardCount);
   }
 
-  void addMutation(Mutation mutation) {
+  @Override
+  public void addMutations(List<Mutation> mutations) {
+    ClientCalls.runRequests(() -> mutations.forEach(this::addMutation));
+  }
+
+  private void addMutation(Mutation mutation) {
     if (mutation.expectedVersion() > Mutation.ABSENT) {
       sendBatch(List.of(mutation));
       return;
@@ -67,20 +79,31 @@ final class BatchWriter {
     bufferedBytes[shard] += size;
   }
 
-  /** Sends the partial batches and waits for every answer. */
-  void finishWrites() {
+  @Override
+  public void finishWrites() {
+    ClientCalls.runRequests(this::drainBatches);
+  }
+
+  private void drainBatches() {
     IntStream.range(0, buffers.size()).forEach(this::flushShard);
     while (inFlightCount > 0) {
       awaitAnyRequest();
     }
   }
 
-  long getWrittenCount() {
+  @Override
+  public long getWrittenCount() {
     return writtenCount;
   }
 
-  long getSkippedCount() {
+  @Override
+  public long getSkippedCount() {
     return skippedCount;
+  }
+
+  @Override
+  public void close() {
+    client.close();
   }
 
   private void flushShard(int shard) {
@@ -97,15 +120,15 @@ final class BatchWriter {
     }
     Request request = new Request(mutations, rows.writeBatch(mutations));
     inFlightCount++;
-    var _ = request.result().whenComplete((_, _) -> answered.add(request));
+    var _ = request.result().whenComplete((_, _) -> completedRequests.add(request));
   }
 
   /** Waiting for the oldest request would let one slow node drain the others' queues. */
   private void awaitAnyRequest() {
-    Request request = Uninterruptibles.takeUninterruptibly(answered);
+    Request request = Uninterruptibles.takeUninterruptibly(completedRequests);
     inFlightCount--;
     try {
-      ClusterConnection.awaitResult(request.result());
+      FutureResults.awaitResult(request.result());
       writtenCount += request.mutations().size();
     } catch (VersionMismatchException e) {
       if (request.mutations().size() == 1) {
@@ -138,7 +161,7 @@ final class BatchWriter {
 
   private static boolean awaitExistence(CompletableFuture<Optional<ReadResult>> read) {
     try {
-      return ClusterConnection.awaitResult(read).isPresent();
+      return FutureResults.awaitResult(read).isPresent();
     } catch (TwoshapeException e) {
       if (e.getCode() == ErrorCode.TRANSLATION_FAILED) {
         return true;

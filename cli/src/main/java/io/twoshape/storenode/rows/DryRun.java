@@ -1,4 +1,4 @@
-package io.twoshape.cli.plan;
+package io.twoshape.storenode.rows;
 
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.row.RefusalException;
@@ -15,11 +15,12 @@ import io.twoshape.plan.RecordMappers;
 import io.twoshape.plan.format.ColumnValues;
 import io.twoshape.plan.format.RowJson;
 import io.twoshape.plan.operation.Direction;
-import java.io.PrintWriter;
+import io.twoshape.server.driver.PlanCheck;
+import io.twoshape.server.driver.PlanCheck.Example;
+import io.twoshape.server.driver.PlanCheck.Outcome;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 
@@ -29,24 +30,11 @@ import java.util.Objects;
 final class DryRun {
   private static final int EXAMPLE_COUNT_MAX = 3;
 
-  private enum Outcome {
-    TRANSLATED("Translated"),
-    UNPARSED("Left unparsed"),
-    LOSSY("Lossy"),
-    FAILED("Failed");
-
-    private final String label;
-
-    Outcome(String label) {
-      this.label = label;
-    }
-  }
-
   private final Plan plan;
   private final Column key;
   private final RecordMapper sourceOnly;
   private final RecordMapper expanded;
-  private final Map<Outcome, List<String>> descriptions = new EnumMap<>(Outcome.class);
+  private final Map<Outcome, List<Example>> descriptions = new EnumMap<>(Outcome.class);
   private final List<String> unparsedColumns;
   private final int rowCount;
   private long sourceBytes;
@@ -63,14 +51,6 @@ final class DryRun {
     rows.forEach(this::convertRow);
   }
 
-  boolean hasFailures() {
-    return descriptions.containsKey(Outcome.FAILED);
-  }
-
-  boolean hasLossyRows() {
-    return descriptions.containsKey(Outcome.LOSSY);
-  }
-
   /** Returns the mean size of a key and its record in the source shape. */
   double getMeanSourceBytes() {
     return (double) sourceBytes / rowCount;
@@ -81,19 +61,15 @@ final class DryRun {
     return (double) addedBytes / rowCount;
   }
 
-  void printSummary(PrintWriter output) {
+  Map<Outcome, PlanCheck.Rows> summarizeOutcomes() {
+    int exampleCountMax = plan.operations().isEmpty() ? 0 : EXAMPLE_COUNT_MAX;
+    Map<Outcome, PlanCheck.Rows> summary = new EnumMap<>(Outcome.class);
     for (Outcome outcome : Outcome.values()) {
-      List<String> rows = descriptions.getOrDefault(outcome, List.of());
-      output.printf(
-          Locale.ROOT,
-          "%n%s: %,d rows (%.1f%%)%n",
-          outcome.label,
-          rows.size(),
-          100.0 * rows.size() / rowCount);
-      rows.stream()
-          .limit(plan.operations().isEmpty() ? 0 : EXAMPLE_COUNT_MAX)
-          .forEach(output::println);
+      List<Example> rows = descriptions.getOrDefault(outcome, List.of());
+      summary.put(
+          outcome, new PlanCheck.Rows(rows.size(), rows.stream().limit(exampleCountMax).toList()));
     }
+    return summary;
   }
 
   private void convertRow(VersionedRow row) {
@@ -140,9 +116,7 @@ final class DryRun {
             Row.builder().set(key.name(), ColumnValues.parse(key, row.key())),
             row.columns(),
             Direction.UP);
-    descriptions
-        .computeIfAbsent(outcome, _ -> new ArrayList<>())
-        .add("  " + source + "\n    -> " + result);
+    descriptions.computeIfAbsent(outcome, _ -> new ArrayList<>()).add(new Example(source, result));
   }
 
   /** Formats the columns of {@code row} that the plan reads in {@code direction}. */

@@ -1,7 +1,8 @@
-package io.twoshape.cli.rows;
+package io.twoshape.storenode.rows;
 
 import io.twoshape.client.ScanPage;
 import io.twoshape.core.row.VersionedRow;
+import io.twoshape.server.FutureResults;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
@@ -29,7 +30,7 @@ final class ShardScans {
         pending.add(new PendingPage(shard, requestPageAfterKey.apply(shard, "")));
       }
       PendingPage oldest = pending.remove();
-      ScanPage page = ClusterConnection.awaitResult(oldest.page());
+      ScanPage page = ClientCalls.callClient(() -> FutureResults.awaitResult(oldest.page()));
       if (page.resumeAfterKey() != null) {
         pending.add(
             new PendingPage(

@@ -1,0 +1,89 @@
+package io.twoshape.cli.plan;
+
+import io.twoshape.cli.CommandException;
+import io.twoshape.core.schema.Table;
+import io.twoshape.plan.Plan;
+import io.twoshape.server.driver.PlanCheck;
+import io.twoshape.server.driver.PlanCheck.Outcome;
+import java.io.PrintWriter;
+import java.util.Locale;
+import java.util.TreeMap;
+
+/** Turns the result of checking {@code plan} into output and an exit status. */
+record PlanCheckReporter(PrintWriter output, Plan plan) {
+  /** Prints {@code check}, then throws {@link CommandException} for a blocker or a failed row. */
+  void reportCheck(PlanCheck check) {
+    if (check.blockers().isEmpty()) {
+      printShapes(check.table());
+    } else {
+      output.printf("Plan %s cannot start on table %s:%n", plan.name(), check.table().name());
+      check
+          .blockers()
+          .forEach(
+              blocker ->
+                  output.printf("  %s%n    Remedy: %s%n", blocker.reason(), blocker.remedy()));
+    }
+    if (check.countSampledRows() > 0) {
+      printOutcomes(check);
+    } else if (check.blockers().isEmpty()) {
+      output.println("The table has no rows to try it on.");
+    }
+    if (!check.estimates().isEmpty()) {
+      output.println();
+      check.estimates().forEach(output::println);
+    }
+    if (check.countRows(Outcome.LOSSY) > 0) {
+      output.printf("%nThe plan is lossy: contract would need corrected rows, or --accept-loss.%n");
+    }
+    if (!check.blockers().isEmpty()) {
+      throw CommandException.forFailure("the plan cannot start until every blocker is removed");
+    }
+    if (check.countRows(Outcome.FAILED) > 0) {
+      throw CommandException.forFailure(
+          "the plan cannot translate some rows, which would block the read flip");
+    }
+  }
+
+  void printShapes(Table table) {
+    output.printf(
+        "Plan %s is valid for table %s%s.%n",
+        plan.name(),
+        table.name(),
+        plan.targetSite() == null ? "" : ", with target site " + plan.targetSite());
+    table.getReadableShapes().stream()
+        .distinct()
+        .forEach(
+            shape ->
+                output.printf(
+                    "  %s: %s%n", shape.name(), String.join(", ", shape.getColumnNames())));
+  }
+
+  private void printOutcomes(PlanCheck check) {
+    long sampledCount = check.countSampledRows();
+    output.printf(
+        Locale.ROOT,
+        "%nTried it on %s %,d rows.%n",
+        check.sampledAllRows() ? "all" : "a sample of",
+        sampledCount);
+    new TreeMap<>(check.outcomes())
+        .forEach((outcome, rows) -> printOutcome(outcome, rows, sampledCount));
+  }
+
+  private void printOutcome(Outcome outcome, PlanCheck.Rows rows, long sampledCount) {
+    String label =
+        switch (outcome) {
+          case TRANSLATED -> "Translated";
+          case UNPARSED -> "Left unparsed";
+          case LOSSY -> "Lossy";
+          case FAILED -> "Failed";
+        };
+    output.printf(
+        Locale.ROOT,
+        "%n%s: %,d rows (%.1f%%)%n",
+        label,
+        rows.count(),
+        100.0 * rows.count() / sampledCount);
+    rows.examples()
+        .forEach(example -> output.printf("  %s%n    -> %s%n", example.source(), example.result()));
+  }
+}
