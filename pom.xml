@@ -22,6 +22,7 @@
     <module>orchestrator</module>
     <module>rowstore/client</module>
     <module>server</module>
+    <module>rowstore/node</module>
     <module>testing/checker</module>
     <module>testing/plan-tests</module>
     <module>testing/driver-contract</module>

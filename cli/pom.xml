@@ -17,6 +17,11 @@
     </dependency>
     <dependency>
       <groupId>io.twoshape</groupId>
+      <artifactId>twoshape-store-node</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.twoshape</groupId>
       <artifactId>twoshape-testkit</artifactId>
       <version>${project.version}</version>
     </dependency>

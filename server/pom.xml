@@ -12,17 +12,12 @@
   <dependencies>
     <dependency>
       <groupId>io.twoshape</groupId>
-      <artifactId>twoshape-store-driver</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.twoshape</groupId>
       <artifactId>twoshape-orchestrator</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.twoshape</groupId>
-      <artifactId>twoshape-client</artifactId>
+      <artifactId>twoshape-rpc</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -47,12 +42,6 @@
     <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.twoshape</groupId>
-      <artifactId>twoshape-simruntime</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

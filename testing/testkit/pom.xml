@@ -18,6 +18,11 @@
     </dependency>
     <dependency>
       <groupId>io.twoshape</groupId>
+      <artifactId>twoshape-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.twoshape</groupId>
       <artifactId>twoshape-checker</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -111,7 +111,7 @@ final class ClusterStartCommand implements Runnable {
     requireUnchanged(
         "--nodes-per-site",
         nodesPerSite,
-        config.createInitialMap().getNodeIds(NodeInfo.Role.STORE, Site.A).size());
+        config.listBootstrapIds(NodeInfo.Role.STORE, Site.A).size());
     requireUnchanged(
         "--schema",
         schemaFile == null ? null : SchemaFile.load(schemaFile),

@@ -54,11 +54,7 @@ class MonitoringIT {
       // The control leader moves to site B, while the page keeps polling a node at site A.
       cluster.runCommand(0, "migrate advance --to site-cutover");
       List<Integer> controlIds =
-          cluster
-              .getDirectory()
-              .getConfig()
-              .createInitialMap()
-              .getNodeIds(NodeInfo.Role.CONTROL, Site.B);
+          cluster.getDirectory().getConfig().listBootstrapIds(NodeInfo.Role.CONTROL, Site.B);
       cluster.waitUntil(status -> controlIds.contains(status.controlLeaderId()));
       cluster.nodes().killNode(cluster.getStoreIds(Site.B).getFirst());
       browser.waitForCount("#site-b .shards .degraded", TestCluster.SHARD_COUNT);

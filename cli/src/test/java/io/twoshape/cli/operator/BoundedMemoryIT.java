@@ -251,7 +251,7 @@ class BoundedMemoryIT {
     return new RequestRouter(
         loop,
         NettyNetwork.createClient(loop, credentials, "reader", Site.A),
-        cluster.getDirectory().getConfig().createInitialMap().nodes(),
+        cluster.getDirectory().getConfig().listBootstrapNodes(),
         RouterSettings.DEFAULT.withTimeout(TestCluster.TIMEOUT));
   }
 

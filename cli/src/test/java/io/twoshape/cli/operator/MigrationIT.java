@@ -220,11 +220,7 @@ class MigrationIT {
     Process cutover = startCommand("migrate advance --to site-cutover --timeout 15s");
     cluster.waitUntil(status -> !status.goal().isEmpty());
     List<Integer> controlIds =
-        cluster
-            .getDirectory()
-            .getConfig()
-            .createInitialMap()
-            .getNodeIds(NodeInfo.Role.CONTROL, Site.A);
+        cluster.getDirectory().getConfig().listBootstrapIds(NodeInfo.Role.CONTROL, Site.A);
     controlIds.forEach(cluster.nodes()::killNode);
     cluster.getStoreIds(Site.B).forEach(cluster.nodes()::resumeNode);
     assertThat(cutover.errorReader(StandardCharsets.UTF_8).readAllAsString())

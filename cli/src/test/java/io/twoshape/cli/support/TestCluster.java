@@ -59,7 +59,7 @@ public record TestCluster(LocalCluster nodes) implements AutoCloseable {
   }
 
   public List<Integer> getStoreIds(Site site) {
-    return getDirectory().getConfig().createInitialMap().getNodeIds(NodeInfo.Role.STORE, site);
+    return getDirectory().getConfig().listBootstrapIds(NodeInfo.Role.STORE, site);
   }
 
   public HttpCaller createCaller(int nodeId, Peer.Role role) {

@@ -1,7 +1,11 @@
 package io.twoshape.server.config;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twoshape.core.cluster.NodeInfo;
-import io.twoshape.protocol.ShardMap;
+import io.twoshape.core.cluster.Site;
+import io.twoshape.server.Json;
+import io.twoshape.server.driver.DriverProvider;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -10,6 +14,9 @@ import java.util.stream.Stream;
  * The content of {@code cluster.json}.
  *
  * @param local whether {@code cluster start} created the cluster, with every node on this machine
+ * @param database the name of the {@link DriverProvider}
+ * @param driver that provider's own configuration
+ * @param replicationFactor 0 if the database has no store nodes
  * @param foundingNodeCount the nodes with ids from 1 to this number hold the first placement
  * @param removedNodes kept so that the first placement stays derivable and no id is reused
  */
@@ -18,6 +25,8 @@ public record ClusterConfig(
     String clusterId,
     boolean local,
     boolean tls,
+    String database,
+    ObjectNode driver,
     int shardCount,
     int replicationFactor,
     int foundingNodeCount,
@@ -48,14 +57,34 @@ public record ClusterConfig(
         .orElseThrow(() -> new ConfigurationException("cluster.json has no node with id " + id));
   }
 
-  public ShardMap createInitialMap() {
-    List<NodeInfo> bootstrapMembers =
-        Stream.concat(nodes.stream(), removedNodes.stream())
-            .filter(node -> node.id() <= foundingNodeCount)
-            .sorted(Comparator.comparingInt(NodeEntry::id))
-            .map(NodeEntry::toNodeInfo)
-            .toList();
-    return ShardMap.createInitial(bootstrapMembers, shardCount, replicationFactor);
+  public DriverProvider loadProvider() {
+    return DriverProvider.loadProvider(database);
+  }
+
+  /** Returns what the provider gave to {@link DatabaseConfig#createExternal}. */
+  public <T> T readDriverConfig(Class<T> type) {
+    try {
+      return Json.MAPPER.treeToValue(driver, type);
+    } catch (JsonProcessingException e) {
+      throw new ConfigurationException(
+          "'driver' in cluster.json is invalid: " + e.getOriginalMessage());
+    }
+  }
+
+  /** Returns the nodes that the cluster was created with, including those removed since. */
+  public List<NodeInfo> listBootstrapNodes() {
+    return Stream.concat(nodes.stream(), removedNodes.stream())
+        .filter(node -> node.id() <= foundingNodeCount)
+        .sorted(Comparator.comparingInt(NodeEntry::id))
+        .map(NodeEntry::toNodeInfo)
+        .toList();
+  }
+
+  public List<Integer> listBootstrapIds(NodeInfo.Role role, Site site) {
+    return listBootstrapNodes().stream()
+        .filter(node -> node.role() == role && node.site() == site)
+        .map(NodeInfo::id)
+        .toList();
   }
 
   /** Counts the nodes on the host of {@code node}, itself included. */
@@ -87,6 +116,8 @@ public record ClusterConfig(
         newClusterId,
         local,
         tls,
+        database,
+        driver,
         shardCount,
         replicationFactor,
         foundingNodeCount,
@@ -117,6 +148,8 @@ public record ClusterConfig(
         clusterId,
         local,
         tls,
+        database,
+        driver,
         shardCount,
         replicationFactor,
         foundingNodeCount,

@@ -10,6 +10,7 @@ import io.twoshape.rpc.transport.LinkConditions;
 import io.twoshape.server.ClusterException;
 import io.twoshape.server.Json;
 import io.twoshape.server.disk.FileDisk;
+import io.twoshape.server.driver.DriverProvider;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -164,16 +165,20 @@ public final class ClusterDirectory {
     new FileDisk(path).replaceFile(name, (text + "\n").getBytes(StandardCharsets.UTF_8));
   }
 
-  /** Gives a file of release 0.1.0 the defaults of the settings that it lacks. */
-  private static byte[] addLaterSettings(byte[] content) throws IOException {
+  /** Gives a file of release 0.1.0 the defaults of the fields that it lacks. */
+  private static byte[] addLaterFields(byte[] content) throws IOException {
     JsonNode root = Json.MAPPER.readTree(content);
-    if (root.path("settings") instanceof ObjectNode settings
-        && !LATER_SETTINGS.stream().allMatch(settings::has)) {
+    JsonNode original = root.deepCopy();
+    if (root instanceof ObjectNode config && root.path("settings") instanceof ObjectNode settings) {
+      config.putIfAbsent("database", config.textNode(DriverProvider.DEFAULT_NAME));
+      config.putIfAbsent("driver", config.objectNode());
       JsonNode defaults = Json.MAPPER.valueToTree(NodeSettings.DEFAULT);
       LATER_SETTINGS.forEach(name -> settings.putIfAbsent(name, defaults.get(name)));
-      return Json.formatIndented(root).getBytes(StandardCharsets.UTF_8);
     }
-    return content;
+    // Unchanged content keeps its line numbers for error messages.
+    return root.equals(original)
+        ? content
+        : Json.formatIndented(root).getBytes(StandardCharsets.UTF_8);
   }
 
   private <T> T readJson(String name, Class<T> type) {
@@ -182,7 +187,7 @@ public final class ClusterDirectory {
       return Json.MAPPER
           .readerFor(type)
           .with(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
-          .readValue(addLaterSettings(Files.readAllBytes(file)));
+          .readValue(addLaterFields(Files.readAllBytes(file)));
     } catch (JsonProcessingException e) {
       String problem =
           e.getCause() instanceof IllegalArgumentException cause

@@ -9,6 +9,7 @@ import io.twoshape.server.disk.FileTrees;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /** Creates the directory of a new cluster. */
 public final class ClusterInitializer {
@@ -20,14 +21,15 @@ public final class ClusterInitializer {
    * @param local whether every node runs on this machine, with its data in the directory
    */
   public static ClusterDirectory createDirectory(Path path, Topology topology, boolean local) {
-    String schemaText = TextFiles.read(topology.schemaFile());
-    var _ = SchemaFile.parse(topology.schemaFile().toString(), schemaText);
+    DatabaseConfig database = topology.database();
+    Optional<String> schemaText =
+        Optional.ofNullable(database.schemaFile()).map(ClusterInitializer::readValidSchema);
     ClusterDirectory directory = new ClusterDirectory(path);
     if (ClusterDirectory.containsCluster(path) || Files.exists(directory.getSchemaFile())) {
       throw new ClusterException(path + " already holds a cluster's files; choose another --dir");
     }
     FileTrees.createPrivateDirectory(path);
-    directory.writeSchema(schemaText);
+    schemaText.ifPresent(directory::writeSchema);
     String clusterId = CredentialFiles.generateRandomHex(8);
     generateCredentials(directory.getCredentials(), clusterId, topology);
 
@@ -45,8 +47,10 @@ public final class ClusterInitializer {
             clusterId,
             local,
             topology.requiresTls(),
-            topology.shardCount(),
-            topology.replicationFactor(),
+            database.name(),
+            database.driverConfig(),
+            database.shardCount(),
+            database.replicationFactor(),
             nodes.size(),
             topology.settings(),
             nodes,
@@ -62,5 +66,11 @@ public final class ClusterInitializer {
       credentials.generateAuthority(clusterId);
       credentials.issueCertificates(topology.nodes().stream().map(NodeInfo::host).toList());
     }
+  }
+
+  private static String readValidSchema(Path file) {
+    String text = TextFiles.read(file);
+    var _ = SchemaFile.parse(file.toString(), text);
+    return text;
   }
 }

@@ -3,12 +3,12 @@ package io.twoshape.server.config;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.twoshape.lsm.RowCompression;
 import io.twoshape.orchestrator.ControlSettings;
 import io.twoshape.raft.RaftSettings;
 import io.twoshape.server.Json;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.Map;
 
 /**
@@ -35,7 +35,7 @@ import java.util.Map;
 public record NodeSettings(
     int memoryMib,
     long logRetentionMib,
-    RowCompression rowCompression,
+    CompressionScope rowCompression,
     int httpThreads,
     long quietPeriodMs,
     long cutoverLagMaxMs,
@@ -47,13 +47,25 @@ public record NodeSettings(
     boolean linkEmulation,
     boolean pinThreads,
     String jvmOptions) {
+  /** The values of {@code row_compression}; docs/settings.md explains them. */
+  public enum CompressionScope {
+    NONE,
+    BULK,
+    ALL;
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
   private static final long DURATION_MILLIS_MAX = Duration.ofDays(365).toMillis();
 
   public static final NodeSettings DEFAULT =
       new NodeSettings(
           4096,
           RaftSettings.DEFAULTS.archiveBytesMax() >> 20,
-          RowCompression.NONE,
+          CompressionScope.NONE,
           4,
           ControlSettings.DEFAULTS.quietPeriod().toMillis(),
           ControlSettings.DEFAULTS.cutoverLagMax().toMillis(),

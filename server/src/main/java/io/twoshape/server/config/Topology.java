@@ -1,11 +1,9 @@
 package io.twoshape.server.config;
 
 import io.netty.util.NetUtil;
-import io.twoshape.core.cluster.ClusterMembership;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import java.net.InetAddress;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -19,29 +17,11 @@ import java.util.stream.Stream;
  * @param tlsOnLoopback whether to use TLS even if every host is a loopback address
  */
 public record Topology(
-    int shardCount,
-    int replicationFactor,
-    List<NodeInfo> nodes,
-    Path schemaFile,
-    NodeSettings settings,
-    boolean tlsOnLoopback) {
+    DatabaseConfig database, List<NodeInfo> nodes, NodeSettings settings, boolean tlsOnLoopback) {
   public static final int DEFAULT_SHARD_COUNT = 64;
   public static final int DEFAULT_FIRST_PORT = 7400;
 
   private static final Pattern HOST_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9.-]{0,240}");
-
-  public Topology {
-    checkSharding(shardCount, replicationFactor);
-  }
-
-  public static void checkSharding(int shardCount, int replicationFactor) {
-    ConfigurationException.requireRange(
-        "the shard count", shardCount, 1, ClusterMembership.SHARD_COUNT_MAX);
-    if (replicationFactor != 3 && replicationFactor != 5) {
-      throw new ConfigurationException(
-          "the replication factor is " + replicationFactor + "; expected 3 or 5");
-    }
-  }
 
   /**
    * Returns a node on the first two ports from {@code firstPort} that {@code others} leave free on
@@ -69,7 +49,7 @@ public record Topology(
     return address == null ? host.equals("localhost") : address.isLoopbackAddress();
   }
 
-  boolean requiresTls() {
+  public boolean requiresTls() {
     return tlsOnLoopback || !nodes.stream().allMatch(node -> isLoopback(node.host()));
   }
 

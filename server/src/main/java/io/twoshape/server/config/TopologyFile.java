@@ -1,17 +1,19 @@
 package io.twoshape.server.config;
 
-import io.twoshape.core.cluster.ClusterMembership;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.plan.input.YamlNode;
+import io.twoshape.server.driver.DriverProvider;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Reads the YAML file of {@code cluster init}; docs/deployment.md describes it. */
 public final class TopologyFile {
@@ -20,8 +22,7 @@ public final class TopologyFile {
       Pattern.compile("([^{]*)\\{(\\d{1,4})\\.\\.(\\d{1,4})}(.*)");
 
   // Production has periodic jobs, which the short quiet period of a local cluster would miss.
-  private static final NodeSettings DEFAULT_SETTINGS =
-      NodeSettings.DEFAULT.withSetting("quiet_period_ms", Duration.ofHours(1).toMillis());
+  private static final Duration DEFAULT_QUIET_PERIOD = Duration.ofHours(1);
 
   private final List<NodeInfo> nodes = new ArrayList<>();
   private final int firstPort;
@@ -33,34 +34,33 @@ public final class TopologyFile {
   /** Reads {@code file}. {@code defaultSchema} applies unless the file names a schema. */
   public static Topology load(Path file, Path defaultSchema) {
     YamlNode root = YamlNode.load(file);
-    root.allowKeys(
-        "shards",
-        "replication_factor",
-        "schema",
+    DriverProvider provider =
+        callAt(
+            root.find("database").orElse(root),
+            () ->
+                DriverProvider.loadProvider(root.getText("database", DriverProvider.DEFAULT_NAME)));
+    allowKeys(
+        root,
+        provider.listTopologyKeys(),
+        "database",
         "first_port",
         "tls_on_loopback",
         "settings",
         "sites");
-    int shardCount =
-        root.getInt("shards", Topology.DEFAULT_SHARD_COUNT, 1, ClusterMembership.SHARD_COUNT_MAX);
-    int replicationFactor = root.getInt("replication_factor", 3, 3, 5);
-    runAt(
-        root.find("replication_factor").orElse(root),
-        () -> Topology.checkSharding(shardCount, replicationFactor));
-
+    YamlNode sites = root.get("sites").allowKeys("a", "b");
+    sites.getKeys().forEach(site -> allowKeys(sites.get(site), provider.listSiteKeys(), "control"));
+    DatabaseConfig database = callAt(root, () -> provider.readTopology(root, file, defaultSchema));
     TopologyFile reader =
         new TopologyFile(root.getInt("first_port", Topology.DEFAULT_FIRST_PORT, 1, 65_534));
-    reader.addSites(root.get("sites"), replicationFactor);
-    Path schemaFile =
-        root.find("schema").map(name -> file.resolveSibling(name.asText())).orElse(defaultSchema);
+    reader.addSites(sites, database);
+    NodeSettings defaults =
+        provider
+            .getDefaultSettings()
+            .withSetting("quiet_period_ms", DEFAULT_QUIET_PERIOD.toMillis());
     return new Topology(
-        shardCount,
-        replicationFactor,
+        database,
         reader.nodes,
-        schemaFile,
-        root.find("settings")
-            .map(mapping -> readSettings(mapping, DEFAULT_SETTINGS))
-            .orElse(DEFAULT_SETTINGS),
+        root.find("settings").map(mapping -> readSettings(mapping, defaults)).orElse(defaults),
         root.getBoolean("tls_on_loopback", false));
   }
 
@@ -80,12 +80,17 @@ public final class TopologyFile {
     return settings;
   }
 
-  private void addSites(YamlNode sites, int replicationFactor) {
-    sites.allowKeys("a", "b");
+  private void addSites(YamlNode sites, DatabaseConfig database) {
     for (Site site : Site.values()) {
-      YamlNode roles = sites.get(site.toString()).allowKeys("control", "store");
-      addNodes(roles.get("control"), NodeInfo.Role.CONTROL, site, 1);
-      addNodes(roles.get("store"), NodeInfo.Role.STORE, site, replicationFactor);
+      String key = site.toString();
+      boolean required = site == Site.A || database.hasStoreNodes();
+      if (required || sites.find(key).flatMap(roles -> roles.find("control")).isPresent()) {
+        addNodes(sites.get(key).get("control"), NodeInfo.Role.CONTROL, site, 1);
+      }
+      if (database.hasStoreNodes()) {
+        addNodes(
+            sites.get(key).get("store"), NodeInfo.Role.STORE, site, database.replicationFactor());
+      }
     }
   }
 
@@ -132,11 +137,26 @@ public final class TopologyFile {
   }
 
   /** Runs {@code action}, and reports its ConfigurationException at {@code location}. */
-  private static void runAt(YamlNode location, Runnable action) {
+  public static void runAt(YamlNode location, Runnable action) {
+    var _ =
+        callAt(
+            location,
+            () -> {
+              action.run();
+              return true;
+            });
+  }
+
+  private static <T> T callAt(YamlNode location, Supplier<T> action) {
     try {
-      action.run();
+      return action.get();
     } catch (ConfigurationException e) {
       throw location.createError(String.valueOf(e.getMessage()));
     }
+  }
+
+  private static void allowKeys(YamlNode mapping, List<String> providerKeys, String... commonKeys) {
+    mapping.allowKeys(
+        Stream.concat(Stream.of(commonKeys), providerKeys.stream()).toArray(String[]::new));
   }
 }

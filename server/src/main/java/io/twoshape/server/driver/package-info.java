@@ -1,4 +1,4 @@
-/** The interfaces through which the node process and the commands reach a database. */
+/** The interface through which a database plugs into the node process and the CLI. */
 @NullMarked
 package io.twoshape.server.driver;
 

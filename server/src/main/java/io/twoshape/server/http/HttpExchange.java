@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.twoshape.core.row.ErrorCode;
@@ -242,6 +243,11 @@ public final class HttpExchange {
     } catch (IllegalArgumentException e) {
       throw createBadRequest("the query has invalid percent-encoding");
     }
+  }
+
+  /** Returns whether a request that got {@code code} may still apply, now or when it is retried. */
+  public static boolean isUndecided(ErrorCode code) {
+    return selectStatus(code).codeClass() == HttpStatusClass.SERVER_ERROR;
   }
 
   private static HttpResponseStatus selectStatus(ErrorCode code) {

@@ -226,10 +226,10 @@ public final class LocalCluster implements AutoCloseable {
 
   private static ClusterDirectory createDirectory(Path path, LocalClusterOptions options) {
     // An invalid schema must leave no directory, and a port lease needs one.
-    var _ = SchemaFile.load(options.schemaFile());
+    var _ = Optional.ofNullable(options.database().schemaFile()).map(SchemaFile::load);
     PortAllocator ports = new PortAllocator(FileTrees.createPrivateDirectory(path));
     List<NodeInfo> nodes = new ArrayList<>();
-    for (Site site : Site.values()) {
+    for (Site site : options.sites()) {
       for (int i = 0; i < options.controlNodesPerSite() + options.storeNodesPerSite(); i++) {
         nodes.add(
             ports.allocateNode(
@@ -240,15 +240,7 @@ public final class LocalCluster implements AutoCloseable {
     }
     ClusterDirectory directory =
         ClusterInitializer.createDirectory(
-            path,
-            new Topology(
-                options.shardCount(),
-                options.replicationFactor(),
-                nodes,
-                options.schemaFile(),
-                options.settings(),
-                false),
-            true);
+            path, new Topology(options.database(), nodes, options.settings(), false), true);
     directory.writeLinkConditions(options.link());
     return directory;
   }

@@ -1,6 +1,5 @@
 package io.twoshape.server.launcher;
 
-import com.github.luben.zstd.util.Native;
 import io.netty.channel.epoll.Epoll;
 import io.netty.handler.ssl.OpenSsl;
 import io.twoshape.server.ClusterException;
@@ -9,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Loads the libraries that extract machine code to a file. On first use instead, a {@code noexec}
@@ -17,17 +17,17 @@ import java.util.List;
 final class NativeLibraries {
   private NativeLibraries() {}
 
-  static void loadLibraries(Path clusterDirectory, boolean tls) {
+  static void loadLibraries(Path clusterDirectory, boolean tls, Consumer<Path> driverLoader) {
     List<Path> candidates =
         List.of(Path.of(System.getProperty("java.io.tmpdir")), clusterDirectory);
-    if (candidates.stream().noneMatch(parent -> tryLoadFrom(parent, tls))) {
+    if (candidates.stream().noneMatch(parent -> tryLoadFrom(parent, tls, driverLoader))) {
       throw new ClusterException(
           "cannot load native libraries: each of %s is read-only or mounted noexec. Add -Djava.io.tmpdir=DIRECTORY to the setting jvm_options."
               .formatted(candidates));
     }
   }
 
-  private static boolean tryLoadFrom(Path parent, boolean tls) {
+  private static boolean tryLoadFrom(Path parent, boolean tls, Consumer<Path> driverLoader) {
     try {
       Path directory = Files.createTempDirectory(parent, "twoshape-native-");
       try {
@@ -35,9 +35,8 @@ final class NativeLibraries {
         if (!probe.toFile().setExecutable(true) || !Files.isExecutable(probe)) {
           return false;
         }
-        System.setProperty("ZstdTempFolder", directory.toString());
         System.setProperty("io.netty.native.workdir", directory.toString());
-        Native.load();
+        driverLoader.accept(directory);
         var _ = Epoll.isAvailable();
         // Once the directory is deleted, Netty would fall back to the JDK's TLS provider.
         var _ = tls && OpenSsl.isAvailable();

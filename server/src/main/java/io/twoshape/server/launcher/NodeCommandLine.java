@@ -8,7 +8,7 @@ import io.twoshape.server.config.MemoryBudget;
 import io.twoshape.server.config.NodeEntry;
 import io.twoshape.server.config.ProcessorBudget;
 import io.twoshape.server.disk.UncheckedIo;
-import io.twoshape.server.warmup.WarmUpTrigger;
+import io.twoshape.server.driver.DriverProvider;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,7 +53,8 @@ final class NodeCommandLine {
                 "-Dorg.slf4j.simpleLogger.defaultLogLevel=info"));
     long colocatedCount = config.countColocatedNodes(node);
     command.addAll(selectRuntimeOptions(colocatedCount, node, memory));
-    command.addAll(WarmUpTrigger.selectJvmOptions(node.role(), colocatedCount));
+    DriverProvider provider = config.loadProvider();
+    command.addAll(provider.selectJvmOptions(node.role(), colocatedCount));
     Arrays.stream(config.settings().jvmOptions().split(" "))
         .filter(option -> !option.isEmpty())
         .forEach(command::add);

@@ -1,6 +1,7 @@
 package io.twoshape.server.launcher;
 
 import io.twoshape.server.Posix;
+import io.twoshape.server.config.ClusterConfig;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.node.FatalErrors;
 import io.twoshape.server.node.Node;
@@ -29,7 +30,9 @@ public final class NodeMain {
       Posix.createSession();
     }
     ClusterDirectory directory = ClusterDirectory.open(Path.of(arguments[0]));
-    NativeLibraries.loadLibraries(directory.getPath(), directory.getConfig().tls());
+    ClusterConfig config = directory.getConfig();
+    NativeLibraries.loadLibraries(
+        directory.getPath(), config.tls(), config.loadProvider()::loadNativeLibraries);
     Node.start(directory, Integer.parseInt(arguments[1]));
     OldGenerationCollector.startIfSerial();
     if (lifetime == Lifetime.CHILD) {

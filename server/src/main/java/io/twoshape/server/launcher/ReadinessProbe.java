@@ -67,7 +67,9 @@ final class ReadinessProbe {
     if (status.epoch() == 0 || !status.active() || status.sealed()) {
       return Optional.of("epoch " + status.epoch() + " is not active");
     }
+    // A standby without store nodes need not exist until a migration copies to it.
     return status.shards().stream()
+        .filter(shard -> shard.site() == status.primarySite() || !shard.replicas().isEmpty())
         .filter(
             shard ->
                 shard.status() == null || shard.healthyReplicaCount() < shard.replicas().size())

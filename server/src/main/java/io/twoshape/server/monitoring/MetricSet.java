@@ -15,7 +15,7 @@ import io.twoshape.core.driver.LatencyCounts;
  * The metrics of one scrape. They are built from a snapshot, so the data path updates no meter, and
  * a former leader leaves no stale series.
  */
-final class MetricSet {
+public final class MetricSet {
   private static final int BUCKETS_PER_DOUBLING = 4;
 
   // The bucket that ends at 128 microseconds. No replicated request is faster.
@@ -26,18 +26,18 @@ final class MetricSet {
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
 
   /** Adds a gauge. {@code tags} alternates names and values. */
-  void addGauge(String name, String description, Number value, String... tags) {
+  public void addGauge(String name, String description, Number value, String... tags) {
     Gauge.builder("twoshape." + name, () -> value)
         .description(description)
         .tags(tags)
         .register(registry);
   }
 
-  void addFlag(String name, String description, boolean value, String... tags) {
+  public void addFlag(String name, String description, boolean value, String... tags) {
     addGauge(name, description, value ? 1 : 0, tags);
   }
 
-  void addCounter(String name, String description, long value, String... tags) {
+  public void addCounter(String name, String description, long value, String... tags) {
     Counter.builder("twoshape." + name)
         .description(description)
         .tags(tags)
@@ -50,7 +50,7 @@ final class MetricSet {
   }
 
   /** Adds one bucket per doubling. Micrometer has no meter for counts that are already bucketed. */
-  void addHistogram(String name, String description, LatencyCounts latencies) {
+  public void addHistogram(String name, String description, LatencyCounts latencies) {
     ClassicHistogramBuckets.Builder buckets = ClassicHistogramBuckets.builder();
     double boundSeconds = FIRST_BOUND_SECONDS;
     int start = 0;

@@ -1,6 +1,6 @@
 package io.twoshape.server.monitoring;
 
 /** An immutable snapshot, taken on the node's loop and converted to metrics on another thread. */
-interface MetricSource {
+public interface MetricSource {
   void addMetrics(MetricSet metrics);
 }

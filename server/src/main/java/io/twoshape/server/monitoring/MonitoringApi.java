@@ -18,7 +18,6 @@ import io.twoshape.orchestrator.ControlNode;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.http.HttpExchange;
 import io.twoshape.server.http.HttpRoutes;
-import io.twoshape.store.StoreNode;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
@@ -43,16 +42,6 @@ public final class MonitoringApi {
     this.loop = loop;
     dataDirectory = directory.resolveDataDirectory(nodeId);
     monitorToken = directory.getCredentials().readMonitorToken();
-  }
-
-  public void addStoreRoutes(HttpRoutes routes, StoreNode store) {
-    addMetricsRoute(
-        routes,
-        () ->
-            List.of(
-                new ReplicaMetrics(nodeId, store.getEpoch().number(), store.getGroupStatuses()),
-                new TrafficMetrics(store.getTraffic()),
-                new LogMetrics(store.getDiskStatus())));
   }
 
   public void addControlRoutes(HttpRoutes routes, ControlNode control) {
@@ -94,7 +83,8 @@ public final class MonitoringApi {
         });
   }
 
-  private void addMetricsRoute(HttpRoutes routes, Supplier<List<MetricSource>> snapshotSupplier) {
+  /** Serves {@code /metrics}. {@code snapshotSupplier} runs on the node's loop. */
+  public void addMetricsRoute(HttpRoutes routes, Supplier<List<MetricSource>> snapshotSupplier) {
     addRoute(
         routes,
         "/metrics",

@@ -4,7 +4,8 @@ import io.twoshape.raft.GroupStatus;
 import java.util.List;
 
 /** The epoch and the Raft replicas of any node. */
-record ReplicaMetrics(int nodeId, long epoch, List<GroupStatus> groups) implements MetricSource {
+public record ReplicaMetrics(int nodeId, long epoch, List<GroupStatus> groups)
+    implements MetricSource {
   @Override
   public void addMetrics(MetricSet metrics) {
     metrics.addGauge("epoch", "The newest committed epoch that this node knows.", epoch);

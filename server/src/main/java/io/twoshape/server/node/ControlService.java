@@ -3,14 +3,11 @@ package io.twoshape.server.node;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.orchestrator.ControlNode;
-import io.twoshape.orchestrator.ControlSettings;
-import io.twoshape.plan.SchemaFile;
+import io.twoshape.server.driver.DriverProvider;
 import io.twoshape.server.http.EpochSource;
 import io.twoshape.server.http.HttpRoutes;
 import io.twoshape.server.monitoring.MonitoringApi;
 import io.twoshape.server.operator.OperatorApi;
-import io.twoshape.storedriver.StoreDriver;
-import io.twoshape.storedriver.placement.Placement;
 import java.util.Optional;
 
 /** The control log, the orchestrator and the operator API. */
@@ -18,34 +15,26 @@ final class ControlService implements NodeService {
   private final NodeRuntime runtime;
   private final ControlNode control;
 
-  ControlService(NodeRuntime runtime) {
+  ControlService(NodeRuntime runtime, DriverProvider provider) {
     this.runtime = runtime;
-    ControlSettings settings = runtime.config().settings().toControlSettings();
     ControlNode.BootstrapConfig bootstrapConfig =
         new ControlNode.BootstrapConfig(
-            Placement.createMembership(runtime.createInitialMap()),
-            SchemaFile.load(runtime.directory().getSchemaFile()),
+            provider.createMembership(runtime),
+            provider.loadInitialTables(runtime.directory()),
             runtime.bootstrap());
     control =
         runtime
             .loop()
             .call(
-                () -> {
-                  StoreDriver driver =
-                      StoreDriver.create(
-                          runtime.loop(),
-                          runtime.network(),
-                          new StoreDriver.Settings(
-                              settings.cutoverLagMax(), settings.deadNodeTimeout()));
-                  return new ControlNode(
-                      bootstrapConfig,
-                      settings,
-                      runtime.loop(),
-                      runtime.openStateDisk(),
-                      runtime.raft(),
-                      runtime.network(),
-                      driver);
-                });
+                () ->
+                    new ControlNode(
+                        bootstrapConfig,
+                        runtime.config().settings().toControlSettings(),
+                        runtime.loop(),
+                        runtime.openStateDisk(),
+                        runtime.raft(),
+                        runtime.network(),
+                        provider.createDriver(runtime)));
   }
 
   @Override

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** Applies emulated link conditions to every network of the process. It is thread-safe. */
-final class LinkEmulation {
+public final class LinkEmulation {
   private final ClusterDirectory directory;
   private final boolean enabled;
   private final List<Consumer<LinkConditions>> networks = new ArrayList<>();
@@ -33,7 +33,7 @@ final class LinkEmulation {
     }
   }
 
-  synchronized void addNetwork(EventLoop loop, NettyNetwork network) {
+  public synchronized void addNetwork(EventLoop loop, NettyNetwork network) {
     networks.add(newConditions -> loop.execute(() -> network.setLinkConditions(newConditions)));
     networks.getLast().accept(conditions);
   }

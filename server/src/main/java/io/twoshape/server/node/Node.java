@@ -21,11 +21,11 @@ import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.NodeEntry;
 import io.twoshape.server.disk.DataDirectory;
 import io.twoshape.server.disk.FileDisk;
+import io.twoshape.server.driver.DriverProvider;
 import io.twoshape.server.http.EpochView;
 import io.twoshape.server.http.HttpExchange;
 import io.twoshape.server.http.HttpRoutes;
 import io.twoshape.server.http.HttpServer;
-import io.twoshape.server.warmup.WarmUpTrigger;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -51,33 +51,25 @@ public final class Node {
   private final NodeRuntime runtime;
   private final NodeService service;
 
-  private Node(NodeRuntime runtime) {
+  private Node(NodeRuntime runtime, DriverProvider provider) {
     this.runtime = runtime;
     service =
         runtime.self().role() == NodeInfo.Role.CONTROL
-            ? new ControlService(runtime)
-            : new StoreService(runtime);
+            ? new ControlService(runtime, provider)
+            : provider.createStoreService(runtime);
   }
 
   /** Starts node {@code nodeId} in this process, and returns once it listens. */
   public static void start(ClusterDirectory directory, int nodeId) {
     NodeRuntime runtime = openRuntime(directory, nodeId);
-    Node node = new Node(runtime);
+    DriverProvider provider = runtime.config().loadProvider();
+    Node node = new Node(runtime, provider);
     runtime.loop().execute(runtime.transport()::startAccepting);
     node.startHttpServer();
     // A change since the first load could not be delivered over HTTP.
     runtime.links().loadConditions();
     NodeEntry self = runtime.self();
-    new WarmUpTrigger(
-            runtime.data().createSubdirectory("rehearsal"),
-            self.role(),
-            runtime.config().allowsLinkEmulation())
-        .startWhenReady(
-            runtime.loop(),
-            runtime.bootstrap(),
-            () -> node.service.findUnreadyReason().isEmpty(),
-            node.service::setWarmingUp,
-            node::pinThreads);
+    provider.startWarmUp(runtime, node.service, node::pinThreads);
     LOG.info(
         "{} node {} of site {} listens on {}:{} and {}",
         self.role(),

@@ -1,8 +1,8 @@
 package io.twoshape.server.node;
 
+import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.Network;
-import io.twoshape.protocol.ShardMap;
 import io.twoshape.raft.RaftHost;
 import io.twoshape.rpc.loop.NettyEventLoop;
 import io.twoshape.rpc.security.NodeCredentials;
@@ -12,13 +12,14 @@ import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.NodeEntry;
 import io.twoshape.server.disk.DataDirectory;
 import io.twoshape.server.disk.FileDisk;
+import java.util.List;
 
 /**
  * What a node of either role runs on.
  *
  * @param bootstrap whether this is the first start of a new cluster's node
  */
-record NodeRuntime(
+public record NodeRuntime(
     ClusterDirectory directory,
     ClusterConfig config,
     NodeEntry self,
@@ -31,18 +32,26 @@ record NodeRuntime(
     RaftHost raft,
     LinkEmulation links) {
 
-  Disk openStateDisk() {
+  public Disk openStateDisk() {
     return new FileDisk(data.createSubdirectory("state"));
   }
 
   /**
-   * Returns the map to use until the control log supplies one. A node that joins later gets version
-   * 0, and today's addresses, since the founding control nodes may be gone.
+   * Returns the membership version to start with: 0 on a node that joined later, so any other
+   * replaces it.
    */
-  ShardMap createInitialMap() {
-    ShardMap first = config.createInitialMap();
-    return self.id() <= config.foundingNodeCount()
-        ? first
-        : new ShardMap(0, config.getNodeInfos(), first.replicasA(), first.replicasB());
+  public long getInitialVersion() {
+    return isBootstrapNode() ? 1 : 0;
+  }
+
+  /**
+   * A node that joined later starts with today's nodes, since the first control nodes may be gone.
+   */
+  public List<NodeInfo> listInitialNodes() {
+    return isBootstrapNode() ? config.listBootstrapNodes() : config.getNodeInfos();
+  }
+
+  private boolean isBootstrapNode() {
+    return self.id() <= config.foundingNodeCount();
   }
 }

@@ -6,7 +6,7 @@ import io.twoshape.server.http.HttpRoutes;
 import java.util.Optional;
 
 /** The part of a node that depends on its role. */
-interface NodeService {
+public interface NodeService {
   /** Returns the newest committed epoch that the node knows. Call it on the node's loop. */
   Epoch getEpoch();
 

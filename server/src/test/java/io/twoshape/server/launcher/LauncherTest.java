@@ -1,14 +1,12 @@
 package io.twoshape.server.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
-import io.twoshape.plan.input.InvalidInputException;
-import io.twoshape.rpc.transport.LinkConditions;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.ClusterInitializer;
+import io.twoshape.server.config.DatabaseConfig;
 import io.twoshape.server.config.NodeSettings;
 import io.twoshape.server.config.Topology;
 import io.twoshape.server.disk.FileTrees;
@@ -33,7 +31,10 @@ class LauncherTest {
         ClusterInitializer.createDirectory(
             path,
             new Topology(
-                1, 3, nodes, Path.of("../examples/shipments.yaml"), NodeSettings.DEFAULT, false),
+                DatabaseConfig.createDefault(1, 3, Path.of("../examples/shipments.yaml")),
+                nodes,
+                NodeSettings.DEFAULT,
+                false),
             true);
     Process unrelated = new ProcessBuilder("sleep", "60").start();
     try {
@@ -72,16 +73,5 @@ class LauncherTest {
         .contains(10_000, 16_368, 61_008, 65_520)
         .containsExactlyElementsOf(starts.stream().filter(isOutsideRange).toList());
     assertThat(starts).contains(16_384, 60_992);
-  }
-
-  @Test
-  void anInvalidSchemaCreatesNothing() throws IOException {
-    Path schema = Files.writeString(path.resolve("schema.yaml"), "table: [");
-    LocalClusterOptions options =
-        new LocalClusterOptions(
-            1, 3, 3, 3, schema, LinkConditions.NONE, NodeSettings.DEFAULT, true);
-    assertThatThrownBy(() -> LocalCluster.start(path.resolve("cluster"), options))
-        .isInstanceOf(InvalidInputException.class);
-    assertThat(path.resolve("cluster")).doesNotExist();
   }
 }

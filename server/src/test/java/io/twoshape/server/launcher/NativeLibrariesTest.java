@@ -14,7 +14,7 @@ class NativeLibrariesTest {
     private ProviderPrinter() {}
 
     public static void main(String[] arguments) {
-      NativeLibraries.loadLibraries(Path.of(arguments[0]), true);
+      NativeLibraries.loadLibraries(Path.of(arguments[0]), true, _ -> {});
       System.out.print(SslContext.defaultServerProvider());
     }
   }

@@ -1,0 +1,110 @@
+package io.twoshape.storenode;
+
+import io.twoshape.client.routing.RequestRouter;
+import io.twoshape.client.routing.RouterSettings;
+import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.runtime.Disk;
+import io.twoshape.core.runtime.Peer;
+import io.twoshape.lsm.LsmSettings;
+import io.twoshape.lsm.LsmStores;
+import io.twoshape.lsm.RowCompression;
+import io.twoshape.protocol.ShardMap;
+import io.twoshape.rpc.loop.NettyEventLoop;
+import io.twoshape.rpc.transport.NettyNetwork;
+import io.twoshape.server.config.MemoryBudget;
+import io.twoshape.server.config.ProcessorBudget;
+import io.twoshape.server.disk.FileDisk;
+import io.twoshape.server.http.EpochSource;
+import io.twoshape.server.http.HttpRoutes;
+import io.twoshape.server.monitoring.MonitoringApi;
+import io.twoshape.server.monitoring.ReplicaMetrics;
+import io.twoshape.server.node.NodeRuntime;
+import io.twoshape.server.node.NodeService;
+import io.twoshape.store.StoreNode;
+import io.twoshape.store.shard.StoreSettings;
+import io.twoshape.storenode.gateway.Gateway;
+import java.util.List;
+import java.util.Optional;
+
+/** The shard replicas and the HTTP row API. */
+final class StoreService implements NodeService {
+  private final NodeRuntime runtime;
+
+  private final StoreNode store;
+
+  StoreService(NodeRuntime runtime, ShardMap initialMap) {
+    this.runtime = runtime;
+
+    MemoryBudget memory = MemoryBudget.divideCap(runtime.config().settings());
+    Disk rowsDisk = new FileDisk(runtime.data().createSubdirectory("rows"));
+    LsmSettings storage =
+        LsmSettings.forMemory(memory.memtableBytes(), memory.indexBytes())
+            .withCompression(
+                RowCompression.valueOf(runtime.config().settings().rowCompression().name()))
+            .withMappedBytesMax(memory::measureUncommittedHeapBytes);
+    int processorCount = Runtime.getRuntime().availableProcessors();
+    StoreNode.Config config =
+        new StoreNode.Config(
+            runtime.self().toNodeInfo(),
+            initialMap,
+            runtime.bootstrap(),
+            StoreSettings.forHardware(
+                memory.heapBytes(),
+                processorCount,
+                ProcessorBudget.computeOwnCoreCount(
+                    processorCount, runtime.config().countColocatedNodes(runtime.self()))));
+    store =
+        runtime
+            .loop()
+            .call(
+                () ->
+                    new StoreNode(
+                        config,
+                        runtime.loop(),
+                        runtime.network(),
+                        runtime.openStateDisk(),
+                        runtime.raft(),
+                        new LsmStores(rowsDisk, runtime.loop(), storage)));
+  }
+
+  @Override
+  public Epoch getEpoch() {
+    return store.getEpoch();
+  }
+
+  @Override
+  public Optional<String> findUnreadyReason() {
+    return store.findUnreadyReason();
+  }
+
+  @Override
+  public void setWarmingUp(boolean warmingUp) {
+    store.setWarmingUp(warmingUp);
+  }
+
+  @Override
+  public void addRoutes(HttpRoutes routes, EpochSource epochs) {
+    new MonitoringApi(runtime.directory(), runtime.self().id(), runtime.loop())
+        .addMetricsRoute(
+            routes,
+            () ->
+                List.of(
+                    new ReplicaMetrics(
+                        runtime.self().id(), store.getEpoch().number(), store.getGroupStatuses()),
+                    new TrafficMetrics(store.getTraffic()),
+                    new LogMetrics(store.getDiskStatus())));
+    new Gateway(this::createRouter, epochs, store.getClock()::getTimeMillis).addRoutes(routes);
+  }
+
+  private RequestRouter createRouter(NettyEventLoop httpLoop) {
+    NettyNetwork network =
+        NettyNetwork.createClient(
+            httpLoop,
+            runtime.credentials().toClientCredentials(Peer.Role.APP),
+            "http-gateway-" + runtime.self().id(),
+            runtime.self().site());
+    runtime.links().addNetwork(httpLoop, network);
+    return new RequestRouter(
+        httpLoop, network, runtime.config().getNodeInfos(), RouterSettings.DEFAULT);
+  }
+}

@@ -1,0 +1,74 @@
+package io.twoshape.storenode.gateway;
+
+import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.row.ErrorCode;
+import io.twoshape.core.row.Row;
+import io.twoshape.core.schema.Column;
+import io.twoshape.core.schema.Shape;
+import io.twoshape.core.schema.Table;
+import io.twoshape.plan.format.ColumnValues;
+import io.twoshape.plan.format.RowJson;
+import io.twoshape.server.http.EpochSource;
+import io.twoshape.server.http.HttpExchange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a JSON body into typed columns, using the shapes of this node's epoch. It is thread-safe.
+ */
+final class BodyParser {
+  private final EpochSource epochs;
+  private volatile Epoch cachedEpoch = Epoch.INITIAL;
+
+  BodyParser(EpochSource epochs) {
+    this.epochs = epochs;
+  }
+
+  /**
+   * Runs {@code action} on the exchange's loop, after refreshing shapes older than {@code epoch}.
+   */
+  void runAtEpoch(long epoch, HttpExchange exchange, Runnable action) {
+    if (cachedEpoch.number() >= epoch) {
+      action.run();
+      return;
+    }
+    epochs.fetchEpoch(
+        newest -> {
+          cachedEpoch = newest;
+          if (newest.number() == 0) {
+            exchange.sendError(ErrorCode.UNAVAILABLE, "this node has not received an epoch yet");
+          } else {
+            exchange.getLoop().execute(() -> exchange.runOrRefuse(action));
+          }
+        });
+  }
+
+  /**
+   * Parses {@code body}, which may repeat the key. With an unknown table or shape, values keep
+   * their JSON types: only the shard can tell a bad request from the retry of a write that it has
+   * applied.
+   */
+  Row parseColumns(byte[] body, String tableName, String shapeName, String key) {
+    Table table = cachedEpoch.findTable(tableName);
+    Shape shape = table == null ? null : table.findReadableShape(shapeName);
+    if (table == null || shape == null) {
+      return RowJson.parse(body, null);
+    }
+    List<Column> columns = new ArrayList<>(shape.columns());
+    columns.add(table.key());
+    Row row = RowJson.parse(body, new Shape(shapeName, columns));
+    return row.contains(table.key().name()) ? removeKey(row, table.key().name(), key) : row;
+  }
+
+  private static Row removeKey(Row row, String keyName, String key) {
+    Map<String, @Nullable Object> columns = row.toMap();
+    Object repeatedKey = columns.remove(keyName);
+    if (repeatedKey == null || !ColumnValues.format(repeatedKey).equals(key)) {
+      throw HttpExchange.createBadRequest(
+          "column '" + keyName + "' differs from the key in the path");
+    }
+    return Row.copyOf(columns);
+  }
+}

@@ -1,0 +1,74 @@
+package io.twoshape.storenode;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.cluster.Site;
+import io.twoshape.server.config.ClusterDirectory;
+import io.twoshape.server.config.ClusterInitializer;
+import io.twoshape.server.config.NodeEntry;
+import io.twoshape.server.config.TopologyFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class HostBundlesTest {
+  @TempDir Path root;
+  private ClusterDirectory cluster;
+
+  @BeforeEach
+  void initializeCluster() throws IOException {
+    Path topology =
+        Files.writeString(
+            root.resolve("topology.yaml"),
+            """
+            sites:
+              a: {control: [a1.test], store: ["a{1..3}.test"]}
+              b: {control: [b1.test], store: ["b{1..3}.test"]}
+            """);
+    cluster =
+        ClusterInitializer.createDirectory(
+            root.resolve("cluster"),
+            TopologyFile.load(topology, Path.of("../../examples/shipments.yaml")),
+            false);
+  }
+
+  @Test
+  void bundleHoldsOnlyTheKeyOfItsHost() throws IOException {
+    for (NodeEntry node : cluster.getConfig().nodes()) {
+      assertThat(listKeyFiles(node.host())).containsExactly(node.host() + ".key");
+    }
+  }
+
+  @Test
+  void addedNodeGetsABundleAndAppearsInTheOthers() throws IOException {
+    cluster.getCredentials().issueCertificates(List.of("a4.test"));
+    cluster.addNode(new NodeInfo(9, NodeInfo.Role.STORE, Site.A, "a4.test", 7400, 7401));
+
+    assertThat(listKeyFiles("a4.test")).containsExactly("a4.test.key");
+    assertThat(cluster.getBundleDirectory("a4.test").resolve("data")).doesNotExist();
+    assertThat(ClusterDirectory.open(cluster.getBundleDirectory("b1.test")).getConfig())
+        .isEqualTo(cluster.getConfig());
+  }
+
+  @Test
+  void documentedUnitCanBeEnabled() {
+    assertThat(Path.of("../../docs/deployment.md"))
+        .content()
+        .contains("[Install]\nWantedBy=multi-user.target");
+  }
+
+  private List<String> listKeyFiles(String host) throws IOException {
+    try (Stream<Path> files = Files.walk(cluster.getBundleDirectory(host))) {
+      return files
+          .map(file -> file.getFileName().toString())
+          .filter(name -> name.endsWith(".key"))
+          .toList();
+    }
+  }
+}

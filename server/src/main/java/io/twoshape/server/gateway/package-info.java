@@ -1,5 +1,0 @@
-/** The HTTP row API of store nodes. It reaches shards as any client does. */
-@NullMarked
-package io.twoshape.server.gateway;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,8 +1,0 @@
-/**
- * A private migration that a node runs after its start, so that the JVM has loaded and compiled the
- * code of every phase before a real one (journal/first-cutover.md).
- */
-@NullMarked
-package io.twoshape.server.warmup;
-
-import org.jspecify.annotations.NullMarked;
