@@ -32,7 +32,7 @@ public record LsmSettings(
     memtableBytesMax = Math.min(memtableBytesMax, MEMTABLE_BYTES_LIMIT);
   }
 
-  /** Creates the settings of compressing stores. */
+  /** Creates settings without compression, as a node has by default. */
   public LsmSettings(
       long memtableBytesMax,
       long indexBytesMax,
@@ -47,7 +47,7 @@ public record LsmSettings(
         openFileCountMax,
         sectionBytes,
         exportChunkBytes,
-        RowCompression.ALL);
+        RowCompression.NONE);
   }
 
   public static LsmSettings forMemory(long memtableBytesMax, long indexBytesMax) {

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The bounds on memory, disk space and file count. */
 final class LsmBoundsTest {
@@ -69,8 +70,10 @@ final class LsmBoundsTest {
     assertThat(scanEntries(snapshots.getFirst(), "")).hasSize(40);
   }
 
-  @Test
-  void overwritesKeepSpaceAndRunCountBounded() {
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "ALL"})
+  void overwritesKeepSpaceAndRunCountBounded(RowCompression compression) {
+    createStore(compression);
     writeRange(2000, VALUE);
     long liveBytes = node.measureRunFileBytes();
     SplittableRandom random = new SplittableRandom(1);
@@ -112,6 +115,7 @@ final class LsmBoundsTest {
 
   @Test
   void newerRunsThatCompressWorseAreMergedByTheirStoredSize() {
+    createStore(RowCompression.ALL);
     loadLargeStore();
     List<String> loadedFiles = node.listRunFiles();
     SplittableRandom random = new SplittableRandom(1);
@@ -129,8 +133,6 @@ final class LsmBoundsTest {
 
   @Test
   void compactionRewritesOnlyTheKeyRangeThatChanged() {
-    // A compressed VALUE is hardly larger than the tombstone that replaces it.
-    createStore(RowCompression.NONE);
     loadLargeStore();
     List<String> loadedFiles = node.listRunFiles();
     long loadedBytes = node.measureRunFileBytes();
@@ -177,8 +179,10 @@ final class LsmBoundsTest {
     assertThat(keys).singleElement().asString().isLessThan(formatKey(200));
   }
 
-  @Test
-  void deletesFreeTheirSpace() {
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "ALL"})
+  void deletesFreeTheirSpace(RowCompression compression) {
+    createStore(compression);
     writeRange(2000, VALUE);
     long liveBytes = node.measureRunFileBytes();
     writeRange(1500, null);
@@ -202,8 +206,10 @@ final class LsmBoundsTest {
     assertThat(scanEntries(store)).hasSize(100);
   }
 
-  @Test
-  void recycledFileCountsAsDeletedDataUntilItsFlush() {
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "ALL"})
+  void recycledFileCountsAsDeletedDataUntilItsFlush(RowCompression compression) {
+    createStore(compression);
     writeRange(100, VALUE);
     store.close();
     node.stores.delete("store");
@@ -225,8 +231,10 @@ final class LsmBoundsTest {
     assertThat(scanEntries(node.stores.open("next"))).isEqualTo(Map.of("key", "new"));
   }
 
-  @Test
-  void entryLargerThanASectionAndAChunkIsCopied() {
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "ALL"})
+  void entryLargerThanASectionAndAChunkIsCopied(RowCompression compression) {
+    createStore(compression);
     String largeValue = VALUE.repeat(6000);
     writeValue(store, "large", largeValue);
     writeValue(store, "small", "");

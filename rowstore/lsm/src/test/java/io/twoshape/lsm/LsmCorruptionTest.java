@@ -13,15 +13,26 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
+@ParameterizedClass
+@EnumSource(
+    value = RowCompression.class,
+    names = {"NONE", "ALL"})
 final class LsmCorruptionTest {
   private static final int KEY_COUNT = 20;
 
+  @Parameter RowCompression compression;
   private SimulatedNode node;
 
   @BeforeEach
   void createNode() {
-    node = new SimulatedNode(1, new LsmSettings(1 << 20, 1 << 20, () -> 0, 8, 128, 1024));
+    node =
+        new SimulatedNode(
+            1,
+            new LsmSettings(1 << 20, 1 << 20, () -> 0, 8, 128, 1024).withCompression(compression));
     createStore("store");
   }
 

@@ -23,7 +23,8 @@ import org.junit.jupiter.api.Test;
 final class SectionTransferTest {
   private static final int ROW_COUNT = 1500;
   private static final LsmSettings SETTINGS =
-      new LsmSettings(1 << 20, 1 << 20, () -> 0, 8, 64 << 10, 128 << 10);
+      new LsmSettings(1 << 20, 1 << 20, () -> 0, 8, 64 << 10, 128 << 10)
+          .withCompression(RowCompression.ALL);
 
   private final SimulatedNode sender = new SimulatedNode(1, SETTINGS);
   private final SimulatedNode receiver = new SimulatedNode(2, SETTINGS);
@@ -66,7 +67,9 @@ final class SectionTransferTest {
   @Test
   void sectionsThatATruncationHasCutAtOtherKeysAreSentAsRows() {
     sender.restartProcess();
-    LsmSettings smallSections = new LsmSettings(1 << 20, 1 << 20, () -> 0, 8, 1024, 1024);
+    LsmSettings smallSections =
+        new LsmSettings(1 << 20, 1 << 20, () -> 0, 8, 1024, 1024)
+            .withCompression(RowCompression.ALL);
     SortedStore truncated =
         new LsmStores(sender.disk, sender.process.getLoop(), smallSections).open("store");
     truncated.deleteAfter(Entries.encodeText(formatKey(200)));

@@ -27,8 +27,8 @@ class GuardRemovalTest {
         "VALID_HISTORY.*stale epoch accepted.*"),
     BACKFILL_VERSION_CHECK(
         "store.storage.TableStorage",
-        "runningStep.recordWrite(keyBytes, record);",
-        "",
+        "!moved && runningStep != null",
+        "false",
         "(CLEAN_VERIFICATION|CONVERGED_REPLICAS|VALID_HISTORY).*"),
     INHERITED_CONSTRAINT(
         "plan.TableExpansion",

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.lsm.LsmSettings;
 import io.twoshape.lsm.LsmStores;
+import io.twoshape.lsm.RowCompression;
 import io.twoshape.lsm.SortedStore;
 import io.twoshape.rpc.loop.NettyEventLoop;
 import io.twoshape.server.disk.FileDisk;
@@ -18,8 +19,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Runs the storage engine on real files and threads, which the simulator cannot interleave. */
 final class LsmConcurrencyTest {
@@ -32,8 +34,10 @@ final class LsmConcurrencyTest {
   private volatile int completedWriteCount;
   private int loadedRowCount;
 
-  @Test
-  void readersSeeEveryWriteDuringFlushesCompactionsAndLoads() throws Exception {
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "ALL"})
+  void readersSeeEveryWriteDuringFlushesCompactionsAndLoads(RowCompression compression)
+      throws Exception {
     List<Throwable> failures = new CopyOnWriteArrayList<>();
     try (NettyEventLoop loop = new NettyEventLoop("test", failures::add);
         ExecutorService threads = Executors.newCachedThreadPool()) {
@@ -43,7 +47,8 @@ final class LsmConcurrencyTest {
                   new LsmStores(
                       new FileDisk(directory),
                       loop,
-                      new LsmSettings(200 << 10, 2048, () -> 1 << 20, 2, 1024, 4096)));
+                      new LsmSettings(200 << 10, 2048, () -> 1 << 20, 2, 1024, 4096)
+                          .withCompression(compression)));
       store = stores.create("store");
       writeUntil(KEY_COUNT);
       List<Future<?>> tasks = new ArrayList<>();

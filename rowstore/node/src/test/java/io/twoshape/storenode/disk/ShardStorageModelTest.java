@@ -16,6 +16,7 @@ import io.twoshape.core.schema.RecordMapper;
 import io.twoshape.core.schema.Table;
 import io.twoshape.lsm.LsmSettings;
 import io.twoshape.lsm.LsmStores;
+import io.twoshape.lsm.RowCompression;
 import io.twoshape.lsm.SortedStore;
 import io.twoshape.plan.Plan;
 import io.twoshape.plan.RecordMappers;
@@ -164,7 +165,9 @@ final class ShardStorageModelTest {
                 () -> mappedBytesMax,
                 random.nextInt(1, 32),
                 1 << random.nextInt(4, 10),
-                random.nextInt(1024, 16 << 10)));
+                random.nextInt(1024, 16 << 10),
+                List.of(RowCompression.values())
+                    .get(mappedBytesMax % RowCompression.values().length)));
     storage = new ShardStorage(0, stores, disk, loop);
     copy = new ShardStorage(1, stores, disk, loop);
     runningTasks.clear();

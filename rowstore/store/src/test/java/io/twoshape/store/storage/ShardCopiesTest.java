@@ -17,6 +17,7 @@ import io.twoshape.core.schema.RecordMapper;
 import io.twoshape.core.schema.Table;
 import io.twoshape.lsm.LsmSettings;
 import io.twoshape.lsm.LsmStores;
+import io.twoshape.lsm.RowCompression;
 import io.twoshape.plan.RecordMappers;
 import io.twoshape.simruntime.SimDisk;
 import io.twoshape.simruntime.SimProcess;
@@ -32,10 +33,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Resumes copies of three tables from two senders, which rewrite at different speeds. */
+@ParameterizedClass
+@EnumSource(
+    value = RowCompression.class,
+    names = {"NONE", "ALL"})
 final class ShardCopiesTest {
   /** A replica on a machine of its own. */
   private final class Node {
@@ -56,7 +63,8 @@ final class ShardCopiesTest {
           new LsmStores(
               disk,
               process.getLoop(),
-              new LsmSettings(1 << 20, 1 << 20, () -> 0, 64, sectionBytes, CHUNK_BYTES));
+              new LsmSettings(1 << 20, 1 << 20, () -> 0, 64, sectionBytes, CHUNK_BYTES)
+                  .withCompression(compression));
       storage = new ShardStorage(0, stores, disk, process.getLoop());
     }
 
@@ -78,10 +86,17 @@ final class ShardCopiesTest {
 
   private int sectionBytes = 2048;
   private final SimWorld world = new SimWorld(1);
-  private final List<Node> senders = List.of(new Node(1), new Node(2));
-  private final Node receiver = new Node(3);
+  private final List<Node> senders;
+  private final Node receiver;
+  private final RowCompression compression;
   private final List<Consumer<ShardStorage>> changes = new ArrayList<>();
   private SplittableRandom random = new SplittableRandom(1);
+
+  ShardCopiesTest(RowCompression compression) {
+    this.compression = compression;
+    senders = List.of(new Node(1), new Node(2));
+    receiver = new Node(3);
+  }
 
   static IntStream listSeeds() {
     return IntStream.range(0, 40);
