@@ -50,7 +50,7 @@ final class Call extends IntrusiveList.Element<Call> implements CallHandle {
   @Nullable Attempt timedAttempt;
 
   private final BiConsumer<Call, CallOutcome> onOutcome;
-  private long deadlineNanos;
+  private final long deadlineNanos;
   private long firstSentNanos;
   private @Nullable Attempt latestAttempt;
   private int attemptCount;
@@ -203,10 +203,6 @@ final class Call extends IntrusiveList.Element<Call> implements CallHandle {
 
   long getDeadlineNanos() {
     return deadlineNanos;
-  }
-
-  void setDeadlineNanos(long deadlineNanos) {
-    this.deadlineNanos = deadlineNanos;
   }
 
   /**

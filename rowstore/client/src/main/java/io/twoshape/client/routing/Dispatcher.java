@@ -32,10 +32,8 @@ final class Dispatcher {
   /** The shards that have calls. */
   private final BitSet activeShards = new BitSet();
 
-  private final List<Runnable> eventsWhileFrozen = new ArrayList<>();
   private @Nullable ShardRouter[] shards = new ShardRouter[0];
   private boolean tickScheduled;
-  private boolean frozen;
 
   Dispatcher(EventLoop loop, Network network, ClusterView cluster, RpcClient rpcClient) {
     this.loop = loop;
@@ -50,10 +48,8 @@ final class Dispatcher {
   void startCall(int shardIndex, Call call) {
     ShardRouter shard = getShard(shardIndex);
     shard.addCall(call);
-    if (!frozen) {
-      shard.dispatchCall(call);
-      scheduleTick();
-    }
+    shard.dispatchCall(call);
+    scheduleTick();
   }
 
   void dispatchCall(Call call) {
@@ -68,24 +64,8 @@ final class Dispatcher {
     forEachActiveShard(shard -> shard.abandonCalls(reason));
   }
 
-  void freeze() {
-    frozen = true;
-  }
-
-  void resume(long deadlineNanos) {
-    frozen = false;
-    forEachActiveShard(shard -> shard.resetDeadlines(deadlineNanos));
-    forEachActiveShard(ShardRouter::dispatchCalls);
-    List<Runnable> events = List.copyOf(eventsWhileFrozen);
-    eventsWhileFrozen.clear();
-    events.forEach(Runnable::run);
-    scheduleTick();
-  }
-
   private void onMessage(Peer sender, ClientMessage message) {
-    if (frozen) {
-      eventsWhileFrozen.add(() -> onMessage(sender, message));
-    } else if (message instanceof Reply reply) {
+    if (message instanceof Reply reply) {
       onReply(sender, reply);
     } else if (message instanceof ClusterDescription description) {
       cluster.onDescription(description);
@@ -139,9 +119,7 @@ final class Dispatcher {
     node.onDisconnect();
     for (Attempt attempt : node.attempts.copyElements()) {
       node.attempts.remove(attempt);
-      if (!frozen) {
-        attempt.shard.dispatchCall(attempt.call);
-      }
+      attempt.shard.dispatchCall(attempt.call);
     }
   }
 
@@ -154,9 +132,6 @@ final class Dispatcher {
 
   private void onTick() {
     tickScheduled = false;
-    if (frozen) {
-      return;
-    }
     long now = loop.nanoTime();
     if (cluster.expireRecentSeal(now)) {
       forEachActiveShard(ShardRouter::dispatchCalls);

@@ -7,12 +7,8 @@ import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
-import io.twoshape.core.schema.ShapeDefinitions;
-import io.twoshape.protocol.ClientMessage;
 import io.twoshape.protocol.ClientMessage.ClusterDescription;
-import io.twoshape.protocol.ClientMessage.Reply;
 import io.twoshape.protocol.Operation;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -132,57 +128,10 @@ public final class RequestRouter {
   }
 
   /**
-   * Sends one attempt to a node of the seeds or of the fetched map, for tests that probe a site.
-   * The reply, empty after {@code timeout}, changes no epoch or route.
+   * Returns unrouted access to this router's connections. Its replies change no epoch or leader.
    */
-  public void sendOnce(
-      int nodeId,
-      int shard,
-      long epoch,
-      String table,
-      @Nullable String shape,
-      Operation operation,
-      Duration timeout,
-      Consumer<Optional<Reply>> onReply) {
-    long sentCallId =
-        rpcClient.sendRequest(
-            nodeId,
-            nodeId,
-            callId ->
-                new ClientMessage.Request(
-                    callId,
-                    shard,
-                    epoch,
-                    table,
-                    shape,
-                    ShapeDefinitions.UNBOUND,
-                    operation,
-                    null,
-                    0),
-            reply -> onReply.accept(Optional.of(reply)));
-    loop.schedule(
-        timeout,
-        () -> {
-          if (rpcClient.removeRequest(sentCallId) != null) {
-            onReply.accept(Optional.empty());
-          }
-        });
-  }
-
-  /**
-   * Emulates a paused process: until {@link #resume}, the router accepts calls but sends and learns
-   * nothing.
-   */
-  public void freeze() {
-    dispatcher.freeze();
-  }
-
-  /**
-   * Sends the held calls, stamped with the epoch from before {@link #freeze}, and restarts their
-   * timeouts.
-   */
-  public void resume() {
-    dispatcher.resume(computeDeadlineNanos());
+  public DirectRpc getDirectRpc() {
+    return rpcClient;
   }
 
   /** Ends the outstanding calls as a timeout would, and refuses new ones. */

@@ -10,7 +10,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Sends requests and matches replies to them by call id. */
-final class RpcClient {
+final class RpcClient implements DirectRpc {
   private record Callback(long callId, int nodeId, Consumer<Reply> handler)
       implements PendingRequest {
     @Override
@@ -37,7 +37,13 @@ final class RpcClient {
     sendThrough(attempt.node.getNextHop().id, attempt.node.id, request);
   }
 
-  /** Sends the request that {@code createRequest} builds for a new call id, and returns that id. */
+  @Override
+  public long sendRequest(
+      int nodeId, LongFunction<Request> createRequest, Consumer<Reply> onReply) {
+    return sendRequest(nodeId, nodeId, createRequest, onReply);
+  }
+
+  /** Sends a request to {@code nodeId} through {@code nextHopId}, and returns its call id. */
   long sendRequest(
       int nextHopId, int nodeId, LongFunction<Request> createRequest, Consumer<Reply> onReply) {
     long callId = pending.allocateCallId();
@@ -61,6 +67,11 @@ final class RpcClient {
   /** Stops waiting for a reply, and returns the request if it was still pending. */
   @Nullable PendingRequest removeRequest(long callId) {
     return pending.remove(callId);
+  }
+
+  @Override
+  public boolean cancelRequest(long callId) {
+    return removeRequest(callId) != null;
   }
 
   void openConnection(int nodeId) {

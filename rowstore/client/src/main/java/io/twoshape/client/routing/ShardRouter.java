@@ -84,10 +84,6 @@ final class ShardRouter {
     return calls.copyElements();
   }
 
-  void resetDeadlines(long deadlineNanos) {
-    calls.forEach(call -> call.setDeadlineNanos(deadlineNanos));
-  }
-
   void abandonCalls(String reason) {
     for (Call call = calls.peekFirst(); call != null; call = calls.peekFirst()) {
       abandonCall(call, ErrorCode.UNAVAILABLE, reason);

@@ -133,14 +133,12 @@ class EpochRoutingTest extends RouterFixture {
   }
 
   @Test
-  void keepsTheOldStampWhileFrozen() {
-    router.freeze();
-    submitWrite(CallOptions.DEFAULT);
+  void idleRouterSendsItsLastKnownEpochFirst() {
     installEpoch(8, Site.A, false);
     runForMillis(30_000);
     assertThat(deliveries).isEmpty();
 
-    router.resume();
+    submitWrite(CallOptions.DEFAULT);
     awaitOutcome();
     assertThat(deliveries)
         .extracting(delivery -> delivery.request().epoch())

@@ -6,6 +6,7 @@ import io.twoshape.checker.timeline.FenceChecker;
 import io.twoshape.client.routing.AbandonedWrite;
 import io.twoshape.client.routing.CallHandle;
 import io.twoshape.client.routing.CallOptions;
+import io.twoshape.client.routing.DirectRpc;
 import io.twoshape.client.routing.RequestRouter;
 import io.twoshape.client.routing.RouterSettings;
 import io.twoshape.core.cluster.Site;
@@ -14,6 +15,7 @@ import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.row.VersionedRow;
 import io.twoshape.core.runtime.Peer;
+import io.twoshape.core.schema.ShapeDefinitions;
 import io.twoshape.protocol.ClientMessage;
 import io.twoshape.protocol.Operation;
 import io.twoshape.protocol.Result;
@@ -140,15 +142,24 @@ public final class AppClient {
       String key,
       Operation operation,
       Consumer<ClientMessage.Reply> onReply) {
-    router.sendOnce(
-        node.getId(),
-        ShardMap.computeShard(key, shardCount),
-        epoch,
-        Shipments.TABLE,
-        shape,
-        operation,
-        TIMEOUT,
-        reply -> reply.ifPresent(onReply));
+    int shard = ShardMap.computeShard(key, shardCount);
+    DirectRpc rpc = router.getDirectRpc();
+    long sentCallId =
+        rpc.sendRequest(
+            node.getId(),
+            callId ->
+                new ClientMessage.Request(
+                    callId,
+                    shard,
+                    epoch,
+                    Shipments.TABLE,
+                    shape,
+                    ShapeDefinitions.UNBOUND,
+                    operation,
+                    null,
+                    0),
+            onReply);
+    process.getLoop().schedule(TIMEOUT, () -> rpc.cancelRequest(sentCallId));
   }
 
   private Consumer<Result> startRead(String shape, String key) {

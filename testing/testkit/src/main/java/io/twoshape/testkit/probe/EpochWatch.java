@@ -100,17 +100,15 @@ public final class EpochWatch implements AutoCloseable {
     }
     Leader leader = leaders.get(pollCount++ % leaders.size());
     long sentMicros = RunClock.readMicros();
-    client
-        .getRouter()
-        .sendOnce(
-            leader.nodeId(),
-            leader.shard(),
-            initial.epoch(),
-            ShipmentGenerator.TABLE,
-            null,
-            new Operation.Get(leader.key()),
-            REPLY_TIMEOUT,
-            reply -> reply.ifPresent(answer -> onReply(answer.epoch(), sentMicros)));
+    client.sendOnce(
+        leader.nodeId(),
+        leader.shard(),
+        initial.epoch(),
+        ShipmentGenerator.TABLE,
+        null,
+        new Operation.Get(leader.key()),
+        REPLY_TIMEOUT,
+        reply -> reply.ifPresent(answer -> onReply(answer.epoch(), sentMicros)));
     client.getLoop().schedule(POLL_INTERVAL, this::sendPoll);
   }
 

@@ -117,41 +117,39 @@ public final class FenceProber {
             List.of(mutation));
     long sentMicros = RunClock.readMicros();
     outstandingCount++;
-    client
-        .getRouter()
-        .sendOnce(
-            Objects.requireNonNull(leaderIds.get(probe.site()))[shard],
-            shard,
-            probe.epoch(),
-            ShipmentGenerator.TABLE,
-            ShipmentGenerator.NEW_SHAPE,
-            write,
-            REPLY_TIMEOUT,
-            reply -> {
-              outstandingCount--;
-              newestEpoch =
-                  reply
-                      .map(ClientMessage.Reply::epoch)
-                      .filter(epoch -> epoch.number() > newestEpoch.number())
-                      .orElse(newestEpoch);
-              Outcome outcome =
-                  reply
-                      .map(answer -> WriteOutcomes.convertResult(answer.result()))
-                      .orElseGet(Outcome.Unanswered::new);
-              workload
-                  .history()
-                  .record(
-                      new Event.Write(
-                          clientIndex,
-                          sentMicros,
-                          sentMicros,
-                          RunClock.readMicros(),
-                          ShipmentGenerator.TABLE,
-                          ShipmentGenerator.NEW_SHAPE,
-                          mutation,
-                          outcome,
-                          false,
-                          probe));
-            });
+    client.sendOnce(
+        Objects.requireNonNull(leaderIds.get(probe.site()))[shard],
+        shard,
+        probe.epoch(),
+        ShipmentGenerator.TABLE,
+        ShipmentGenerator.NEW_SHAPE,
+        write,
+        REPLY_TIMEOUT,
+        reply -> {
+          outstandingCount--;
+          newestEpoch =
+              reply
+                  .map(ClientMessage.Reply::epoch)
+                  .filter(epoch -> epoch.number() > newestEpoch.number())
+                  .orElse(newestEpoch);
+          Outcome outcome =
+              reply
+                  .map(answer -> WriteOutcomes.convertResult(answer.result()))
+                  .orElseGet(Outcome.Unanswered::new);
+          workload
+              .history()
+              .record(
+                  new Event.Write(
+                      clientIndex,
+                      sentMicros,
+                      sentMicros,
+                      RunClock.readMicros(),
+                      ShipmentGenerator.TABLE,
+                      ShipmentGenerator.NEW_SHAPE,
+                      mutation,
+                      outcome,
+                      false,
+                      probe));
+        });
   }
 }

@@ -70,8 +70,8 @@ final class AppServer {
   void freezeWithWrite(Mutation mutation) {
     runWhenIdle(
         () -> {
-          client.getRouter().freeze();
-          submitWrite(startRequest(false, RunClock.readMicros()), mutation, true);
+          RequestRecorder.Request request = startRequest(false, RunClock.readMicros());
+          client.freezeBefore(() -> submitWrite(request, mutation, true));
         });
   }
 
@@ -81,7 +81,7 @@ final class AppServer {
 
   void wakeUp() {
     idleTask = null;
-    client.getRouter().resume();
+    client.resume();
   }
 
   void closeWhenIdle() {

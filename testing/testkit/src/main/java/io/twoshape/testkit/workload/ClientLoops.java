@@ -1,6 +1,5 @@
 package io.twoshape.testkit.workload;
 
-import io.twoshape.client.routing.RequestRouter;
 import io.twoshape.client.routing.RouterSettings;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
@@ -105,10 +104,7 @@ public final class ClientLoops implements AutoCloseable {
     NettyNetwork network = NettyNetwork.createClient(loop, credentials, name, site);
     network.addRejectionListener(this::failWaiters);
     return new ClusterClient(
-        this,
-        loop,
-        network,
-        new RequestRouter(loop, network, seeds, RouterSettings.DEFAULT.withTimeout(timeout)));
+        this, loop, network, seeds, RouterSettings.DEFAULT.withTimeout(timeout));
   }
 
   private void failWaiters(Throwable cause) {
