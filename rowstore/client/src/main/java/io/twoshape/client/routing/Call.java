@@ -14,8 +14,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One operation of the application, over all its attempts. Until it ends, it is in its shard's
- * list.
+ * One operation of the application, over all its attempts. Until it ends, it is in the call table.
  */
 final class Call extends IntrusiveList.Element<Call> implements CallHandle {
   static final Comparator<Call> DEADLINE_ORDER =
@@ -33,21 +32,102 @@ final class Call extends IntrusiveList.Element<Call> implements CallHandle {
     RELEASED
   }
 
+  /** One request of this call to one node. While it is in flight, the failure detector lists it. */
+  final class Attempt extends IntrusiveList.Element<Attempt> implements PendingRequest {
+    final NodeChannel node;
+    final long epoch;
+    final long sentNanos;
+
+    /** The call's previous attempt, to any node. */
+    final @Nullable Attempt earlier;
+
+    private final long callId;
+    private boolean replied;
+
+    /** When the current loss timeout started. */
+    private long timeoutStartNanos;
+
+    /**
+     * How many more loss timeouts pass before the request is repeated. The total doubles with each
+     * loss.
+     */
+    private int extraTimeoutCount;
+
+    private Attempt(long callId, NodeChannel node, long epoch, long sentNanos) {
+      this.callId = callId;
+      this.node = node;
+      this.epoch = epoch;
+      this.sentNanos = sentNanos;
+      timeoutStartNanos = sentNanos;
+      earlier = latestAttempt;
+      for (Attempt attempt = earlier; attempt != null; attempt = attempt.earlier) {
+        if (!attempt.hasReply() && attempt.node.id == node.id) {
+          extraTimeoutCount = 2 * extraTimeoutCount + 1;
+        }
+      }
+    }
+
+    @Override
+    public long callId() {
+      return callId;
+    }
+
+    @Override
+    public int nodeId() {
+      return node.id;
+    }
+
+    Call getCall() {
+      return Call.this;
+    }
+
+    boolean hasReply() {
+      return replied;
+    }
+
+    void recordReply() {
+      replied = true;
+      node.recordReplyToRequest(sentNanos);
+    }
+
+    long getTimeoutStartNanos() {
+      return timeoutStartNanos;
+    }
+
+    /** Starts the next loss timeout, or returns false if the last one has passed. */
+    boolean tryRestartTimeout(long nowNanos) {
+      timeoutStartNanos = nowNanos;
+      return extraTimeoutCount-- > 0;
+    }
+
+    /**
+     * Returns whether a reply is still expected, so that repeating the request would only add load.
+     */
+    boolean isInFlight() {
+      return linked;
+    }
+
+    /** Returns whether the call has a later attempt at the same site. */
+    boolean isSuperseded() {
+      return !equals(findLatestAttempt(node.site));
+    }
+  }
+
   final String table;
   final @Nullable String shape;
   final Payload payload;
   final CallOptions options;
   final long startNanos;
-  RetryState retryState = RetryState.NEVER_DEFERRED;
+  private RetryState retryState = RetryState.NEVER_DEFERRED;
 
   /** Set when the call starts. */
-  int shard;
+  private int shard;
 
   /** The abandoned writes that {@link WriteFence} must abort before this call is sent. */
-  int blockingWriteCount;
+  private int blockingWriteCount;
 
   /** The first attempt, while {@link RequestMirror} times this call. */
-  @Nullable Attempt timedAttempt;
+  private @Nullable Attempt timedAttempt;
 
   private final BiConsumer<Call, CallOutcome> onOutcome;
   private final long deadlineNanos;
@@ -76,6 +156,43 @@ final class Call extends IntrusiveList.Element<Call> implements CallHandle {
     this.startNanos = startNanos;
     deadlineNanos = startNanos + timeout.toNanos();
     this.onOutcome = onOutcome;
+  }
+
+  int getShard() {
+    return shard;
+  }
+
+  void assignShard(int shard) {
+    this.shard = shard;
+  }
+
+  RetryState getRetryState() {
+    return retryState;
+  }
+
+  void setRetryState(RetryState retryState) {
+    this.retryState = retryState;
+  }
+
+  void addBlockingWrite() {
+    blockingWriteCount++;
+  }
+
+  void removeBlockingWrite() {
+    blockingWriteCount--;
+  }
+
+  /** Returns whether the call is neither deferred, fenced nor expired. */
+  boolean isDispatchable(long nowNanos) {
+    return retryState != RetryState.DEFERRED && blockingWriteCount == 0 && !isExpired(nowNanos);
+  }
+
+  @Nullable Attempt getTimedAttempt() {
+    return timedAttempt;
+  }
+
+  void setTimedAttempt(@Nullable Attempt timedAttempt) {
+    this.timedAttempt = timedAttempt;
   }
 
   boolean isOutstanding() {
@@ -121,12 +238,14 @@ final class Call extends IntrusiveList.Element<Call> implements CallHandle {
     return attempt;
   }
 
-  void addAttempt(Attempt attempt) {
+  Attempt addAttempt(long callId, NodeChannel node, long epoch, long nowNanos) {
+    Attempt attempt = new Attempt(callId, node, epoch, nowNanos);
     if (latestAttempt == null) {
       firstSentNanos = attempt.sentNanos;
     }
     latestAttempt = attempt;
     attemptCount++;
+    return attempt;
   }
 
   ClientMessage.Request createRequest(Attempt attempt) {
@@ -143,7 +262,7 @@ final class Call extends IntrusiveList.Element<Call> implements CallHandle {
         ageMillis);
   }
 
-  /** Builds a read at epoch 0, which no replica holds. */
+  /** Builds a read at epoch 0, which no replica defers. */
   ClientMessage.Request createProbe(long callId, int shard) {
     return new ClientMessage.Request(
         callId,
@@ -167,11 +286,13 @@ final class Call extends IntrusiveList.Element<Call> implements CallHandle {
     if (!options.hasFixedEpoch()) {
       return null;
     }
-    long stamp = options.fixedEpoch();
+    long requestEpoch = options.fixedEpoch();
     String message =
         switch (code) {
-          case STALE_EPOCH -> "epoch " + stamp + " is stale; the current epoch is " + shardEpoch;
-          case EPOCH_AHEAD -> "epoch " + stamp + " is ahead of the shard's epoch " + shardEpoch;
+          case STALE_EPOCH ->
+              "epoch " + requestEpoch + " is stale; the current epoch is " + shardEpoch;
+          case EPOCH_AHEAD ->
+              "epoch " + requestEpoch + " is ahead of the shard's epoch " + shardEpoch;
           case SEALED -> "a site cutover is in progress";
           case OVERLOADED -> "the shard is overloaded";
           default -> null;
@@ -183,7 +304,7 @@ final class Call extends IntrusiveList.Element<Call> implements CallHandle {
 
   private boolean hasUnansweredAttempt() {
     Attempt attempt = latestAttempt;
-    while (attempt != null && attempt.answered) {
+    while (attempt != null && attempt.hasReply()) {
       attempt = attempt.earlier;
     }
     return attempt != null;

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The settings of one call.
  *
- * @param fixedEpoch the stamp of every attempt, or 0 to let the router choose. With a fixed epoch,
+ * @param fixedEpoch the epoch of every attempt, or 0 to let the router choose. With a fixed epoch,
  *     the call can also be refused with STALE_EPOCH, which is final, or with SEALED, EPOCH_AHEAD or
  *     OVERLOADED, which the caller may retry.
  * @param session identifies this one write, so that it applies once over all calls that repeat it

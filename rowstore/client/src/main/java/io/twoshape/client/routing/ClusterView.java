@@ -33,7 +33,7 @@ final class ClusterView {
   private final EventLoop loop;
   private final Network network;
   private final List<NodeInfo> seeds;
-  private final IntObjectMap<NodeState> nodes = new IntObjectHashMap<>();
+  private final IntObjectMap<NodeChannel> nodes = new IntObjectHashMap<>();
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private List<NodeInfo> contacts;
   private ShardMap map = new ShardMap(0, List.of(), List.of(), List.of());
@@ -105,7 +105,7 @@ final class ClusterView {
     return epoch;
   }
 
-  @Nullable NodeState findNode(int nodeId) {
+  @Nullable NodeChannel findNode(int nodeId) {
     return nodes.get(nodeId);
   }
 
@@ -175,7 +175,8 @@ final class ClusterView {
       network.updateNodes(map.nodes());
       List<NodeInfo> storeNodes = selectStoreNodes(map.nodes());
       storeNodes.forEach(
-          node -> nodes.putIfAbsent(node.id(), new NodeState(node, loop.nanoTime())));
+          node ->
+              nodes.putIfAbsent(node.id(), new NodeChannel(node, nodes.size(), loop.nanoTime())));
       contacts = Stream.concat(storeNodes.stream(), seeds.stream()).toList();
     }
     observeEpoch(description.epoch().summarize());

@@ -1,5 +1,6 @@
 package io.twoshape.client.routing;
 
+import io.twoshape.client.routing.Call.Attempt;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
@@ -10,14 +11,13 @@ import io.twoshape.protocol.ClientMessage.Reply;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Passes new calls, network events and timer ticks to the shards that they concern. */
-final class Dispatcher {
+final class Dispatcher implements FailureDetector.Sender {
   /**
    * One timer serves all deadlines, backoffs and probes. It runs only while calls are outstanding.
    */
@@ -28,10 +28,8 @@ final class Dispatcher {
   private final RpcClient rpcClient;
   private final FailureDetector detector;
   private final RequestMirror mirror;
-
-  /** The shards that have calls. */
-  private final BitSet activeShards = new BitSet();
-
+  private final ConnectionWarmer warmer;
+  private final CallTable calls = new CallTable();
   private @Nullable ShardRouter[] shards = new ShardRouter[0];
   private boolean tickScheduled;
 
@@ -39,8 +37,9 @@ final class Dispatcher {
     this.loop = loop;
     this.cluster = cluster;
     this.rpcClient = rpcClient;
-    detector = new FailureDetector(cluster);
-    mirror = new RequestMirror(loop, network);
+    detector = new FailureDetector(loop, cluster, this);
+    mirror = new RequestMirror(loop, network, detector);
+    warmer = new ConnectionWarmer(loop, cluster, rpcClient);
     network.register(ClientMessage.PROTOCOL, this::onMessage);
     network.addDisconnectListener(this::onDisconnect);
   }
@@ -52,12 +51,18 @@ final class Dispatcher {
     scheduleTick();
   }
 
-  void dispatchCall(Call call) {
-    getShard(call.shard).dispatchCall(call);
+  @Override
+  public void pingNode(NodeChannel node, Call call, long nowNanos) {
+    getShard(call.getShard()).pingNode(node, call, nowNanos);
+  }
+
+  @Override
+  public void dispatchCall(Call call) {
+    getShard(call.getShard()).dispatchCall(call);
   }
 
   void cancelCall(Call call, String reason) {
-    getShard(call.shard).abandonCall(call, ErrorCode.CANCELLED, reason);
+    getShard(call.getShard()).abandonCall(call, ErrorCode.CANCELLED, reason);
   }
 
   void abandonCalls(String reason) {
@@ -78,13 +83,17 @@ final class Dispatcher {
 
   private void onReply(Peer sender, Reply reply) {
     PendingRequest request = rpcClient.removeRequest(reply.callId());
-    NodeState node =
+    NodeChannel node =
         request instanceof Attempt attempt
             ? attempt.node
             : cluster.findNode(request == null ? sender.id() : request.nodeId());
-    boolean recovered = node != null && observeLiveness(node, sender.id());
-    if (request != null) {
-      request.onReply(reply);
+    boolean recovered = node != null && detector.observeReply(node, sender.id());
+    if (request instanceof Attempt attempt) {
+      detector.removeAttempt(attempt);
+      attempt.recordReply();
+      getShard(attempt.getCall().getShard()).onReply(attempt, reply);
+    } else if (request instanceof RpcClient.Callback callback) {
+      callback.onReply().accept(reply);
     }
     if (recovered) {
       dispatchBacklog(Objects.requireNonNull(node));
@@ -92,39 +101,23 @@ final class Dispatcher {
   }
 
   /** A node serves a connection in order, so the oldest calls of all its shards go first. */
-  private void dispatchBacklog(NodeState recovered) {
+  private void dispatchBacklog(NodeChannel recovered) {
     List<Call> backlog = new ArrayList<>();
     forEachActiveShard(shard -> backlog.addAll(shard.takeStalledCalls(recovered)));
     backlog.sort(Call.DEADLINE_ORDER);
     backlog.forEach(this::dispatchCall);
   }
 
-  /** Records that {@code node} has replied, and returns whether that ends its suspicion. */
-  private boolean observeLiveness(NodeState node, int senderId) {
-    boolean wasSuspected = node.isSuspected();
-    NodeState relay = wasSuspected && senderId != node.id ? cluster.findNode(senderId) : null;
-    if (relay != null) {
-      node.offerRelay(relay, loop.nanoTime());
-    }
-    node.onReply(senderId);
-    return wasSuspected && !node.isSuspected();
-  }
-
   private void onDisconnect(int nodeId) {
     cluster.onDisconnect(nodeId);
-    NodeState node = cluster.findNode(nodeId);
-    if (node == null || node.isRelayed()) {
-      return;
-    }
-    node.onDisconnect();
-    for (Attempt attempt : node.attempts.copyElements()) {
-      node.attempts.remove(attempt);
-      attempt.shard.dispatchCall(attempt.call);
+    NodeChannel node = cluster.findNode(nodeId);
+    if (node != null) {
+      detector.onDisconnect(node);
     }
   }
 
   private void scheduleTick() {
-    if (!tickScheduled && !activeShards.isEmpty()) {
+    if (!tickScheduled && !calls.isEmpty()) {
       tickScheduled = true;
       loop.schedule(TICK_INTERVAL, this::onTick);
     }
@@ -142,11 +135,7 @@ final class Dispatcher {
   }
 
   private void forEachActiveShard(Consumer<ShardRouter> action) {
-    for (int index = activeShards.nextSetBit(0);
-        index >= 0;
-        index = activeShards.nextSetBit(index + 1)) {
-      action.accept(getShard(index));
-    }
+    calls.forEachActiveShard(index -> action.accept(getShard(index)));
   }
 
   private ShardRouter getShard(int index) {
@@ -155,7 +144,7 @@ final class Dispatcher {
     }
     ShardRouter shard = shards[index];
     if (shard == null) {
-      shard = new ShardRouter(loop, cluster, rpcClient, detector, mirror, index, activeShards);
+      shard = new ShardRouter(loop, cluster, rpcClient, detector, mirror, warmer, calls, index);
       shards[index] = shard;
     }
     return shard;

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * A doubly linked list whose links are fields of its elements, so that adding and removing need no
  * allocation or hashing. An element is in at most one list.
  */
-final class IntrusiveList<E extends IntrusiveList.Element<E>> {
+class IntrusiveList<E extends IntrusiveList.Element<E>> {
   /** The links of one element. */
   abstract static class Element<E> {
     @Nullable E previous;
@@ -86,6 +86,13 @@ final class IntrusiveList<E extends IntrusiveList.Element<E>> {
     for (E element = first; element != null; element = element.next) {
       action.accept(element);
     }
+  }
+
+  /** Empties the list, and returns its former elements. */
+  List<E> removeAll() {
+    List<E> elements = copyElements();
+    elements.forEach(this::remove);
+    return elements;
   }
 
   List<E> copyElements() {

@@ -31,23 +31,24 @@ final class LeaderLocator {
   private static final long RELAY_PROBE_INTERVAL_NANOS = 40_000_000;
 
   /** Several round trips between the sites. */
-  private static final long SITE_SILENCE_NANOS = 150_000_000;
+  private static final long SITE_TIMEOUT_NANOS = 150_000_000;
 
-  /** A search of this length means that the transport has closed the silent connections. */
+  /** A search of this length means that the transport has closed the unresponsive connections. */
   private static final long PARTITION_NANOS = 2_000_000_000;
 
   private static final int OUTSTANDING_PROBE_COUNT_MAX = 32;
 
   private final ClusterView cluster;
   private final RpcClient rpcClient;
+  private final FailureDetector detector;
   private final int shard;
   private final Site site;
-  private final BiConsumer<NodeState, Reply> onProbeReply;
+  private final BiConsumer<NodeChannel, Reply> onProbeReply;
   private final Queue<Long> probeCallIds = new ArrayDeque<>(0);
-  private @Nullable NodeState leader;
+  private @Nullable NodeChannel leader;
 
   /** The first replica in version {@code mapVersion} of the shard map. */
-  private @Nullable NodeState preferredLeader;
+  private @Nullable NodeChannel preferredLeader;
 
   private long mapVersion;
   private boolean searching;
@@ -58,11 +59,13 @@ final class LeaderLocator {
   LeaderLocator(
       ClusterView cluster,
       RpcClient rpcClient,
+      FailureDetector detector,
       int shard,
       Site site,
-      BiConsumer<NodeState, Reply> onProbeReply) {
+      BiConsumer<NodeChannel, Reply> onProbeReply) {
     this.cluster = cluster;
     this.rpcClient = rpcClient;
+    this.detector = detector;
     this.shard = shard;
     this.site = site;
     this.onProbeReply = onProbeReply;
@@ -70,11 +73,11 @@ final class LeaderLocator {
   }
 
   /** Returns the presumed leader, which may be suspected. */
-  @Nullable NodeState getLeader() {
+  @Nullable NodeChannel getLeader() {
     return leader;
   }
 
-  boolean isLeader(NodeState node) {
+  boolean isLeader(NodeChannel node) {
     return node.equals(leader);
   }
 
@@ -83,11 +86,11 @@ final class LeaderLocator {
   }
 
   /** Replaces the presumed leader, and returns whether it changed. */
-  boolean updateLeader(@Nullable NodeState node) {
+  boolean updateLeader(@Nullable NodeChannel node) {
     boolean changed = !Objects.equals(leader, node);
     if (changed) {
       if (leader != null) {
-        leader.onReplaced();
+        leader.onLeadershipLost();
       }
       leader = node;
     }
@@ -96,14 +99,14 @@ final class LeaderLocator {
   }
 
   /** Learns from the answer of a replica at this site, and returns whether the leader changed. */
-  boolean observeResult(NodeState sender, Result result) {
+  boolean observeResult(NodeChannel sender, Result result) {
     if (hasResponsiveLeader() && !isLeader(sender)) {
       return false; // A late reply must not displace a working leader.
     }
     if (!(result instanceof Result.Retry retry)) {
       return updateLeader(sender);
     }
-    NodeState hint = cluster.findNode(retry.leaderId());
+    NodeChannel hint = cluster.findNode(retry.leaderId());
     boolean steppedDown = isLeader(sender) && retry.code() == ErrorCode.NOT_LEADER;
     return (hint != null || steppedDown) && updateLeader(hint);
   }
@@ -125,8 +128,8 @@ final class LeaderLocator {
     if (leader != null && elapsedNanos >= PARTITION_NANOS) {
       leader.postponeRelay(nowNanos);
     }
-    // A silent leader may only be overloaded, and probes would keep it so.
-    if (leader != null && leader.directProbes.tryAcquire(nowNanos, PROBE_INTERVAL_NANOS_MAX)) {
+    // An unresponsive leader may only be overloaded, and probes would keep it so.
+    if (leader != null && leader.tryAcquireDirectProbe(nowNanos, PROBE_INTERVAL_NANOS_MAX)) {
       sendProbe(leader, leader, call, nowNanos);
     }
     // A replica answers the first probe when its election ends, so no shard waits for another's.
@@ -139,13 +142,14 @@ final class LeaderLocator {
       cluster.refreshFromAnyNode();
     }
     if (elapsedNanos >= REFRESH_AFTER_NANOS
-        || (elapsedNanos >= SITE_SILENCE_NANOS && isSiteSilent())) {
+        || (elapsedNanos >= SITE_TIMEOUT_NANOS && isSiteUnresponsive())) {
       probeThroughOtherSite(call, nowNanos, Math.max(intervalNanos, RELAY_PROBE_INTERVAL_NANOS));
     }
   }
 
   /**
-   * Finds a relay to a silent standby leader now, so that a cutover does not wait for the search.
+   * Finds a relay to an unresponsive standby leader now, so that a cutover does not wait for the
+   * search.
    */
   void prepareRoute(Call call, long nowNanos) {
     if (hasResponsiveLeader()) {
@@ -159,7 +163,7 @@ final class LeaderLocator {
   void probeDirectRoute(Call call, long nowNanos) {
     if (leader != null
         && leader.isRelayed()
-        && leader.directProbes.tryAcquire(nowNanos, PROBE_INTERVAL_NANOS_MAX)) {
+        && leader.tryAcquireDirectProbe(nowNanos, PROBE_INTERVAL_NANOS_MAX)) {
       sendProbe(leader, leader, call, nowNanos);
     }
   }
@@ -169,15 +173,15 @@ final class LeaderLocator {
    * handshake and first request would reach the restarted process at the handover.
    */
   void probePreferredLeader(Call call, long nowNanos) {
-    NodeState preferred = findPreferredLeader();
+    NodeChannel preferred = findPreferredLeader();
     if (preferred != null
         && preferred.isSuspected()
-        && preferred.directProbes.tryAcquire(nowNanos, PROBE_INTERVAL_NANOS_MAX)) {
+        && preferred.tryAcquireDirectProbe(nowNanos, PROBE_INTERVAL_NANOS_MAX)) {
       sendProbe(preferred, preferred, call, nowNanos);
     }
   }
 
-  private @Nullable NodeState findPreferredLeader() {
+  private @Nullable NodeChannel findPreferredLeader() {
     if (mapVersion != cluster.getMapVersion()) {
       mapVersion = cluster.getMapVersion();
       List<Integer> replicas = cluster.getMap().getReplicas(site, shard);
@@ -190,7 +194,7 @@ final class LeaderLocator {
     List<Integer> replicas = cluster.getMap().getReplicas(site, shard);
     for (int i = 0; i < replicas.size(); i++) {
       replicaIndex = (replicaIndex + 1) % replicas.size();
-      NodeState replica = cluster.findNode(replicas.get(replicaIndex));
+      NodeChannel replica = cluster.findNode(replicas.get(replicaIndex));
       if (replica != null && !isLeader(replica)) {
         sendProbe(replica, replica, call, nowNanos);
         if (!replica.isSuspected()) {
@@ -200,17 +204,16 @@ final class LeaderLocator {
     }
   }
 
-  private boolean isSiteSilent() {
+  private boolean isSiteUnresponsive() {
     return listReplicas(site).stream()
-        .noneMatch(replica -> replica.hasAnsweredRequestSince(searchStartNanos));
+        .noneMatch(replica -> replica.hasRepliedToRequestSince(searchStartNanos));
   }
 
   private void probeThroughOtherSite(Call call, long nowNanos, long intervalNanos) {
-    List<NodeState> relays = listReplicas(site.getOther());
-    for (NodeState replica : listReplicas(site)) {
-      if (!relays.isEmpty() && replica.otherSiteRelayProbes.tryAcquire(nowNanos, intervalNanos)) {
-        replica.otherSiteRelayIndex = (replica.otherSiteRelayIndex + 1) % relays.size();
-        NodeState relay = relays.get(replica.otherSiteRelayIndex);
+    List<NodeChannel> relays = listReplicas(site.getOther());
+    for (NodeChannel replica : listReplicas(site)) {
+      NodeChannel relay = replica.tryAcquireOtherSiteRelay(relays, nowNanos, intervalNanos);
+      if (relay != null) {
         sendProbe(relay, replica, call, nowNanos);
         // The link may have failed just after a cutover that this client has not seen.
         cluster.refreshFrom(relay.id);
@@ -218,14 +221,14 @@ final class LeaderLocator {
     }
   }
 
-  private List<NodeState> listReplicas(Site replicaSite) {
+  private List<NodeChannel> listReplicas(Site replicaSite) {
     return cluster.getMap().getReplicas(replicaSite, shard).stream()
         .map(cluster::findNode)
         .filter(Objects::nonNull)
         .toList();
   }
 
-  void sendProbe(NodeState nextHop, NodeState node, Call call, long nowNanos) {
+  void sendProbe(NodeChannel nextHop, NodeChannel node, Call call, long nowNanos) {
     if (probeCallIds.size() == OUTSTANDING_PROBE_COUNT_MAX) {
       rpcClient.removeRequest(probeCallIds.remove());
     }
@@ -235,25 +238,20 @@ final class LeaderLocator {
             node.id,
             callId -> call.createProbe(callId, shard),
             reply -> {
-              if (nextHop.equals(node)) {
-                node.onDirectProbeAnswered();
-              }
-              if (nextHop.equals(node.getNextHop())) {
-                node.onRequestAnswered(nowNanos);
-              }
+              detector.onProbeReply(nextHop, node, nowNanos);
               onProbeReply.accept(node, reply);
               probeNamedLeader(nextHop, reply.result(), call, nowNanos);
             }));
   }
 
   /** Probes the suspected leader on the route of a replica that still follows it. */
-  private void probeNamedLeader(NodeState relay, Result answer, Call call, long nowNanos) {
+  private void probeNamedLeader(NodeChannel relay, Result result, Call call, long nowNanos) {
     if (leader != null
         && leader.isSuspected()
-        && answer instanceof Result.Retry retry
+        && result instanceof Result.Retry retry
         && retry.code() == ErrorCode.NOT_LEADER
         && retry.leaderId() == leader.id
-        && leader.followerRelayProbes.tryAcquire(nowNanos, RELAY_PROBE_INTERVAL_NANOS)) {
+        && leader.tryAcquireFollowerRelayProbe(nowNanos, RELAY_PROBE_INTERVAL_NANOS)) {
       sendProbe(relay, leader, call, nowNanos);
     }
   }

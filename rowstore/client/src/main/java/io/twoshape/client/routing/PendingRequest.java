@@ -1,13 +1,9 @@
 package io.twoshape.client.routing;
 
-import io.twoshape.protocol.ClientMessage.Reply;
-
 /** A request that has been sent and awaits its reply. */
 interface PendingRequest {
   long callId();
 
   /** Returns the node that answers the request. */
   int nodeId();
-
-  void onReply(Reply reply);
 }

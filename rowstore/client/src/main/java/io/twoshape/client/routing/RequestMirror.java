@@ -1,5 +1,6 @@
 package io.twoshape.client.routing;
 
+import io.twoshape.client.routing.Call.Attempt;
 import io.twoshape.core.driver.MirrorStatistics;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
@@ -28,15 +29,15 @@ final class RequestMirror {
   /** A mirrored request. Its call is reported with it, so that the two sites' counts compare. */
   private static final class Copy {
     final ClientMessage.Request request;
-    final NodeState source;
-    final NodeState target;
+    final NodeChannel source;
+    final NodeChannel target;
     final long sourceLatencyNanos;
     long sentNanos;
 
     Copy(
         ClientMessage.Request request,
-        NodeState source,
-        NodeState target,
+        NodeChannel source,
+        NodeChannel target,
         long sourceLatencyNanos) {
       this.request = request;
       this.source = source;
@@ -53,7 +54,7 @@ final class RequestMirror {
     private long sumNanos;
     private long minNanos = Long.MAX_VALUE;
 
-    void addLatency(NodeState node, long nanos, long latencyMaxNanos, @Nullable ErrorCode code) {
+    void addLatency(NodeChannel node, long nanos, long latencyMaxNanos, @Nullable ErrorCode code) {
       if (code != null || nanos > latencyMaxNanos) {
         failedCount++;
         failedNodeId = node.id;
@@ -78,6 +79,7 @@ final class RequestMirror {
 
   private final EventLoop loop;
   private final Network network;
+  private final FailureDetector detector;
   private final long clientId;
   private final MirrorBatcher<Copy> batcher;
 
@@ -88,18 +90,19 @@ final class RequestMirror {
   private LatencyAccumulator sourceLatencies = new LatencyAccumulator();
   private LatencyAccumulator targetLatencies = new LatencyAccumulator();
   private int diskReadCount;
-  private @Nullable NodeState reportRecipient;
+  private @Nullable NodeChannel reportRecipient;
   private boolean intervalRunning;
 
   private MirrorRateLimiter limiter;
   private long epoch;
   private long lastRequestNanos;
   private long latencyMaxNanos;
-  private boolean targetAnswered;
+  private boolean targetReplied;
 
-  RequestMirror(EventLoop loop, Network network) {
+  RequestMirror(EventLoop loop, Network network, FailureDetector detector) {
     this.loop = loop;
     this.network = network;
+    this.detector = detector;
     batcher = new MirrorBatcher<>(loop, this::sendCopy);
     clientId = loop.getRandom().nextLong();
     limiter = new MirrorRateLimiter(null, loop.nanoTime());
@@ -112,12 +115,12 @@ final class RequestMirror {
       limiter =
           new MirrorRateLimiter(epoch > 0 && firstAttempt.epoch > epoch ? limiter : null, nowNanos);
       epoch = Math.max(epoch, firstAttempt.epoch);
-      targetAnswered = false;
+      targetReplied = false;
     }
     lastRequestNanos = nowNanos;
-    latencyMaxNanos = TimeUnit.MILLISECONDS.toNanos(firstAttempt.node.mirrorLatencyMaxMillis);
-    firstAttempt.call.timedAttempt = firstAttempt;
-    timedCalls.add(firstAttempt.call);
+    latencyMaxNanos = TimeUnit.MILLISECONDS.toNanos(firstAttempt.node.getMirrorLatencyMaxMillis());
+    firstAttempt.getCall().setTimedAttempt(firstAttempt);
+    timedCalls.add(firstAttempt.getCall());
     startInterval();
   }
 
@@ -127,9 +130,9 @@ final class RequestMirror {
    *
    * @param result null if the call was abandoned
    */
-  void onCallEnded(Attempt firstAttempt, @Nullable Result result, @Nullable NodeState target) {
-    Call call = firstAttempt.call;
-    call.timedAttempt = null;
+  void onCallEnded(Attempt firstAttempt, @Nullable Result result, @Nullable NodeChannel target) {
+    Call call = firstAttempt.getCall();
+    call.setTimedAttempt(null);
     long nowNanos = loop.nanoTime();
     expireCalls(nowNanos);
     long latencyNanos = nowNanos - call.startNanos;
@@ -158,15 +161,16 @@ final class RequestMirror {
       return;
     }
     ErrorCode refusal = reply.result() instanceof Result.Retry retry ? retry.code() : null;
-    copy.target.lastMirroredReplyNanos = loop.nanoTime();
-    recordCopy(copy, copy.target.lastMirroredReplyNanos, refusal);
+    long nowNanos = loop.nanoTime();
+    copy.target.onMirroredReply(nowNanos);
+    recordCopy(copy, nowNanos, refusal);
     diskReadCount += reply.readDisk() ? 1 : 0;
     if (!reply.recentlyPrimary()) {
       limiter.markTargetCold();
     }
-    if (!targetAnswered && refusal == null) {
+    if (!targetReplied && refusal == null) {
       // This node leads a shard at the target, so the control leader will send it the seal.
-      targetAnswered = true;
+      targetReplied = true;
       network.send(copy.target.id, ClientMessage.PROTOCOL, new ClientMessage.SubscribeToSeal());
     }
   }
@@ -197,14 +201,15 @@ final class RequestMirror {
   private void expireCalls(long nowNanos) {
     for (; !timedCalls.isEmpty(); timedCalls.remove()) {
       Call call = timedCalls.element();
-      if (call.timedAttempt != null) {
-        long ageNanos = nowNanos - call.timedAttempt.sentNanos;
+      Attempt timedAttempt = call.getTimedAttempt();
+      if (timedAttempt != null) {
+        long ageNanos = nowNanos - timedAttempt.sentNanos;
         if (ageNanos <= latencyMaxNanos) {
           return;
         }
-        sourceLatencies.addLatency(call.timedAttempt.node, ageNanos, latencyMaxNanos, null);
-        reportRecipient = Objects.requireNonNullElse(reportRecipient, call.timedAttempt.node);
-        call.timedAttempt = null;
+        sourceLatencies.addLatency(timedAttempt.node, ageNanos, latencyMaxNanos, null);
+        reportRecipient = Objects.requireNonNullElse(reportRecipient, timedAttempt.node);
+        call.setTimedAttempt(null);
       }
     }
   }
@@ -216,7 +221,7 @@ final class RequestMirror {
         return;
       }
       copies.remove();
-      copy.target.onCopyTimeout(copy.sentNanos);
+      detector.onMirrorTimeout(copy.target, copy.sentNanos);
       recordCopy(copy, nowNanos, null);
     }
   }
@@ -241,7 +246,7 @@ final class RequestMirror {
               source,
               target,
               diskReadCount,
-              targetAnswered && limiter.acceptsPartialRate());
+              targetReplied && limiter.acceptsPartialRate());
       network.send(
           Objects.requireNonNull(reportRecipient).getNextHop().id,
           ClientMessage.PROTOCOL,

@@ -194,7 +194,7 @@ public final class RequestRouter {
     }
     int shard;
     try {
-      RequestValidator.validateNames(call);
+      RequestValidator.validateNames(call.table, call.shape, call.options.callerName());
       shard = call.payload.prepareForShard(cluster.getShardCount());
     } catch (RefusalException e) {
       refuseCall(call, e.getCode(), e.getMessage());

@@ -28,15 +28,12 @@ public final class RequestValidator {
 
   private RequestValidator() {}
 
-  static void validateNames(Call call) {
-    String shape = call.shape;
-    if (call.table.length() > NAME_LENGTH_MAX
-        || (shape != null && shape.length() > NAME_LENGTH_MAX)) {
+  static void validateNames(String table, @Nullable String shape, @Nullable String callerName) {
+    if (table.length() > NAME_LENGTH_MAX || (shape != null && shape.length() > NAME_LENGTH_MAX)) {
       throw new RefusalException(
           ErrorCode.BAD_REQUEST,
           "table or shape is longer than " + NAME_LENGTH_MAX + " characters");
     }
-    String callerName = call.options.callerName();
     if (callerName != null && !ClientNames.isValid(callerName)) {
       throw new RefusalException(ErrorCode.BAD_REQUEST, ClientNames.RULE);
     }

@@ -28,13 +28,13 @@ final class RetryQueue {
   }
 
   void deferCall(Call call, long nowNanos) {
-    if (call.retryState == Call.RetryState.DEFERRED) {
+    if (call.getRetryState() == Call.RetryState.DEFERRED) {
       return;
     }
     if (calls.isEmpty()) {
       startBackoff(nowNanos);
     }
-    call.retryState = Call.RetryState.DEFERRED;
+    call.setRetryState(Call.RetryState.DEFERRED);
     calls.add(call);
   }
 
@@ -47,7 +47,7 @@ final class RetryQueue {
   }
 
   void onCallServed(Call call) {
-    if (call.retryState == Call.RetryState.RELEASED) {
+    if (call.getRetryState() == Call.RetryState.RELEASED) {
       backoffNanos = BACKOFF_NANOS_MIN;
       releaseCalls(RELEASE_COUNT_PER_SUCCESS);
     }
@@ -63,7 +63,7 @@ final class RetryQueue {
       Call call = calls.remove();
       if (call.isOutstanding()) {
         releasedCount++;
-        call.retryState = Call.RetryState.RELEASED;
+        call.setRetryState(Call.RetryState.RELEASED);
         dispatchCall.accept(call);
       }
     }

@@ -1,5 +1,6 @@
 package io.twoshape.client.routing;
 
+import io.twoshape.client.routing.Call.Attempt;
 import io.twoshape.core.runtime.Network;
 import io.twoshape.protocol.ClientMessage;
 import io.twoshape.protocol.ClientMessage.Reply;
@@ -11,13 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends requests and matches replies to them by call id. */
 final class RpcClient implements DirectRpc {
-  private record Callback(long callId, int nodeId, Consumer<Reply> handler)
-      implements PendingRequest {
-    @Override
-    public void onReply(Reply reply) {
-      handler.accept(reply);
-    }
-  }
+  /** A pending request that is no attempt of a call. */
+  record Callback(long callId, int nodeId, Consumer<Reply> onReply) implements PendingRequest {}
 
   private final Network network;
   private final PendingRequests pending;

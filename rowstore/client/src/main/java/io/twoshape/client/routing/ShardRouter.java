@@ -1,12 +1,12 @@
 package io.twoshape.client.routing;
 
+import io.twoshape.client.routing.Call.Attempt;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.protocol.ClientMessage.Reply;
 import io.twoshape.protocol.Result;
-import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * All calls are visited only when a leader or the epoch has changed.
  */
 final class ShardRouter {
-  /** After a hold of this length, repeating the request at once cannot spin. */
-  private static final long LONG_HOLD_NANOS = 200_000_000;
+  /** After a deferral of this length, repeating the request at once cannot spin. */
+  private static final long LONG_DEFERRAL_NANOS = 200_000_000;
 
   private static final long NOT_STALLED = -1;
 
@@ -27,11 +27,7 @@ final class ShardRouter {
   private final FailureDetector detector;
   private final RequestMirror mirror;
   private final int shard;
-  private final BitSet activeShards;
-
-  /** In the order of their deadlines. */
-  private final IntrusiveList<Call> calls = new IntrusiveList<>();
-
+  private final CallTable calls;
   private final ShardView view;
   private final SessionAllocator sessions;
 
@@ -41,23 +37,23 @@ final class ShardRouter {
   /** The epoch in which a call first found no responsive leader. */
   private long stalledEpoch = NOT_STALLED;
 
-  /** Creates a router that keeps its bit in {@code activeShards} set while it has calls. */
   ShardRouter(
       EventLoop loop,
       ClusterView cluster,
       RpcClient rpcClient,
       FailureDetector detector,
       RequestMirror mirror,
-      int shard,
-      BitSet activeShards) {
+      ConnectionWarmer warmer,
+      CallTable calls,
+      int shard) {
     this.loop = loop;
     this.cluster = cluster;
     this.rpcClient = rpcClient;
     this.detector = detector;
     this.mirror = mirror;
     this.shard = shard;
-    this.activeShards = activeShards;
-    view = new ShardView(loop, cluster, rpcClient, shard, this::dispatchCalls);
+    this.calls = calls;
+    view = new ShardView(loop, cluster, rpcClient, detector, warmer, shard, this::dispatchCalls);
     sessions = new SessionAllocator(loop);
   }
 
@@ -65,27 +61,27 @@ final class ShardRouter {
     if (call.payload instanceof Payload.Write write) {
       sessions.assignSession(write, call.options.session());
     }
-    activeShards.set(shard);
-    call.shard = shard;
-    calls.insertSorted(call, Call.DEADLINE_ORDER);
+    calls.addCall(shard, call);
   }
 
   void dispatchCalls() {
     stalledEpoch = NOT_STALLED;
-    calls.forEach(this::dispatchCall);
+    calls.forEachCall(shard, this::dispatchCall);
   }
 
   /** Returns the calls that have waited for {@code node}. The caller must dispatch them. */
-  List<Call> takeStalledCalls(NodeState node) {
+  List<Call> takeStalledCalls(NodeChannel node) {
     if (stalledEpoch == NOT_STALLED || !view.getLocator(node.site).isLeader(node)) {
       return List.of();
     }
     stalledEpoch = NOT_STALLED;
-    return calls.copyElements();
+    return calls.copyCalls(shard);
   }
 
   void abandonCalls(String reason) {
-    for (Call call = calls.peekFirst(); call != null; call = calls.peekFirst()) {
+    for (Call call = calls.findOldestCall(shard);
+        call != null;
+        call = calls.findOldestCall(shard)) {
       abandonCall(call, ErrorCode.UNAVAILABLE, reason);
     }
   }
@@ -100,8 +96,8 @@ final class ShardRouter {
 
   /** Enforces deadlines, and continues the search for a leader and the deferred retries. */
   void onTick(long nowNanos) {
-    Call oldest = calls.peekFirst();
-    for (; oldest != null && oldest.isExpired(nowNanos); oldest = calls.peekFirst()) {
+    Call oldest = calls.findOldestCall(shard);
+    for (; oldest != null && oldest.isExpired(nowNanos); oldest = calls.findOldestCall(shard)) {
       String reason = "shard " + shard + " did not serve the request before the timeout";
       abandonCall(oldest, ErrorCode.UNAVAILABLE, reason);
     }
@@ -118,30 +114,28 @@ final class ShardRouter {
     }
   }
 
-  void pingNode(NodeState node, Call call, long nowNanos) {
+  void pingNode(NodeChannel node, Call call, long nowNanos) {
     view.getLocator(node.site).sendProbe(node.getNextHop(), node, call, nowNanos);
   }
 
   void dispatchCall(Call call) {
     long now = loop.nanoTime();
-    if (call.retryState == Call.RetryState.DEFERRED
-        || call.blockingWriteCount > 0
-        || call.isExpired(now)) {
+    if (!call.isDispatchable(now)) {
       return;
     }
     EpochSummary epoch = view.getEpoch();
-    long stamp = call.computeRequestEpoch(epoch);
-    boolean awaitsDecision = epoch.sealed() && stamp > epoch.number();
+    long requestEpoch = call.computeRequestEpoch(epoch);
+    boolean awaitsDecision = epoch.sealed() && requestEpoch > epoch.number();
     if (!awaitsDecision || !cluster.isSealRecent()) {
-      dispatchToSite(call, epoch.primarySite(), stamp, awaitsDecision, now);
+      dispatchToSite(call, epoch.primarySite(), requestEpoch, awaitsDecision, now);
     }
     if (awaitsDecision) {
-      dispatchToSite(call, epoch.primarySite().getOther(), stamp, awaitsDecision, now);
+      dispatchToSite(call, epoch.primarySite().getOther(), requestEpoch, awaitsDecision, now);
     }
   }
 
   private void dispatchToSite(
-      Call call, Site site, long stamp, boolean awaitsDecision, long nowNanos) {
+      Call call, Site site, long requestEpoch, boolean awaitsDecision, long nowNanos) {
     LeaderLocator locator = view.getLocator(site);
     if (locator.hasResponsiveLeader()) {
       locator.probePreferredLeader(call, nowNanos);
@@ -150,13 +144,13 @@ final class ShardRouter {
       locator.searchLeader(call, nowNanos);
       stalledEpoch = stalledEpoch == NOT_STALLED ? view.getEpoch().number() : stalledEpoch;
     }
-    NodeState leader = locator.getLeader();
+    NodeChannel leader = locator.getLeader();
     if (leader == null) {
       return;
     }
     Attempt latest = call.findLatestAttempt(site);
     boolean due;
-    if (latest != null && locator.isLeader(latest.node) && latest.epoch == stamp) {
+    if (latest != null && locator.isLeader(latest.node) && latest.epoch == requestEpoch) {
       due = !leader.isSuspected() && !latest.isInFlight();
     } else {
       // The suspicion of a standby node may be old, and a probe would add a round trip to the
@@ -164,12 +158,10 @@ final class ShardRouter {
       due = !leader.isSuspected() || awaitsDecision;
     }
     if (due) {
-      Attempt attempt =
-          new Attempt(rpcClient.allocateCallId(), this, call, leader, stamp, nowNanos);
-      call.addAttempt(attempt);
-      detector.monitorAttempt(attempt);
+      Attempt attempt = call.addAttempt(rpcClient.allocateCallId(), leader, requestEpoch, nowNanos);
+      detector.addAttempt(attempt);
       rpcClient.sendAttempt(attempt, call.createRequest(attempt));
-      if (leader.mirrorLatencyMaxMillis > 0 && !awaitsDecision) {
+      if (leader.getMirrorLatencyMaxMillis() > 0 && !awaitsDecision) {
         startMirrorSample(attempt);
       }
     }
@@ -177,13 +169,13 @@ final class ShardRouter {
 
   /** A scan's latency depends on its page, so it says little about a site. */
   private void startMirrorSample(Attempt attempt) {
-    if (attempt.earlier == null && !(attempt.call.payload instanceof Payload.Scan)) {
+    if (attempt.earlier == null && !(attempt.getCall().payload instanceof Payload.Scan)) {
       mirror.startSample(attempt);
     }
   }
 
   void onReply(Attempt attempt, Reply reply) {
-    Call call = attempt.call;
+    Call call = attempt.getCall();
     view.observeVersions(attempt.node, reply);
     // Outdated hints would move the leader back and forth, and each move resends every call.
     boolean outdated = reply.result() instanceof Result.Retry && attempt.isSuperseded();
@@ -211,9 +203,9 @@ final class ShardRouter {
     }
   }
 
-  /** Returns false if the next attempt differs from {@code attempt} in its stamp or its node. */
+  /** Returns false if the next attempt differs from {@code attempt} in its epoch or its node. */
   private boolean needsBackoff(Attempt attempt, ErrorCode code) {
-    Call call = attempt.call;
+    Call call = attempt.getCall();
     EpochSummary epoch = view.getEpoch();
     boolean siteChanged = !epoch.sealed() && attempt.node.site != epoch.primarySite();
     if (siteChanged || call.computeRequestEpoch(epoch) != attempt.epoch) {
@@ -223,7 +215,8 @@ final class ShardRouter {
     if (!view.getLocator(attempt.node.site).isLeader(attempt.node) && call.tryRedirect()) {
       return false;
     }
-    return code == ErrorCode.OVERLOADED || loop.nanoTime() - attempt.sentNanos < LONG_HOLD_NANOS;
+    return code == ErrorCode.OVERLOADED
+        || loop.nanoTime() - attempt.sentNanos < LONG_DEFERRAL_NANOS;
   }
 
   private void deferCall(Call call) {
@@ -242,20 +235,20 @@ final class ShardRouter {
   }
 
   private void removeCall(Call call, @Nullable Result result) {
-    calls.remove(call);
-    if (call.timedAttempt != null) {
+    boolean wasLastCall = calls.removeCall(call);
+    Attempt timedAttempt = call.getTimedAttempt();
+    if (timedAttempt != null) {
       LeaderLocator standby = view.getLocator(view.getEpoch().primarySite().getOther());
       standby.prepareRoute(call, loop.nanoTime());
-      mirror.onCallEnded(call.timedAttempt, result, standby.getLeader());
+      mirror.onCallEnded(timedAttempt, result, standby.getLeader());
     }
-    if (calls.isEmpty()) {
-      activeShards.clear(shard);
+    if (wasLastCall) {
       stalledEpoch = NOT_STALLED;
       retries = null;
     }
     for (Attempt attempt = call.getLatestAttempt(); attempt != null; attempt = attempt.earlier) {
-      if (!attempt.answered) {
-        attempt.node.attempts.remove(attempt);
+      if (!attempt.hasReply()) {
+        detector.removeAttempt(attempt);
         rpcClient.removeRequest(attempt.callId());
       }
     }

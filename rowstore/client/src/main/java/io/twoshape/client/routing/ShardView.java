@@ -6,7 +6,6 @@ import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.protocol.ClientMessage.Reply;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** The epoch of one shard and its leader at each site, as replies have reported them. */
@@ -17,17 +16,11 @@ final class ShardView {
    */
   private static final long WARM_UP_INTERVAL_NANOS = 1_000_000_000;
 
-  /** At expand, every client learns every standby leader at once. This spreads their handshakes. */
-  private static final long WARM_UP_WINDOW_MILLIS_MIN = 3000;
-
-  /** Several times the CPU time of a TLS handshake in a JVM that has made few. */
-  private static final long WARM_UP_MILLIS_PER_LEADER = 75;
-
   private static final long FOLLOWER_WARM_UP_INTERVAL_NANOS = 30_000_000_000L;
 
   private final EventLoop loop;
   private final ClusterView cluster;
-  private final RpcClient rpcClient;
+  private final ConnectionWarmer warmer;
   private final int shard;
   private final Runnable onProbeChangedLeader;
   private final LeaderLocator locatorA;
@@ -43,16 +36,18 @@ final class ShardView {
       EventLoop loop,
       ClusterView cluster,
       RpcClient rpcClient,
+      FailureDetector detector,
+      ConnectionWarmer warmer,
       int shard,
       Runnable onProbeChangedLeader) {
     this.loop = loop;
     this.cluster = cluster;
-    this.rpcClient = rpcClient;
+    this.warmer = warmer;
     this.shard = shard;
     this.onProbeChangedLeader = onProbeChangedLeader;
     nextFollowerWarmUpNanos = loop.nanoTime();
-    locatorA = new LeaderLocator(cluster, rpcClient, shard, Site.A, this::onProbeReply);
-    locatorB = new LeaderLocator(cluster, rpcClient, shard, Site.B, this::onProbeReply);
+    locatorA = new LeaderLocator(cluster, rpcClient, detector, shard, Site.A, this::onProbeReply);
+    locatorB = new LeaderLocator(cluster, rpcClient, detector, shard, Site.B, this::onProbeReply);
   }
 
   EpochSummary getEpoch() {
@@ -75,7 +70,7 @@ final class ShardView {
   }
 
   /** Learns routes from a reply, and returns whether a leader changed. */
-  boolean observeLeaders(NodeState sender, Reply reply) {
+  boolean observeLeaders(NodeChannel sender, Reply reply) {
     boolean leaderChanged = getLocator(sender.site).observeResult(sender, reply.result());
     long nowNanos = loop.nanoTime();
     leaderChanged |= observeStandbyLeader(reply.otherSiteLeaderId(), nowNanos);
@@ -90,8 +85,8 @@ final class ShardView {
   }
 
   /** Learns the epoch, the version of the shard map and whether to mirror from a reply. */
-  void observeVersions(NodeState sender, Reply reply) {
-    sender.mirrorLatencyMaxMillis = reply.mirrorLatencyMaxMillis();
+  void observeVersions(NodeChannel sender, Reply reply) {
+    sender.setMirrorLatencyMaxMillis(reply.mirrorLatencyMaxMillis());
     cluster.observeEpoch(reply.epoch());
     cluster.observeMapVersion(sender.getNextHop().id, reply.mapVersion());
     if (fallbackEpoch != null && reply.epoch().number() > fallbackEpoch.number()) {
@@ -100,7 +95,7 @@ final class ShardView {
   }
 
   /** Falls back to {@code shardEpoch} if the primary's leader could not reach a newer one. */
-  void observeRefusal(NodeState sender, ErrorCode code, EpochSummary shardEpoch) {
+  void observeRefusal(NodeChannel sender, ErrorCode code, EpochSummary shardEpoch) {
     if (code == ErrorCode.EPOCH_AHEAD
         && sender.site == getEpoch().primarySite()
         && shardEpoch.number() > 0
@@ -109,7 +104,7 @@ final class ShardView {
     }
   }
 
-  private void onProbeReply(NodeState sender, Reply reply) {
+  private void onProbeReply(NodeChannel sender, Reply reply) {
     boolean leaderChanged = observeLeaders(sender, reply);
     observeVersions(sender, reply);
     if (leaderChanged) {
@@ -123,7 +118,7 @@ final class ShardView {
         || (nodeId == announcedLeaderId && nowNanos - nextWarmUpNanos < 0)) {
       return false;
     }
-    NodeState node = cluster.findNode(nodeId);
+    NodeChannel node = cluster.findNode(nodeId);
     // The primary site's own replicas know their leader better than the standby does.
     if (node == null || node.site == getEpoch().primarySite()) {
       return false;
@@ -133,48 +128,16 @@ final class ShardView {
     }
     announcedLeaderId = nodeId;
     nextWarmUpNanos = nowNanos + WARM_UP_INTERVAL_NANOS;
-    openConnection(node);
+    warmer.connectToStandbyLeader(node);
     return getLocator(node.site).updateLeader(node);
   }
 
-  private void openConnection(NodeState node) {
-    if (node.warmUp == NodeState.WarmUp.DONE) {
-      rpcClient.openConnection(node.id);
-    } else if (node.warmUp == NodeState.WarmUp.NOT_STARTED) {
-      node.warmUp = NodeState.WarmUp.SCHEDULED;
-      loop.schedule(
-          Duration.ofMillis(loop.getRandom().nextLong(computeWarmUpWindowMillis(node.site))),
-          () -> {
-            node.warmUp = NodeState.WarmUp.DONE;
-            openConnection(node);
-          });
-    }
-  }
-
-  /**
-   * A node that leads no shard would otherwise get every client's handshake just as it is elected.
-   * These connections follow those to the leaders, which a cutover needs first.
-   */
   private void connectToFollowers(Site site) {
     for (int nodeId : cluster.getMap().getReplicas(site, shard)) {
-      NodeState node = cluster.findNode(nodeId);
-      if (node != null && !node.followerWarmUpScheduled && !getLocator(site).isLeader(node)) {
-        node.followerWarmUpScheduled = true;
-        long windowMillis = computeWarmUpWindowMillis(site);
-        loop.schedule(
-            Duration.ofMillis(loop.getRandom().nextLong(windowMillis, 3 * windowMillis)),
-            () -> {
-              node.followerWarmUpScheduled = false;
-              rpcClient.openConnection(nodeId);
-            });
+      NodeChannel node = cluster.findNode(nodeId);
+      if (node != null && !getLocator(site).isLeader(node)) {
+        warmer.connectToFollower(node);
       }
     }
-  }
-
-  private long computeWarmUpWindowMillis(Site site) {
-    int leaderCountMax =
-        Math.min(
-            cluster.getShardCount(), cluster.getMap().getNodeIds(NodeInfo.Role.STORE, site).size());
-    return Math.max(WARM_UP_WINDOW_MILLIS_MIN, leaderCountMax * WARM_UP_MILLIS_PER_LEADER);
   }
 }

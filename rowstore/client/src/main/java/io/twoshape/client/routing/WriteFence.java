@@ -1,5 +1,6 @@
 package io.twoshape.client.routing;
 
+import io.twoshape.client.routing.Call.Attempt;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.protocol.Result;
@@ -74,7 +75,7 @@ final class WriteFence {
   }
 
   private void addWrite(AbandonedWrite write, @Nullable Attempt latest) {
-    Attempt unanswered = latest == null || latest.answered ? null : latest;
+    Attempt unanswered = latest == null || latest.hasReply() ? null : latest;
     Entry entry = new Entry(write, unanswered == null ? null : unanswered.callId());
     if (entries.putIfAbsent(RequestId.of(write), entry) != null) {
       return;
@@ -125,8 +126,8 @@ final class WriteFence {
     for (RowId row : listRows(call.table, mutations)) {
       conflicts.addAll(entriesByRow.getOrDefault(row, Set.of()));
     }
-    call.blockingWriteCount = conflicts.size();
     for (Entry entry : conflicts) {
+      call.addBlockingWrite();
       entry.blockedCalls.add(call);
       if (entry.blockedCalls.size() == 1) {
         startAbort(entry);
@@ -168,7 +169,7 @@ final class WriteFence {
   private void releaseCalls(Entry entry) {
     removeWrite(entry.abort);
     for (Call call : entry.blockedCalls) {
-      call.blockingWriteCount--;
+      call.removeBlockingWrite();
       if (call.isOutstanding()) {
         dispatcher.dispatchCall(call);
       }
