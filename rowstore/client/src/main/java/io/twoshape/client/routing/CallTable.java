@@ -16,7 +16,9 @@ final class CallTable {
 
   private @Nullable ShardCalls[] callsByShard = new ShardCalls[0];
 
-  boolean isEmpty() { return activeShards.isEmpty(); }
+  boolean isEmpty() {
+    return activeShards.isEmpty();
+  }
 
   void addCall(int shard, Call call) {
     call.assignShard(shard);

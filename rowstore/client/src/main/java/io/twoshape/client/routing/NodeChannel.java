@@ -96,7 +96,9 @@ final class NodeChannel {
     }
   }
 
-  void onLeadershipLost() { failureConfirmed = true; }
+  void onLeadershipLost() {
+    failureConfirmed = true;
+  }
 
   void onMirroredReply(long nowNanos) {
     lastMirroredReplyNanos = nowNanos;
