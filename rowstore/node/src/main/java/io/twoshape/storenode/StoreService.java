@@ -69,7 +69,7 @@ final class StoreService implements NodeService {
 
   @Override
   public Epoch getEpoch() {
-    return store.getEpoch();
+    return store.getAnnouncedEpoch();
   }
 
   @Override

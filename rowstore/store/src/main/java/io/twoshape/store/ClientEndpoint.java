@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * client that cannot reach another node (journal/client-relay.md).
  */
 final class ClientEndpoint {
-  /** Below the silence after which a client looks for a relay. */
+  /** Below the idle time after which a client looks for a relay. */
   private static final long RELAY_BACKLOG_NANOS_MAX = 150_000_000;
 
   private final StoreContext node;
@@ -105,7 +105,7 @@ final class ClientEndpoint {
               new ClientMessage.ClusterDescription(
                   describe.callId(),
                   node.control().getShardMap().replaceNodes(node.network()::applyConfiguredAddress),
-                  node.control().getEpoch()));
+                  node.control().getAnnouncedEpoch()));
     } else if (message instanceof ClientMessage.Relay relay && isStoreNode(relay.nodeId())) {
       node.network()
           .send(
@@ -207,7 +207,7 @@ final class ClientEndpoint {
     ShardLeader leader = replica == null ? null : replica.getLeader();
     String callerName = call.request().callerName();
     if (leader == null) {
-      if (replica == null || !replica.getElectionHold().tryDeferCall(call, router)) {
+      if (replica == null || !replica.getElectionCalls().tryDeferCall(call, router)) {
         redirectCall(call, replica);
       }
     } else if (callerName != null && !ClientNames.isValid(callerName)) {
@@ -282,7 +282,7 @@ final class ClientEndpoint {
     ShardLeader leader = replica == null ? null : replica.getLeader();
     EpochSummary epoch =
         replica == null
-            ? node.control().getEpoch().summarize()
+            ? node.control().getAnnouncedEpoch().summarize()
             : replica.getContext().state().getCatalog().getSummary();
     traffic.recordReply(call, result);
     return new ClientMessage.Reply(

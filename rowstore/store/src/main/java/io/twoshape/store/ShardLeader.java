@@ -86,7 +86,7 @@ final class ShardLeader {
   void handleCall(ServerCall call) {
     requestRate.countRequest();
     successorWarmer.mirrorCall(call);
-    requests.handle(call);
+    requests.handleCall(call);
   }
 
   SuccessorWarmer getSuccessorWarmer() {
@@ -101,7 +101,7 @@ final class ShardLeader {
   }
 
   void releaseDeferredCalls() {
-    requests.releaseHeld();
+    requests.releaseDeferredCalls();
   }
 
   long sampleRequestsPerSecond() {
@@ -113,7 +113,7 @@ final class ShardLeader {
   }
 
   int getOtherSiteLeaderId() {
-    return shard.node().control().getEpoch().replicating() ? peerId : NodeInfo.NO_NODE;
+    return shard.node().control().getAnnouncedEpoch().replicating() ? peerId : NodeInfo.NO_NODE;
   }
 
   /**
@@ -124,20 +124,20 @@ final class ShardLeader {
     if (stream instanceof StreamReceiver receiver && receiver.isCopyProposed()) {
       return;
     }
-    Epoch latest = shard.node().control().getEpoch();
-    long previousNumber = log.getEpoch().number();
+    Epoch latest = shard.node().control().getAnnouncedEpoch();
+    long previousNumber = log.getProposedEpoch().number();
     log.handOverIfDecided(latest.primarySince());
     if (log.isPrimary()
         && latest.primarySite() == shard.node().getSite()
-        && latest.number() > log.getEpoch().number()) {
+        && latest.number() > log.getProposedEpoch().number()) {
       log.append(new ShardChange.InstallEpoch(latest));
       if (latest.sealed() && stream instanceof StreamSender sender) {
         // The standby commits these changes while the seal commits here.
         sender.sendPendingChanges();
       }
     }
-    if (log.getEpoch().number() != previousNumber && log.isWritable()) {
-      requests.releaseHeldWrites();
+    if (log.getProposedEpoch().number() != previousNumber && log.isWritable()) {
+      requests.releaseDeferredWrites();
     }
   }
 
@@ -160,7 +160,7 @@ final class ShardLeader {
     }
     shard.node().control().reportNow();
     followControlEpoch();
-    requests.releaseHeld();
+    requests.releaseDeferredCalls();
   }
 
   void onChangeCommitted(long position, byte[] encoded) {
@@ -203,7 +203,7 @@ final class ShardLeader {
         shard.index(),
         shard.node().self().id(),
         shard.group().getTerm(),
-        state.getEpoch().number(),
+        state.getCommittedEpoch().number(),
         state.getPosition(),
         stream.getStatus(),
         work.getStatus());
@@ -217,7 +217,7 @@ final class ShardLeader {
   }
 
   private boolean isCommittedPrimary() {
-    return shard.isPrimaryIn(shard.state().getEpoch());
+    return shard.isPrimaryIn(shard.state().getCommittedEpoch());
   }
 
   private StreamEnd createStreamEnd() {

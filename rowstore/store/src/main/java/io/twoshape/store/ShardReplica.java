@@ -20,7 +20,7 @@ import io.twoshape.store.replication.ReceivedCopy;
 import io.twoshape.store.replication.ReplicationServices;
 import io.twoshape.store.replication.RetainedChanges;
 import io.twoshape.store.serving.DeferredCalls;
-import io.twoshape.store.serving.ElectionHold;
+import io.twoshape.store.serving.ElectionCallQueue;
 import io.twoshape.store.serving.MirrorHandler;
 import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
@@ -55,7 +55,7 @@ public final class ShardReplica implements StateMachine {
   private final ShardContext shard;
   private final ReplicationServices replication;
   private final DeferredCalls deferredCalls;
-  private final ElectionHold electionHold;
+  private final ElectionCallQueue electionCalls;
   private final RetainedChanges retained;
   private final ReplicaWorker worker;
   private final MirrorHandler mirrorHandler;
@@ -87,7 +87,7 @@ public final class ShardReplica implements StateMachine {
         checkpoint == null ? RetainedChanges.Image.EMPTY : checkpoint.retained,
         state.getPosition());
     this.receivedCopy = new ReceivedCopy(shard);
-    this.electionHold = new ElectionHold(shard, deferredCalls);
+    this.electionCalls = new ElectionCallQueue(shard, deferredCalls);
     this.uploader = new FollowerUploader(shard, replication);
     this.worker = new ReplicaWorker(shard, freePatchBytes);
     this.mirrorHandler = new MirrorHandler(shard);
@@ -110,12 +110,12 @@ public final class ShardReplica implements StateMachine {
 
   @Override
   public void apply(long index, byte[] encodedCommand) {
-    Epoch previousEpoch = state.getEpoch();
+    Epoch previousEpoch = state.getCommittedEpoch();
     ShardCommand command = ShardCommand.CODEC.decode(encodedCommand);
     switch (command) {
       case ShardCommand.Changes changes -> {
         applyChanges(index, changes);
-        eraseLogIfPurged(previousEpoch, state.getEpoch());
+        eraseLogIfPurged(previousEpoch, state.getCommittedEpoch());
       }
       case ShardCommand.HandOver _ -> {
         state.handOver();
@@ -124,7 +124,7 @@ public final class ShardReplica implements StateMachine {
       case ShardCommand.InstallCopy install -> activateCopy(install.image());
     }
     if (leader != null
-        && (state.getEpoch().number() != previousEpoch.number()
+        && (state.getCommittedEpoch().number() != previousEpoch.number()
             || command instanceof ShardCommand.InstallCopy)) {
       leader.onEpochCommitted();
     }
@@ -134,12 +134,12 @@ public final class ShardReplica implements StateMachine {
   public void onLeadershipGained(long term) {
     leader = new ShardLeader(shard, retained, replication, receivedCopy, worker, deferredCalls);
     leader.onEpochCommitted();
-    electionHold.releaseCalls();
+    electionCalls.releaseCalls();
   }
 
   @Override
   public void onLeaderHeard() {
-    electionHold.releaseCalls();
+    electionCalls.releaseCalls();
   }
 
   @Override
@@ -196,7 +196,7 @@ public final class ShardReplica implements StateMachine {
     }
     Checkpoint base = decodeBase(partial);
     // A crash just after the snapshot is durable would skip the request in restoreImage.
-    eraseLogIfPurged(state.getEpoch(), base.image.epoch());
+    eraseLogIfPurged(state.getCommittedEpoch(), base.image.epoch());
     return storage
         .getCopies()
         .installSnapshot(
@@ -208,12 +208,12 @@ public final class ShardReplica implements StateMachine {
   }
 
   void tick() {
-    electionHold.releaseExpiredCalls();
+    electionCalls.releaseExpiredCalls();
     retained.trimToLog();
     worker.requestVerificationIfDue();
     storage
         .getCopies()
-        .deleteObsoleteImports(state.getPosition(), shard.node().control().getEpoch());
+        .deleteObsoleteImports(state.getPosition(), shard.node().control().getAnnouncedEpoch());
     receivedCopy.deleteIfObsolete();
     uploader.cancelIfExpired();
     if (leader != null) {
@@ -245,7 +245,7 @@ public final class ShardReplica implements StateMachine {
   private boolean defersRebalance() {
     return leader != null
         && (leader.hasCopyProgress()
-            || shard.node().control().getEpoch().sealed()
+            || shard.node().control().getAnnouncedEpoch().sealed()
             || !leader.getSuccessorWarmer().isReady(preferredLeaderId));
   }
 
@@ -253,8 +253,8 @@ public final class ShardReplica implements StateMachine {
     return leader;
   }
 
-  ElectionHold getElectionHold() {
-    return electionHold;
+  ElectionCallQueue getElectionCalls() {
+    return electionCalls;
   }
 
   MirrorHandler getMirrorHandler() {
@@ -281,11 +281,11 @@ public final class ShardReplica implements StateMachine {
   /** Stops the replica and deletes its log and rows. */
   void destroy(Runnable onDestroyed) {
     onLeadershipLost();
-    electionHold.releaseCalls();
+    electionCalls.releaseCalls();
     worker.close();
     uploader.cancel();
     retained.reset(0);
-    eraseLogIfPurged(state.getEpoch(), shard.node().control().getEpoch());
+    eraseLogIfPurged(state.getCommittedEpoch(), shard.node().control().getAnnouncedEpoch());
     shard.node().raft().deleteGroup(shard.index(), () -> storage.destroy(onDestroyed));
   }
 
@@ -313,8 +313,8 @@ public final class ShardReplica implements StateMachine {
 
   private void applyChange(long index, ShardChange change, ByteSlice encoded) {
     state.applyChange(change);
-    boolean primary = state.getEpoch().primarySite() == shard.node().getSite();
-    if (primary && state.getEpoch().replicating()) {
+    boolean primary = state.getCommittedEpoch().primarySite() == shard.node().getSite();
+    if (primary && state.getCommittedEpoch().replicating()) {
       retained.addChange(index);
       if (leader != null) {
         leader.onChangeCommitted(state.getPosition(), encoded.toSharedArray());
@@ -336,11 +336,11 @@ public final class ShardReplica implements StateMachine {
   }
 
   private void restoreImage(ShardImage image) {
-    Epoch previousEpoch = state.getEpoch();
+    Epoch previousEpoch = state.getCommittedEpoch();
     state.restoreImage(image);
     retained.reset(image.position());
     worker.onRestored();
-    eraseLogIfPurged(previousEpoch, state.getEpoch());
+    eraseLogIfPurged(previousEpoch, state.getCommittedEpoch());
   }
 
   /**
@@ -350,7 +350,7 @@ public final class ShardReplica implements StateMachine {
   private void eraseSkippedEntries(Epoch snapshotEpoch) {
     GroupStatus group = shard.group().getStatus();
     if (group.appliedIndex() < group.commitIndex()
-        && snapshotEpoch.number() > state.getEpoch().number() + 1) {
+        && snapshotEpoch.number() > state.getCommittedEpoch().number() + 1) {
       shard.node().raft().eraseLogHistory();
     }
   }

@@ -142,7 +142,7 @@ public final class StoreNode implements ControlLink.Node, StoreContext.Control {
   public Epoch findNewestLeaderEpoch() {
     return replicas.getAll().stream()
         .filter(replica -> replica.getLeader() != null)
-        .map(replica -> replica.getContext().state().getEpoch())
+        .map(replica -> replica.getContext().state().getCommittedEpoch())
         .max(Comparator.comparingLong(Epoch::number))
         .orElse(Epoch.INITIAL);
   }
@@ -228,7 +228,7 @@ public final class StoreNode implements ControlLink.Node, StoreContext.Control {
   }
 
   @Override
-  public Epoch getEpoch() {
+  public Epoch getAnnouncedEpoch() {
     return epoch;
   }
 

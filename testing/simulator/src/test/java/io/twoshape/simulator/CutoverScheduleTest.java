@@ -209,7 +209,7 @@ class CutoverScheduleTest extends ScriptedCluster {
   void firstWriteAtTheTargetReachesTheSourceThroughTheReverseStream() {
     ShardState source = waitForLeader(Site.A, 0).findReplica(0).state();
     advanceTo(Phase.SITE_CUTOVER);
-    waitUntil(() -> source.getEpoch().number() == sealNumber + 1);
+    waitUntil(() -> source.getCommittedEpoch().number() == sealNumber + 1);
     long sourcePosition = source.getPosition();
     Result.Written first = writeRow(createPut(KEY, "status", "first at b"));
     assertThat(first.version()).isEqualTo(sourcePosition + 1);

@@ -63,7 +63,7 @@ class GuardRemovalTest {
         "SETTLED_VOTERS.*"),
     DEDUPLICATION(
         "store.serving.RequestGate",
-        "writes.answerDuplicate(call, write)",
+        "writes.replyIfDuplicate(call, write)",
         "false",
         "APPLIED_ONCE.*"),
     MIRRORED_WRITE(

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 public final class ControlLink {
   public static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(250);
 
-  // Writes are paused during a seal, so a lost drain proof must not wait for the next heartbeat.
+  // Writes are paused during a seal, so a lost drain acknowledgement must not wait for the next
+  // heartbeat.
   private static final Duration SEAL_RETRY_DELAY_MIN = Duration.ofMillis(60);
   private static final Duration FETCH_INTERVAL_MIN = Duration.ofMillis(100);
 
@@ -105,7 +106,7 @@ public final class ControlLink {
     loop.scheduleRepeating(HEARTBEAT_INTERVAL, this::fetchEpochWithoutControl);
   }
 
-  /** Reports the shards that reached a milestone. Calls within one loop turn share a message. */
+  /** Reports the shards whose progress changed. Calls within one loop turn share a message. */
   public void reportNow() {
     if (!reportQueued && hasControlLeader()) {
       reportQueued = true;
@@ -142,7 +143,7 @@ public final class ControlLink {
       acceptMap(committed.map());
       onCommittedEpoch(sender.id(), committed.epoch());
     } else if (message instanceof Fetch fetch) {
-      answerFetch(sender.id(), fetch);
+      onFetch(sender.id(), fetch);
     } else if (message instanceof ControlMessage.MapChange(MapDelta delta)) {
       acceptDelta(sender.id(), delta);
     } else if (message instanceof ControlMessage.Prepare request) {
@@ -173,7 +174,7 @@ public final class ControlLink {
         .forEach(peerId -> network.send(peerId, ControlMessage.PROTOCOL, fetch));
   }
 
-  private void answerFetch(int senderId, Fetch fetch) {
+  private void onFetch(int senderId, Fetch fetch) {
     Epoch known =
         epoch.number() > 0 || isAtOwnSite(senderId, NodeInfo.Role.STORE)
             ? epoch
@@ -220,7 +221,7 @@ public final class ControlLink {
       node.onWork(received.work());
     }
     // A leader reports when the seal commits. An earlier acknowledgement would queue ahead of the
-    // drain proofs at the control leader.
+    // drain acknowledgements at the control leader.
     boolean newSeal = epoch.sealed() && received.sequence() != previous.sequence();
     if (heartbeatDue || !newSeal) {
       reportNow();
@@ -275,7 +276,7 @@ public final class ControlLink {
       return;
     }
     if (self.site() != epoch.primarySite()) {
-      reports.clearReportedMilestones();
+      reports.clearReportedProgress();
       reportNow();
     }
     fetchEpoch();

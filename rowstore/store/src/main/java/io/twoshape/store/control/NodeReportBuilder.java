@@ -25,7 +25,7 @@ final class NodeReportBuilder {
   private final ControlLink.Node node;
   private final UsageSampler usageSampler;
   private final RequestDelayMeter delayMeter = new RequestDelayMeter();
-  private final Map<Integer, List<Object>> reportedMilestones = new HashMap<>();
+  private final Map<Integer, List<Object>> reportedProgress = new HashMap<>();
 
   NodeReportBuilder(Site site, EventLoop loop, Network network, ControlLink.Node node) {
     this.site = site;
@@ -36,8 +36,8 @@ final class NodeReportBuilder {
   }
 
   /** Makes the next report repeat every shard. */
-  void clearReportedMilestones() {
-    reportedMilestones.clear();
+  void clearReportedProgress() {
+    reportedProgress.clear();
   }
 
   /**
@@ -47,8 +47,8 @@ final class NodeReportBuilder {
   List<ShardReport> collectShardReports(List<GroupStatus> groups, boolean complete) {
     Map<Integer, ShardStatus> statuses = new HashMap<>();
     for (ShardStatus status : node.getLeaderStatuses()) {
-      List<Object> milestones = extractMilestones(status);
-      if (!milestones.equals(reportedMilestones.put(status.shard(), milestones)) || complete) {
+      List<Object> progress = extractProgress(status);
+      if (!progress.equals(reportedProgress.put(status.shard(), progress)) || complete) {
         statuses.put(status.shard(), status);
       }
     }
@@ -68,7 +68,7 @@ final class NodeReportBuilder {
   }
 
   /** Returns the fields of {@code status} that a gate waits for, without the counters. */
-  private static List<Object> extractMilestones(ShardStatus status) {
+  private static List<Object> extractProgress(ShardStatus status) {
     ShardStatus.Replication replication = status.replication();
     ShardStatus.Work work = status.work();
     return List.of(

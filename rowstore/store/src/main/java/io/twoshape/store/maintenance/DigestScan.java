@@ -48,7 +48,7 @@ final class DigestScan {
   DigestScan(ShardState state, EventLoop loop, boolean inspecting) {
     this.loop = loop;
     this.inspecting = inspecting;
-    for (Table table : state.getEpoch().tables()) {
+    for (Table table : state.getCommittedEpoch().tables()) {
       sources.add(
           new Source(
               state.getStorage().getTable(table.id()).openView(),

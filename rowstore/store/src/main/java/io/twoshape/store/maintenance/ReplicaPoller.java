@@ -47,7 +47,7 @@ final class ReplicaPoller {
     }
     lastPollNanos = node.loop().nanoTime();
     List<Integer> remoteReplicas =
-        shard.state().getEpoch().replicating() ? shard.getRemoteReplicas() : List.of();
+        shard.state().getCommittedEpoch().replicating() ? shard.getRemoteReplicas() : List.of();
     Stream.concat(getLocalReplicas().stream(), remoteReplicas.stream())
         .forEach(
             nodeId ->

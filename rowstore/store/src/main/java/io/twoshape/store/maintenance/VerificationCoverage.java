@@ -44,14 +44,14 @@ public final class VerificationCoverage {
         new MaintenanceMessage.Unverified(shard.index(), shard.state().getPosition());
     node.control()
         .getShardMap()
-        .getReplicas(shard.state().getEpoch().primarySite(), shard.index())
+        .getReplicas(shard.state().getCommittedEpoch().primarySite(), shard.index())
         .forEach(nodeId -> node.network().send(nodeId, MaintenanceMessage.PROTOCOL, notice));
   }
 
   public void onNotice(int senderId, MaintenanceMessage.Unverified notice) {
     boolean member =
         shard.group().getStatus().membership().voters().contains(senderId)
-            || (shard.state().getEpoch().replicating()
+            || (shard.state().getCommittedEpoch().replicating()
                 && shard.getRemoteReplicas().contains(senderId));
     if (member && notice.position() >= resultPosition) {
       recordUnverifiedReplica();
@@ -83,7 +83,7 @@ public final class VerificationCoverage {
 
   /** Returns whether the last result may still open a gate. */
   private boolean isResultInUse() {
-    Epoch epoch = shard.state().getEpoch();
+    Epoch epoch = shard.state().getCommittedEpoch();
     return shard.state().getVerification().isClean()
         && Transitions.isMigrating(epoch)
         && epoch.phase().compareTo(Phase.BACKFILL) >= 0;

@@ -60,31 +60,31 @@ final class VerificationRound {
       return;
     }
     List<List<Integer>> sites =
-        shard.state().getEpoch().replicating()
+        shard.state().getCommittedEpoch().replicating()
             ? List.of(poller.getLocalReplicas(), shard.getRemoteReplicas())
             : List.of(poller.getLocalReplicas());
     Map<Integer, Long> differingRestoreIds = new TreeMap<>();
-    Set<Integer> answeringNodeIds = new TreeSet<>();
+    Set<Integer> respondingNodeIds = new TreeSet<>();
     Set<Integer> skippedNodeIds = new TreeSet<>(shard.group().getStatus().membership().learners());
     Digest inspected = inspectorId == shard.node().self().id() ? own : null;
     for (List<Integer> nodeIds : sites) {
-      Map<Integer, MaintenanceMessage.Progress> answers =
+      Map<Integer, MaintenanceMessage.Progress> responses =
           poller.collectResponses(nodeIds, this::isFinished);
-      if (answers == null) {
+      if (responses == null) {
         return;
       }
-      answeringNodeIds.addAll(answers.keySet());
-      answers.values().removeIf(progress -> findDigest(progress) == null);
-      if (2 * answers.size() <= nodeIds.size()) {
+      respondingNodeIds.addAll(responses.keySet());
+      responses.values().removeIf(progress -> findDigest(progress) == null);
+      if (2 * responses.size() <= nodeIds.size()) {
         repeatMark();
         return;
       }
-      if (answers.containsKey(inspectorId)) {
-        inspected = answers.get(inspectorId).digest();
+      if (responses.containsKey(inspectorId)) {
+        inspected = responses.get(inspectorId).digest();
       }
       skippedNodeIds.addAll(nodeIds);
-      skippedNodeIds.removeAll(answers.keySet());
-      answers.forEach(
+      skippedNodeIds.removeAll(responses.keySet());
+      responses.forEach(
           (nodeId, progress) -> {
             if (!own.matches(Objects.requireNonNull(progress.digest()))) {
               differingRestoreIds.put(nodeId, progress.restoreId());
@@ -135,7 +135,7 @@ final class VerificationRound {
         () -> {
           committed = true;
           // No gate may open before that replica's own notice arrives.
-          if (skippedNodeIds.stream().anyMatch(answeringNodeIds::contains)) {
+          if (skippedNodeIds.stream().anyMatch(respondingNodeIds::contains)) {
             coverage.recordUnverifiedReplica();
           }
           shard.node().control().reportNow();

@@ -55,13 +55,14 @@ public final class WorkCoordinator {
             && !(state.getRewrite().id() == order.rewriteId() && state.getRewrite().done());
     boolean verifying = findDueVerificationId(order) != 0;
     if (!log.isWritable()
-        || order.epoch() != log.getEpoch().number()
+        || order.epoch() != log.getProposedEpoch().number()
         || !(rewriting || verifying)) {
       throttleReason = "";
       verification = null;
       return;
     }
-    if (lastAppendedPosition > state.getPosition() || order.epoch() != state.getEpoch().number()) {
+    if (lastAppendedPosition > state.getPosition()
+        || order.epoch() != state.getCommittedEpoch().number()) {
       return;
     }
     throttleReason = findThrottleReason(order, stream);
@@ -110,7 +111,7 @@ public final class WorkCoordinator {
     if (order.lossFenceId() != fenceId
         && order.lastId() >= fenceId
         && log.isWritable()
-        && order.epoch() == log.getEpoch().number()
+        && order.epoch() == log.getProposedEpoch().number()
         && lastAppendedPosition <= state.getPosition()) {
       append(new ShardChange.SetLossFence(order.lossFenceId()));
     }
@@ -125,12 +126,12 @@ public final class WorkCoordinator {
     }
     // The verification after a backfill reports its failed rows. Nothing follows a purge.
     boolean purgeFailed =
-        Transitions.isPurging(state.getEpoch())
+        Transitions.isPurging(state.getCommittedEpoch())
             && !state.getStorage().getRewriteCounts().failure().isEmpty();
     // A standby that awaits a copy is waited for too: it keeps its old files until it has the new.
     if (!purgeFailed
         && isRewritten(poller.getLocalReplicas())
-        && (!state.getEpoch().replicating() || isRewritten(shard.getRemoteReplicas()))) {
+        && (!state.getCommittedEpoch().replicating() || isRewritten(shard.getRemoteReplicas()))) {
       LOG.info("the replicas of shard {} have finished the rewrite", shard.index());
       append(new ShardChange.FinishRewrite(describeRewrite(true)));
     }

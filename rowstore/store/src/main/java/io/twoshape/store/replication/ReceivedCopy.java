@@ -52,7 +52,7 @@ public final class ReceivedCopy {
       decodedImage = null;
       return;
     }
-    Epoch latest = shard.node().control().getEpoch();
+    Epoch latest = shard.node().control().getAnnouncedEpoch();
     boolean detached =
         latest.number() > current.getBase().epoch().number() && !latest.replicating();
     if (shard.state().getPosition() >= current.getBase().position()

@@ -50,12 +50,12 @@ public final class StandbyRecreator {
   }
 
   private void proposeIncarnation() {
-    Epoch latest = shard.node().control().getEpoch();
+    Epoch latest = shard.node().control().getAnnouncedEpoch();
     recreating =
         log.isOpen()
             && log.isWritable()
-            && log.getEpoch().number() > 0
-            && latest.number() == log.getEpoch().number();
+            && log.getProposedEpoch().number() > 0
+            && latest.number() == log.getProposedEpoch().number();
     if (recreating) {
       Map<Integer, Long> requestIds = new TreeMap<>(requestIdsByNodeId);
       log.append(new ShardChange.RecreateStandby(), () -> sendPermits(requestIds));

@@ -36,12 +36,12 @@ public final class StreamReceiver implements StreamEnd {
   @Override
   public void onMessage(int senderId, StreamMessage message) {
     if (message instanceof StreamMessage.Probe probe) {
-      answerProbe(senderId, probe);
+      onProbe(senderId, probe);
     }
     // The writes inside a batch passed the epoch check on the primary, and are not checked again.
     if (!(message instanceof StreamMessage.Batch batch)
         || log.isPrimary()
-        || batch.primarySince() < log.getEpoch().primarySince()) {
+        || batch.primarySince() < log.getProposedEpoch().primarySince()) {
       return;
     }
     peerId = senderId;
@@ -96,7 +96,7 @@ public final class StreamReceiver implements StreamEnd {
     copy.cancelRelays();
   }
 
-  private void answerProbe(int senderId, StreamMessage.Probe probe) {
+  private void onProbe(int senderId, StreamMessage.Probe probe) {
     shard
         .group()
         .confirmRead(

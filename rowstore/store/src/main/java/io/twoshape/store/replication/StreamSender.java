@@ -85,7 +85,7 @@ public final class StreamSender implements StreamEnd {
 
   /** Sends what is due. It runs on every tick, and at once when an epoch commits. */
   public void sendPendingChanges() {
-    if (!shard.state().getEpoch().replicating()) {
+    if (!shard.state().getCommittedEpoch().replicating()) {
       acknowledgedPosition = UNKNOWN;
       copy.cancel();
       return;
@@ -172,7 +172,7 @@ public final class StreamSender implements StreamEnd {
       nextPosition = Math.min(ack.resendFrom(), retained.getEndPosition());
     }
     nextPosition = Math.max(nextPosition, acknowledgedPosition + 1);
-    if (shard.state().getEpoch().sealed()) {
+    if (shard.state().getCommittedEpoch().sealed()) {
       sendChanges();
     }
     if (!wasHealthy) {
@@ -204,7 +204,7 @@ public final class StreamSender implements StreamEnd {
   }
 
   private Replication.State getState() {
-    if (!shard.state().getEpoch().replicating()) {
+    if (!shard.state().getCommittedEpoch().replicating()) {
       return Replication.State.OFF;
     }
     if (acknowledgedPosition == UNKNOWN) {
@@ -235,7 +235,8 @@ public final class StreamSender implements StreamEnd {
 
   /** During a seal, writes wait for the standby. */
   private boolean isPaced() {
-    return !shard.state().getEpoch().sealed() && computeLagMillis() >= PACED_LAG_MILLIS_MIN;
+    return !shard.state().getCommittedEpoch().sealed()
+        && computeLagMillis() >= PACED_LAG_MILLIS_MIN;
   }
 
   private void sendChanges() {
@@ -261,7 +262,7 @@ public final class StreamSender implements StreamEnd {
   }
 
   private void sendHeartbeat() {
-    boolean sealed = shard.state().getEpoch().sealed();
+    boolean sealed = shard.state().getCommittedEpoch().sealed();
     // Aligning the deadlines puts the heartbeats of a node's shards in one frame.
     long intervalNanos = (sealed ? SEALED_HEARTBEAT_INTERVAL : HEARTBEAT_INTERVAL).toNanos();
     nextHeartbeatNanos = (Math.floorDiv(node.loop().nanoTime(), intervalNanos) + 1) * intervalNanos;
@@ -282,7 +283,7 @@ public final class StreamSender implements StreamEnd {
         nodeId,
         new StreamMessage.Batch(
             shard.index(),
-            shard.state().getEpoch().primarySince(),
+            shard.state().getCommittedEpoch().primarySince(),
             shard.getRemoteIncarnation(),
             round,
             ackToken,

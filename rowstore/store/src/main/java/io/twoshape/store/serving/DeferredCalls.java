@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's budget for the requests that its shards hold, and their release. A cutover releases
+ * A node's budget for the requests that its shards defer, and their release. A cutover releases
  * thousands at once, so they resume in batches, the oldest writes first, and the loop polls its
  * sockets in between (journal/switch-under-load.md).
  */

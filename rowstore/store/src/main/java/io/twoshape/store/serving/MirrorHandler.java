@@ -31,7 +31,7 @@ public final class MirrorHandler {
   public void handleCall(ServerCall call) {
     // The request's epoch is ignored: one that the application has fixed says nothing about this
     // replica.
-    if (shard.state().getEpoch().number() == 0) {
+    if (shard.state().getCommittedEpoch().number() == 0) {
       refuseCall(call, ErrorCode.EPOCH_AHEAD);
       return;
     }
@@ -67,7 +67,7 @@ public final class MirrorHandler {
   }
 
   private void evaluateWrite(ServerCall call, Operation.Write write) {
-    if (!writes.answerDuplicate(call, write)) {
+    if (!writes.replyIfDuplicate(call, write)) {
       writes.execute(call, write);
     }
     while (log.getPosition() > shard.state().getPosition()) {

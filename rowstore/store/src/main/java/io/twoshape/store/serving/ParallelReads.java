@@ -89,7 +89,7 @@ final class ParallelReads {
             new Batch(
                 reader,
                 table.retainReader(),
-                shard.state().getEpoch().number(),
+                shard.state().getCommittedEpoch().number(),
                 new ArrayList<>()));
   }
 
@@ -122,7 +122,7 @@ final class ParallelReads {
   private void finishBatch(Batch batch, List<@Nullable Result> results) {
     batch.release.run();
     pendingReadCount -= batch.reads.size();
-    boolean valid = log.isOpen() && shard.state().getEpoch().number() == batch.epochNumber;
+    boolean valid = log.isOpen() && shard.state().getCommittedEpoch().number() == batch.epochNumber;
     for (int index = 0; index < batch.reads.size(); index++) {
       ServerCall call = batch.reads.get(index).call;
       if (valid && index < results.size() && !isCongested(call)) {

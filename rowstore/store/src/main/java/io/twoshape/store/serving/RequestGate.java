@@ -16,36 +16,36 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Admits a shard leader's requests by comparing their epoch with the shard's, in log order, and
- * holds those that cannot be decided yet.
+ * defers those that cannot be decided yet.
  */
 public final class RequestGate {
-  private static final Duration HOLD_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration DEFERRAL_TIMEOUT = Duration.ofSeconds(1);
   private static final int UNCONFIRMED_READ_COUNT_MAX = 16_384;
 
   /** One stalled shard leaves half of the node's budget to the others. */
-  private static final long HELD_BYTES_MAX = DeferredCalls.BYTES_MAX / 2;
+  private static final long DEFERRED_BYTES_MAX = DeferredCalls.BYTES_MAX / 2;
 
   private final ShardContext shard;
   private final LeaderLog log;
   private final WriteHandler writes;
   private final ReadHandler reads;
   private final ParallelReads parallelReads;
-  private final DeferredCalls nodeRequests;
-  private final Deque<DeferredCalls.Entry> heldWrites = new ArrayDeque<>();
-  private final Deque<DeferredCalls.Entry> heldReads = new ArrayDeque<>();
-  private long heldBytes;
+  private final DeferredCalls deferredCalls;
+  private final Deque<DeferredCalls.Entry> deferredWrites = new ArrayDeque<>();
+  private final Deque<DeferredCalls.Entry> deferredReads = new ArrayDeque<>();
+  private long deferredBytes;
   private int unconfirmedReadCount;
 
-  public RequestGate(ShardContext shard, LeaderLog log, DeferredCalls nodeRequests) {
+  public RequestGate(ShardContext shard, LeaderLog log, DeferredCalls deferredCalls) {
     this.shard = shard;
     this.log = log;
-    this.nodeRequests = nodeRequests;
-    this.writes = new WriteHandler(shard, log, this::releaseHeld);
+    this.deferredCalls = deferredCalls;
+    this.writes = new WriteHandler(shard, log, this::releaseDeferredCalls);
     this.reads = new ReadHandler(shard);
     this.parallelReads = new ParallelReads(shard, log, this::repeatRead);
   }
 
-  public void handle(ServerCall call) {
+  public void handleCall(ServerCall call) {
     if (call.request().operation() instanceof Operation.Write write) {
       handleWrite(call, write);
     } else {
@@ -53,10 +53,10 @@ public final class RequestGate {
     }
   }
 
-  /** Handles the held requests again, after what they wait for has committed. */
-  public void releaseHeld() {
-    releaseHeldWrites();
-    List<DeferredCalls.Entry> entries = takeHeld(heldReads, Duration.ZERO);
+  /** Handles the deferred requests again, after what they wait for has committed. */
+  public void releaseDeferredCalls() {
+    releaseDeferredWrites();
+    List<DeferredCalls.Entry> entries = dequeueCalls(deferredReads, Duration.ZERO);
     if (!entries.isEmpty()) {
       // One round confirms them all, so that the batches bound the work of reading the rows.
       shard
@@ -67,14 +67,14 @@ public final class RequestGate {
     }
   }
 
-  /** Handles the held writes again. They can follow an epoch in the log before it commits. */
-  public void releaseHeldWrites() {
-    releaseCalls(takeHeld(heldWrites, Duration.ZERO), this::resumeCall);
+  /** Handles the deferred writes again. They can follow an epoch in the log before it commits. */
+  public void releaseDeferredWrites() {
+    releaseCalls(dequeueCalls(deferredWrites, Duration.ZERO), this::resumeCall);
   }
 
   public void expireDeferredCalls() {
-    releaseCalls(takeHeld(heldWrites, HOLD_TIMEOUT), this::refuseExpired);
-    releaseCalls(takeHeld(heldReads, HOLD_TIMEOUT), this::refuseExpired);
+    releaseCalls(dequeueCalls(deferredWrites, DEFERRAL_TIMEOUT), this::refuseExpired);
+    releaseCalls(dequeueCalls(deferredReads, DEFERRAL_TIMEOUT), this::refuseExpired);
   }
 
   /**
@@ -82,13 +82,13 @@ public final class RequestGate {
    */
   public void close() {
     writes.listUncommittedCalls().forEach(this::redirectCall);
-    releaseCalls(takeHeld(heldWrites, Duration.ZERO), this::redirectCall);
-    releaseCalls(takeHeld(heldReads, Duration.ZERO), this::redirectCall);
+    releaseCalls(dequeueCalls(deferredWrites, Duration.ZERO), this::redirectCall);
+    releaseCalls(dequeueCalls(deferredReads, Duration.ZERO), this::redirectCall);
   }
 
   private void resumeCall(ServerCall call) {
     if (log.isOpen()) {
-      handle(call);
+      handleCall(call);
     } else {
       redirectCall(call);
     }
@@ -100,7 +100,7 @@ public final class RequestGate {
       return;
     }
     // Deduplication comes first, so a retry gets its first answer even after cutover or contract.
-    if (writes.answerDuplicate(call, write) || !checkEpoch(call, log.getEpoch())) {
+    if (writes.replyIfDuplicate(call, write) || !checkEpoch(call, log.getProposedEpoch())) {
       return;
     }
     if (log.isOverloaded()
@@ -114,13 +114,17 @@ public final class RequestGate {
   private void handleRead(ServerCall call) {
     // New reads wait behind released writes, which have already waited for a whole cutover.
     DeferredCalls.Entry deferred =
-        nodeRequests.isResumingWrites() ? nodeRequests.tryReserve(call) : null;
+        deferredCalls.isResumingWrites() ? deferredCalls.tryReserve(call) : null;
     if (deferred != null) {
-      nodeRequests.releaseCall(deferred, this::resumeCall);
+      deferredCalls.releaseCall(deferred, this::resumeCall);
       return;
     }
     // Reads would slow the commit of a seal, for which writes are already waiting.
-    if (!checkEpoch(call, log.getEpoch().sealed() ? log.getEpoch() : shard.state().getEpoch())) {
+    if (!checkEpoch(
+        call,
+        log.getProposedEpoch().sealed()
+            ? log.getProposedEpoch()
+            : shard.state().getCommittedEpoch())) {
       return;
     }
     if (call.prefetched()) {
@@ -143,27 +147,28 @@ public final class RequestGate {
   }
 
   private void finishRead(ServerCall call, boolean confirmed) {
-    if (admitRead(call, confirmed) && !parallelReads.tryOffload(call)) {
+    if (checkRead(call, confirmed) && !parallelReads.tryOffload(call)) {
       reads.execute(call);
     }
   }
 
   private void repeatRead(ServerCall call) {
-    if (admitRead(call, log.isOpen())) {
+    if (checkRead(call, log.isOpen())) {
       reads.execute(call);
     }
   }
 
   /** As {@link #checkEpoch}, for a read whose ReadIndex round has ended. */
-  private boolean admitRead(ServerCall call, boolean confirmed) {
+  private boolean checkRead(ServerCall call, boolean confirmed) {
     if (!confirmed) {
       redirectCall(call);
     }
-    return confirmed && checkEpoch(call, shard.state().getEpoch());
+    return confirmed && checkEpoch(call, shard.state().getCommittedEpoch());
   }
 
   /**
-   * Returns whether {@code epoch} serves the call. Otherwise the call has been held or answered.
+   * Returns whether {@code epoch} serves the call. Otherwise the call has been deferred or
+   * answered.
    */
   private boolean checkEpoch(ServerCall call, Epoch epoch) {
     ErrorCode retryCode = findRetryCode(call, epoch);
@@ -171,13 +176,13 @@ public final class RequestGate {
       return true;
     }
     if (retryCode == ErrorCode.EPOCH_AHEAD) {
-      Epoch latest = shard.node().control().getEpoch();
+      Epoch latest = shard.node().control().getAnnouncedEpoch();
       // During a seal, the control link asks for the decision by itself.
       if (call.request().epoch() > latest.number() && !latest.sealed()) {
         shard.node().control().fetchEpoch();
       }
       deferCall(call);
-    } else if (epoch.number() > shard.state().getEpoch().number()) {
+    } else if (epoch.number() > shard.state().getCommittedEpoch().number()) {
       // The refusal would rest on an epoch that may never commit.
       deferCall(call);
     } else {
@@ -200,38 +205,41 @@ public final class RequestGate {
       return ErrorCode.NOT_PRIMARY;
     }
     // A restarted site's own disks do not prove that it is still the primary.
-    return shard.node().control().getEpoch().number() == 0 || shard.hasMissedCutover()
+    return shard.node().control().getAnnouncedEpoch().number() == 0 || shard.hasMissedCutover()
         ? ErrorCode.EPOCH_AHEAD
         : null;
   }
 
   private void deferCall(ServerCall call) {
-    DeferredCalls.Entry entry = heldBytes < HELD_BYTES_MAX ? nodeRequests.tryReserve(call) : null;
+    DeferredCalls.Entry entry =
+        deferredBytes < DEFERRED_BYTES_MAX ? deferredCalls.tryReserve(call) : null;
     if (entry == null) {
       refuseAttempt(call, ErrorCode.OVERLOADED);
     } else {
-      (call.isWrite() ? heldWrites : heldReads).add(entry);
-      heldBytes += entry.bytes();
+      (call.isWrite() ? deferredWrites : deferredReads).add(entry);
+      deferredBytes += entry.bytes();
     }
   }
 
-  /** Removes the calls at the head of {@code held} that arrived at least {@code ageMin} ago. */
-  private List<DeferredCalls.Entry> takeHeld(Deque<DeferredCalls.Entry> held, Duration ageMin) {
+  /** Removes the calls at the head of {@code deferred} that arrived at least {@code ageMin} ago. */
+  private List<DeferredCalls.Entry> dequeueCalls(
+      Deque<DeferredCalls.Entry> deferred, Duration ageMin) {
     List<DeferredCalls.Entry> taken = new ArrayList<>();
     long arrivalNanosMax = shard.node().loop().nanoTime() - ageMin.toNanos();
-    while (!held.isEmpty() && held.getFirst().call().arrivalNanos() - arrivalNanosMax <= 0) {
-      taken.add(held.removeFirst());
-      heldBytes -= taken.getLast().bytes();
+    while (!deferred.isEmpty()
+        && deferred.getFirst().call().arrivalNanos() - arrivalNanosMax <= 0) {
+      taken.add(deferred.removeFirst());
+      deferredBytes -= taken.getLast().bytes();
     }
     return taken;
   }
 
   private void releaseCalls(List<DeferredCalls.Entry> entries, Consumer<ServerCall> handler) {
-    entries.forEach(entry -> nodeRequests.releaseCall(entry, handler));
+    entries.forEach(entry -> deferredCalls.releaseCall(entry, handler));
   }
 
   private void refuseExpired(ServerCall call) {
-    Epoch epoch = shard.state().getEpoch();
+    Epoch epoch = shard.state().getCommittedEpoch();
     ErrorCode unsealedCode =
         call.request().epoch() > epoch.number() ? ErrorCode.EPOCH_AHEAD : ErrorCode.OVERLOADED;
     refuseAttempt(call, epoch.sealed() ? ErrorCode.SEALED : unsealedCode);

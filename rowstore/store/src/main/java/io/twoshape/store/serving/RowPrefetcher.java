@@ -25,7 +25,7 @@ public final class RowPrefetcher {
       call.replyRetry(ErrorCode.OVERLOADED, shard.group().getLeaderId());
       return;
     }
-    Table table = shard.state().getEpoch().findTable(call.request().table());
+    Table table = shard.state().getCommittedEpoch().findTable(call.request().table());
     if (table == null) {
       // Only a pending epoch has the table, so it has no rows.
       onLoaded.accept(call.markPrefetched());

@@ -66,7 +66,7 @@ final class WriteEvaluator {
         }
       }
       return new Evaluation(
-          new Result.Written(version, log.getEpoch().number(), site),
+          new Result.Written(version, log.getProposedEpoch().number(), site),
           target.tableId(),
           List.copyOf(rows.values()),
           rowCountDelta,

@@ -52,7 +52,7 @@ final class WriteHandler {
    * Returns whether the write is a retry, which is then answered now or when its first attempt
    * commits.
    */
-  boolean answerDuplicate(ServerCall call, Operation.Write write) {
+  boolean replyIfDuplicate(ServerCall call, Operation.Write write) {
     Deque<ServerCall> attempts =
         uncommittedCalls.get(new RequestId(write.session(), write.sequence()));
     if (attempts != null) {
@@ -121,7 +121,7 @@ final class WriteHandler {
           uncommittedCalls.remove(id);
           attempts.removeFirst().reply(receipt.result());
           attempts.forEach(
-              retry -> answerDuplicate(retry, (Operation.Write) retry.request().operation()));
+              retry -> replyIfDuplicate(retry, (Operation.Write) retry.request().operation()));
         });
     expireSessionsIfFull();
   }

@@ -63,17 +63,18 @@ public final class LeaderLog {
     return hasPendingEpoch() ? pendingFloors : state.getVersionFloors();
   }
 
-  public Epoch getEpoch() {
+  /** Returns the epoch after every appended change, which may never commit. */
+  public Epoch getProposedEpoch() {
     return getCatalog().getEpoch();
   }
 
   public boolean isPrimary() {
-    return shard.isPrimaryIn(getEpoch());
+    return shard.isPrimaryIn(getProposedEpoch());
   }
 
   /** Returns whether this leader may assign positions to changes of its own. */
   public boolean isWritable() {
-    return isPrimary() && !getEpoch().sealed();
+    return isPrimary() && !getProposedEpoch().sealed();
   }
 
   /** Returns whether this leader's term still lasts. */
@@ -126,7 +127,7 @@ public final class LeaderLog {
    * current seal was decided for the target.
    */
   public void handOverIfDecided(long primarySince) {
-    Epoch epoch = getEpoch();
+    Epoch epoch = getProposedEpoch();
     if (epoch.sealed() && primarySince == epoch.number() + 1) {
       propose(new ShardCommand.HandOver());
       setPendingEpoch(epoch.handOver());
@@ -168,11 +169,11 @@ public final class LeaderLog {
   }
 
   private boolean hasPendingEpoch() {
-    return pendingCatalog.getEpoch().number() > state.getEpoch().number();
+    return pendingCatalog.getEpoch().number() > state.getCommittedEpoch().number();
   }
 
   private void setPendingEpoch(Epoch epoch) {
-    pendingFloors = getVersionFloors().applyEpoch(getEpoch(), epoch, getPosition());
+    pendingFloors = getVersionFloors().applyEpoch(getProposedEpoch(), epoch, getPosition());
     pendingCatalog = shard.node().catalogs().getCatalog(epoch);
   }
 

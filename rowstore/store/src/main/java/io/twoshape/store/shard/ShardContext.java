@@ -31,9 +31,9 @@ public record ShardContext(int index, StoreContext node, ShardState state, RaftG
    * that has been decided.
    */
   public boolean hasMissedCutover() {
-    Epoch latest = node.control().getEpoch();
+    Epoch latest = node.control().getAnnouncedEpoch();
     return latest.primarySite() != node.getSite()
-        && isPrimaryIn(state.getEpoch())
-        && latest.primarySince() > state.getEpoch().number() + 1;
+        && isPrimaryIn(state.getCommittedEpoch())
+        && latest.primarySince() > state.getCommittedEpoch().number() + 1;
   }
 }

@@ -167,7 +167,7 @@ public final class SessionTable {
     return session;
   }
 
-  void addReceipt(ShardChange.Receipt receipt) {
+  void addEntry(ShardChange.Receipt receipt) {
     Session active = activeSessions.get(receipt.session());
     Session session = active != null ? active : activateSession(receipt.session());
     estimatedBytes -= session.estimateBytes();

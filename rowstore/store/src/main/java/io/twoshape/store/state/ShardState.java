@@ -51,7 +51,7 @@ public final class ShardState {
     return new ShardImage(
         position,
         new TreeMap<>(rowCountsByTable),
-        getEpoch(),
+        getCommittedEpoch(),
         incarnations,
         sessions.createImage(),
         rewrite,
@@ -69,7 +69,7 @@ public final class ShardState {
       case ShardChange.Write write -> applyWrite(write);
       case ShardChange.ExpireSessions expiry -> sessions.expireSessions(expiry.sessions());
       case ShardChange.RecreateStandby _ ->
-          incarnations = incarnations.increment(getEpoch().primarySite().getOther());
+          incarnations = incarnations.increment(getCommittedEpoch().primarySite().getOther());
       case ShardChange.InstallEpoch install -> installEpoch(install.epoch());
       case ShardChange.BeginRewrite begin -> beginRewrite(begin);
       case ShardChange.FinishRewrite finish -> rewrite = finish.result();
@@ -80,7 +80,7 @@ public final class ShardState {
 
   /** Enters the decision that follows the current seal, without taking a position. */
   public void handOver() {
-    installEpoch(getEpoch().handOver());
+    installEpoch(getCommittedEpoch().handOver());
   }
 
   public long getPosition() {
@@ -100,7 +100,7 @@ public final class ShardState {
     return catalog;
   }
 
-  public Epoch getEpoch() {
+  public Epoch getCommittedEpoch() {
     return catalog.getEpoch();
   }
 
@@ -126,7 +126,8 @@ public final class ShardState {
 
   /** Returns whether the epoch has no use for a rewrite, as after the rollback of a backfill. */
   public boolean isRewriteRolledBack() {
-    return getEpoch().phase().compareTo(Phase.BACKFILL) < 0 && !Transitions.isPurging(getEpoch());
+    return getCommittedEpoch().phase().compareTo(Phase.BACKFILL) < 0
+        && !Transitions.isPurging(getCommittedEpoch());
   }
 
   /** Returns the position at which the last rewrite began. */
@@ -146,7 +147,7 @@ public final class ShardState {
     if (write.rowCountDelta() != 0) {
       rowCountsByTable.merge(write.tableId(), (long) write.rowCountDelta(), Long::sum);
     }
-    sessions.addReceipt(write.receipt());
+    sessions.addEntry(write.receipt());
     List<ShardChange.RowChange> rows = write.rows();
     if (rows.size() == 1) {
       storage.getTable(write.tableId()).writeSlice(rows.getFirst().key(), rows.getFirst().record());
@@ -164,7 +165,7 @@ public final class ShardState {
   }
 
   private void installEpoch(Epoch epoch) {
-    versionFloors = versionFloors.applyEpoch(getEpoch(), epoch, position);
+    versionFloors = versionFloors.applyEpoch(getCommittedEpoch(), epoch, position);
     catalog = catalogs.getCatalog(epoch);
     // Creates the storage of a new table before its first write needs it.
     epoch.tables().forEach(table -> storage.getTable(table.id()));
@@ -172,7 +173,7 @@ public final class ShardState {
 
   private void beginRewrite(ShardChange.BeginRewrite begin) {
     Table table =
-        getEpoch().tables().stream()
+        getCommittedEpoch().tables().stream()
             .filter(candidate -> candidate.id() == begin.tableId())
             .findFirst()
             .orElseThrow();

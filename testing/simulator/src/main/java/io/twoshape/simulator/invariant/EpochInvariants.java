@@ -61,7 +61,7 @@ public final class EpochInvariants implements ReplicaObserver {
       onControlEpoch(node, Objects.requireNonNull(node.findControl()).getEpoch());
       return;
     }
-    Epoch epoch = Objects.requireNonNull(node.findReplica(group.id())).state().getEpoch();
+    Epoch epoch = Objects.requireNonNull(node.findReplica(group.id())).state().getCommittedEpoch();
     if (epoch.number() > getShardEpoch(group).number()) {
       requireCommitted(node, epoch);
       shardEpochs.put(group, epoch);

@@ -7,29 +7,29 @@ import java.util.Queue;
 import java.util.function.Consumer;
 
 /**
- * Holds the calls that reach a replica during an election, so that their answers name the winner
+ * Defers the calls that reach a replica during an election, so that their replies name the winner
  * and clients need not poll for it (journal/failover-in-a-cutover.md).
  */
-public final class ElectionHold {
+public final class ElectionCallQueue {
 
-  /** Well below the silence after which a client suspects this node. */
-  private static final Duration HOLD_TIMEOUT = Duration.ofMillis(120);
+  /** Well below the idle time after which a client suspects this node. */
+  private static final Duration DEFERRAL_TIMEOUT = Duration.ofMillis(120);
 
   private record DeferredCall(DeferredCalls.Entry entry, Consumer<ServerCall> router) {}
 
   private final ShardContext shard;
-  private final DeferredCalls nodeRequests;
+  private final DeferredCalls deferredCalls;
   private final Queue<DeferredCall> calls = new ArrayDeque<>();
 
-  public ElectionHold(ShardContext shard, DeferredCalls nodeRequests) {
+  public ElectionCallQueue(ShardContext shard, DeferredCalls deferredCalls) {
     this.shard = shard;
-    this.nodeRequests = nodeRequests;
+    this.deferredCalls = deferredCalls;
   }
 
-  /** Returns whether {@code call} is held. A later task then passes it to {@code router}. */
+  /** Returns whether {@code call} is deferred. A later task then passes it to {@code router}. */
   public boolean tryDeferCall(ServerCall call, Consumer<ServerCall> router) {
     DeferredCalls.Entry entry =
-        shard.group().isElecting() && !isExpired(call) ? nodeRequests.tryReserve(call) : null;
+        shard.group().isElecting() && !isExpired(call) ? deferredCalls.tryReserve(call) : null;
     return entry != null && calls.add(new DeferredCall(entry, router));
   }
 
@@ -46,11 +46,11 @@ public final class ElectionHold {
   }
 
   private void releaseOldestCall() {
-    DeferredCall held = calls.remove();
-    nodeRequests.releaseCall(held.entry, held.router);
+    DeferredCall deferred = calls.remove();
+    deferredCalls.releaseCall(deferred.entry, deferred.router);
   }
 
   private boolean isExpired(ServerCall call) {
-    return shard.node().hasElapsed(HOLD_TIMEOUT, call.arrivalNanos());
+    return shard.node().hasElapsed(DEFERRAL_TIMEOUT, call.arrivalNanos());
   }
 }
