@@ -39,6 +39,14 @@ public interface EventLoop {
   /** Returns monotonic time. No safety argument may depend on it. */
   long nanoTime();
 
+  default long computeElapsedNanos(long sinceNanos) {
+    return nanoTime() - sinceNanos;
+  }
+
+  default boolean hasElapsed(Duration duration, long sinceNanos) {
+    return computeElapsedNanos(sinceNanos) >= duration.toNanos();
+  }
+
   /** Returns wall-clock time, which may jump. */
   long currentTimeMillis();
 

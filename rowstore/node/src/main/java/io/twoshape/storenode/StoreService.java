@@ -90,7 +90,9 @@ final class StoreService implements NodeService {
             () ->
                 List.of(
                     new ReplicaMetrics(
-                        runtime.self().id(), store.getEpoch().number(), store.getGroupStatuses()),
+                        runtime.self().id(),
+                        store.getAnnouncedEpoch().number(),
+                        store.getGroupStatuses()),
                     new TrafficMetrics(store.getTraffic()),
                     new LogMetrics(store.getDiskStatus())));
     new Gateway(this::createRouter, epochs, store.getClock()::getTimeMillis).addRoutes(routes);

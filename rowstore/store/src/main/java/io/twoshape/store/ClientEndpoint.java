@@ -6,11 +6,14 @@ import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
+import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.core.runtime.Network;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.protocol.ClientMessage;
 import io.twoshape.protocol.Operation;
 import io.twoshape.protocol.Result;
 import io.twoshape.protocol.ShardMap;
+import io.twoshape.raft.RaftHost;
 import io.twoshape.rpc.transport.ClientNames;
 import io.twoshape.store.mirror.MirrorLease;
 import io.twoshape.store.mirror.MirrorMessage;
@@ -20,10 +23,12 @@ import io.twoshape.store.serving.RowPrefetcher;
 import io.twoshape.store.serving.ServerCall;
 import io.twoshape.store.serving.TrafficMeter;
 import io.twoshape.store.serving.WriteScheduler;
+import io.twoshape.store.shard.EpochSource;
 import io.twoshape.store.shard.ShardContext;
-import io.twoshape.store.shard.StoreContext;
+import io.twoshape.store.shard.StoreSettings;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,15 +39,19 @@ final class ClientEndpoint {
   /** Below the idle time after which a client looks for a relay. */
   private static final long RELAY_BACKLOG_NANOS_MAX = 150_000_000;
 
-  private final StoreContext node;
+  private final NodeInfo self;
+  private final EventLoop loop;
+  private final Network network;
+  private final EpochSource epochs;
+  private final Supplier<ShardMap> shardMaps;
   private final LocalReplicas replicas;
   private final TrafficMeter traffic;
   private final MirrorLease mirrorLease;
   private final WriteScheduler writes;
   private final SealNotifier sealNotifier;
-  private final BatchPreparer preparer = new BatchPreparer();
+  private final BatchPreparer preparer;
 
-  private final RowPrefetcher prefetcher = new RowPrefetcher();
+  private final RowPrefetcher prefetcher;
   private final Consumer<ServerCall> router = this::routeCall;
   private final ServerCall.Origin clientOrigin = new Origin(router, this::sendReply);
   private final ServerCall.Origin mirrorOrigin =
@@ -73,45 +82,54 @@ final class ClientEndpoint {
     }
   }
 
-  ClientEndpoint(StoreContext node, LocalReplicas replicas, TrafficMeter traffic) {
-    this.node = node;
+  ClientEndpoint(
+      NodeInfo self,
+      EventLoop loop,
+      Network network,
+      StoreSettings settings,
+      RaftHost raft,
+      EpochSource epochs,
+      Supplier<ShardMap> shardMaps,
+      LocalReplicas replicas,
+      TrafficMeter traffic) {
+    this.self = self;
+    this.loop = loop;
+    this.network = network;
+    this.epochs = epochs;
+    this.shardMaps = shardMaps;
     this.replicas = replicas;
     this.traffic = traffic;
     writes =
         new WriteScheduler(
-            node.loop(),
-            node.network()::getClientBacklogNanos,
-            node.settings().shardRowsPerMilli(),
-            this::prepareWrite);
-    sealNotifier = new SealNotifier(node.network());
-    mirrorLease = new MirrorLease(node.loop(), node.network());
+            loop, network::getClientBacklogNanos, settings.shardRowsPerMilli(), this::prepareWrite);
+    preparer = new BatchPreparer(loop);
+    prefetcher = new RowPrefetcher(raft);
+    sealNotifier = new SealNotifier(network);
+    mirrorLease = new MirrorLease(loop, network);
   }
 
   void onMessage(Peer client, ClientMessage message) {
     if (message instanceof ClientMessage.Request request) {
-      receiveCall(new ServerCall(client, request, node.loop().nanoTime(), clientOrigin));
+      receiveCall(new ServerCall(client, request, loop.nanoTime(), clientOrigin));
     } else if (message instanceof ClientMessage.MirroredRequest mirrored) {
-      routeMirroredCall(
-          new ServerCall(client, mirrored.request(), node.loop().nanoTime(), mirrorOrigin));
+      routeMirroredCall(new ServerCall(client, mirrored.request(), loop.nanoTime(), mirrorOrigin));
     } else if (message instanceof ClientMessage.MirrorFeedback feedback) {
       mirrorLease.addReport(new MirrorReport(client.name(), feedback.statistics()));
     } else if (message instanceof ClientMessage.SubscribeToSeal) {
       sealNotifier.addSubscriber(client.id());
     } else if (message instanceof ClientMessage.DescribeCluster describe) {
-      node.network()
-          .send(
-              client.id(),
-              ClientMessage.PROTOCOL,
-              new ClientMessage.ClusterDescription(
-                  describe.callId(),
-                  node.control().getShardMap().replaceNodes(node.network()::applyConfiguredAddress),
-                  node.control().getAnnouncedEpoch()));
+      network.send(
+          client.id(),
+          ClientMessage.PROTOCOL,
+          new ClientMessage.ClusterDescription(
+              describe.callId(),
+              shardMaps.get().replaceNodes(network::applyConfiguredAddress),
+              epochs.getAnnouncedEpoch()));
     } else if (message instanceof ClientMessage.Relay relay && isStoreNode(relay.nodeId())) {
-      node.network()
-          .send(
-              relay.nodeId(),
-              RelayMessage.PROTOCOL,
-              new RelayMessage.Request(client.id(), client.name(), relay.request()));
+      network.send(
+          relay.nodeId(),
+          RelayMessage.PROTOCOL,
+          new RelayMessage.Request(client.id(), client.name(), relay.request()));
     }
   }
 
@@ -123,7 +141,7 @@ final class ClientEndpoint {
     switch (message) {
       case RelayMessage.Request request -> receiveRelayedRequest(sender.id(), request);
       case RelayMessage.Reply reply ->
-          node.network().send(reply.clientId(), ClientMessage.PROTOCOL, reply.reply());
+          network.send(reply.clientId(), ClientMessage.PROTOCOL, reply.reply());
     }
   }
 
@@ -135,12 +153,11 @@ final class ClientEndpoint {
           new Origin(
               this::routeLeadersCopy,
               (_, result) ->
-                  node.network()
-                      .send(
-                          sender.id(),
-                          MirrorMessage.PROTOCOL,
-                          new MirrorMessage.Reply(mirrored.ticket(), result)));
-      routeLeadersCopy(new ServerCall(sender, mirrored.request(), node.loop().nanoTime(), origin));
+                  network.send(
+                      sender.id(),
+                      MirrorMessage.PROTOCOL,
+                      new MirrorMessage.Reply(mirrored.ticket(), result)));
+      routeLeadersCopy(new ServerCall(sender, mirrored.request(), loop.nanoTime(), origin));
     } else if (message instanceof MirrorMessage.Reply reply) {
       ShardLeader leader = replicas.findLeader(reply.ticket().shard());
       if (leader != null) {
@@ -154,30 +171,28 @@ final class ClientEndpoint {
   }
 
   private boolean isStoreNode(int nodeId) {
-    return node.control().getShardMap().nodes().stream()
+    return shardMaps.get().nodes().stream()
         .anyMatch(target -> target.id() == nodeId && target.role() == NodeInfo.Role.STORE);
   }
 
   private void receiveRelayedRequest(int relayId, RelayMessage.Request relayed) {
     // An overloaded node is silent too. If relayed requests overtook its backlog, every client
     // would repeat its requests through a relay.
-    if (node.network().getClientBacklogNanos() > RELAY_BACKLOG_NANOS_MAX) {
+    if (network.getClientBacklogNanos() > RELAY_BACKLOG_NANOS_MAX) {
       return;
     }
     receiveCall(
         new ServerCall(
             new Peer(relayId, Peer.Role.APP, relayed.clientName()),
             relayed.request(),
-            node.loop().nanoTime(),
+            loop.nanoTime(),
             new Origin(
                 router,
                 (call, result) ->
-                    node.network()
-                        .send(
-                            relayId,
-                            RelayMessage.PROTOCOL,
-                            new RelayMessage.Reply(
-                                relayed.clientId(), finishCall(call, result))))));
+                    network.send(
+                        relayId,
+                        RelayMessage.PROTOCOL,
+                        new RelayMessage.Reply(relayed.clientId(), finishCall(call, result))))));
   }
 
   private void receiveCall(ServerCall call) {
@@ -186,7 +201,7 @@ final class ClientEndpoint {
         || findLedShard(call) == null) {
       routeCall(call);
     } else if (!writes.trySchedule(call, write.mutations().size())) {
-      call.replyRetry(ErrorCode.OVERLOADED, node.self().id());
+      call.replyRetry(ErrorCode.OVERLOADED, self.id());
     }
   }
 
@@ -248,19 +263,18 @@ final class ClientEndpoint {
 
   private void sendMirroredReply(ServerCall call, Result result) {
     ShardLeader leader = replicas.findLeader(call.request().shard());
-    node.network()
-        .send(
-            call.client().id(),
-            ClientMessage.PROTOCOL,
-            new ClientMessage.MirroredReply(
-                call.request().callId(),
-                result,
-                call.prefetched(),
-                leader != null && leader.wasRecentlyPrimary()));
+    network.send(
+        call.client().id(),
+        ClientMessage.PROTOCOL,
+        new ClientMessage.MirroredReply(
+            call.request().callId(),
+            result,
+            call.prefetched(),
+            leader != null && leader.wasRecentlyPrimary()));
   }
 
   private boolean hasOnlyKeysOfShard(ClientMessage.Request request) {
-    int shardCount = node.control().getShardMap().getShardCount();
+    int shardCount = shardMaps.get().getShardCount();
     if (request.operation() instanceof Operation.Write write) {
       for (Mutation mutation : write.mutations()) {
         if (ShardMap.computeShard(mutation.key(), shardCount) != request.shard()) {
@@ -273,7 +287,7 @@ final class ClientEndpoint {
   }
 
   private void sendReply(ServerCall call, Result result) {
-    node.network().send(call.client().id(), ClientMessage.PROTOCOL, finishCall(call, result));
+    network.send(call.client().id(), ClientMessage.PROTOCOL, finishCall(call, result));
   }
 
   /** Counts the call as answered, and returns its reply. */
@@ -282,14 +296,14 @@ final class ClientEndpoint {
     ShardLeader leader = replica == null ? null : replica.getLeader();
     EpochSummary epoch =
         replica == null
-            ? node.control().getAnnouncedEpoch().summarize()
+            ? epochs.getAnnouncedEpoch().summarize()
             : replica.getContext().state().getCatalog().getSummary();
     traffic.recordReply(call, result);
     return new ClientMessage.Reply(
         call.request().callId(),
         epoch,
         leader == null ? NodeInfo.NO_NODE : leader.getOtherSiteLeaderId(),
-        node.control().getShardMap().version(),
+        shardMaps.get().version(),
         mirrorLease.getLatencyMaxMillis(),
         result);
   }

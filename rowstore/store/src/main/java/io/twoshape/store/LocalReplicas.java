@@ -5,13 +5,15 @@ import io.twoshape.raft.FileTransfer;
 import io.twoshape.raft.Membership;
 import io.twoshape.store.maintenance.MaintenanceMessage;
 import io.twoshape.store.maintenance.PatchExchange;
+import io.twoshape.store.pacing.CopyRateLimiter;
 import io.twoshape.store.replication.CopyHeader;
 import io.twoshape.store.replication.LostGroupReporter;
 import io.twoshape.store.replication.ReplicationServices;
+import io.twoshape.store.replication.SendWindow;
+import io.twoshape.store.replication.StreamChannel;
 import io.twoshape.store.replication.StreamMessage;
 import io.twoshape.store.serving.DeferredCalls;
 import io.twoshape.store.shard.ShardContext;
-import io.twoshape.store.shard.StoreContext;
 import io.twoshape.store.storage.ShardStorage;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -36,6 +38,8 @@ final class LocalReplicas {
    */
   private static final int INBOUND_COPIES_MAX = 8;
 
+  private static final int OUTBOUND_COPIES_MAX = 2;
+
   private final StoreContext node;
   private final Disk disk;
   private final ReplicationServices replication;
@@ -54,8 +58,17 @@ final class LocalReplicas {
     this.disk = disk;
     this.deferredCalls = new DeferredCalls(node.loop());
     this.freePatchBytes = new Semaphore(node.settings().getPatchBytesMax());
-    this.replication = new ReplicationServices(node, this::onStreamMessage);
-    this.lostGroups = new LostGroupReporter(replication.channel());
+    this.replication =
+        new ReplicationServices(
+            new StreamChannel(node.loop(), node.network(), this::onStreamMessage),
+            new SendWindow.Budget(node.settings().sendWindowBytesMax()),
+            new Semaphore(OUTBOUND_COPIES_MAX),
+            new CopyRateLimiter(node.loop()::nanoTime, node.governor()),
+            node.governor(),
+            node.raft().getFileTransfer(),
+            node.workOrders(),
+            node.raft()::getDiskStatus);
+    this.lostGroups = new LostGroupReporter(node.loop(), replication.channel());
     node.loop().scheduleRepeating(LostGroupReporter.CHECK_INTERVAL, this::replaceLostReplicas);
     node.network()
         .register(
@@ -97,7 +110,7 @@ final class LocalReplicas {
    * placement.
    */
   void followShardMap(boolean bootstrap) {
-    for (int shard = 0; shard < node.control().getShardMap().getShardCount(); shard++) {
+    for (int shard = 0; shard < node.getShardMap().getShardCount(); shard++) {
       List<Integer> placement = getPlacement(shard);
       if (placement.contains(node.self().id())
           && !replicas.containsKey(shard)
@@ -147,7 +160,7 @@ final class LocalReplicas {
   /** Deletes the rows that a crash during a removal has left without a replica. */
   void deleteOrphans() {
     List<String> storeNames = node.stores().listNames();
-    for (int shard = 0; shard < node.control().getShardMap().getShardCount(); shard++) {
+    for (int shard = 0; shard < node.getShardMap().getShardCount(); shard++) {
       if (!replicas.containsKey(shard) && ShardStorage.hasStore(shard, storeNames)) {
         destroyShard(shard, new ShardStorage(shard, node.stores(), disk, node.loop())::destroy);
       }
@@ -179,7 +192,7 @@ final class LocalReplicas {
   }
 
   private List<Integer> getPlacement(int shard) {
-    return node.control().getShardMap().getReplicas(node.getSite(), shard);
+    return node.getShardMap().getReplicas(node.self().site(), shard);
   }
 
   private void onStreamMessage(int senderId, StreamMessage message) {

@@ -38,6 +38,7 @@ final class ShardLeader {
   private static final Duration WARM_UP_PERIOD = Duration.ofSeconds(2);
 
   private final ShardContext shard;
+  private final StoreContext node;
   private final RetainedChanges retained;
   private final ReplicationServices replication;
   private final ReceivedCopy receivedCopy;
@@ -59,6 +60,8 @@ final class ShardLeader {
 
   ShardLeader(
       ShardContext shard,
+      StoreContext node,
+      LeaderLog log,
       RetainedChanges retained,
       ReplicationServices replication,
       ReceivedCopy receivedCopy,
@@ -66,16 +69,36 @@ final class ShardLeader {
       DeferredCalls deferredCalls) {
     this.receivedCopy = receivedCopy;
     this.shard = shard;
+    this.node = node;
     this.retained = retained;
     this.replication = replication;
-    this.log = new LeaderLog(shard);
-    this.requests = new RequestGate(shard, log, deferredCalls);
-    this.successorWarmer = new SuccessorWarmer(shard);
-    this.work = new WorkCoordinator(shard, log, worker);
-    this.recreator = new StandbyRecreator(shard, log, replication.channel());
+    this.log = log;
+    this.requests =
+        new RequestGate(
+            shard,
+            node.loop(),
+            node.network(),
+            node.settings(),
+            node.clock(),
+            node.epochs(),
+            log,
+            deferredCalls);
+    this.successorWarmer = new SuccessorWarmer(shard, node.loop(), node.network());
+    this.work =
+        new WorkCoordinator(
+            shard,
+            node.loop(),
+            node.network(),
+            node.governor(),
+            node.workOrders(),
+            node.reporter(),
+            log,
+            worker);
+    this.recreator =
+        new StandbyRecreator(shard, node.loop(), node.epochs(), log, replication.channel());
     this.stream = createStreamEnd();
-    this.requestRate = new RequestRateMeter(shard.node().loop().nanoTime());
-    this.roleStartNanos = shard.node().loop().nanoTime();
+    this.requestRate = new RequestRateMeter(node.loop().nanoTime());
+    this.roleStartNanos = node.loop().nanoTime();
     LOG.info("leading shard {} in term {}", shard.index(), shard.group().getTerm());
   }
 
@@ -97,7 +120,7 @@ final class ShardLeader {
    * Call it on a standby. A restart or an election creates a new leader, for which this is false.
    */
   boolean wasRecentlyPrimary() {
-    return previousRoleLasted && !shard.node().hasElapsed(WARM_PERIOD, roleStartNanos);
+    return previousRoleLasted && !node.loop().hasElapsed(WARM_PERIOD, roleStartNanos);
   }
 
   void releaseDeferredCalls() {
@@ -105,7 +128,7 @@ final class ShardLeader {
   }
 
   long sampleRequestsPerSecond() {
-    return requestRate.sampleRequestsPerSecond(shard.node().loop().nanoTime());
+    return requestRate.sampleRequestsPerSecond(node.loop().nanoTime());
   }
 
   WorkCoordinator getWork() {
@@ -113,7 +136,7 @@ final class ShardLeader {
   }
 
   int getOtherSiteLeaderId() {
-    return shard.node().control().getAnnouncedEpoch().replicating() ? peerId : NodeInfo.NO_NODE;
+    return node.epochs().getAnnouncedEpoch().replicating() ? peerId : NodeInfo.NO_NODE;
   }
 
   /**
@@ -124,11 +147,11 @@ final class ShardLeader {
     if (stream instanceof StreamReceiver receiver && receiver.isCopyProposed()) {
       return;
     }
-    Epoch latest = shard.node().control().getAnnouncedEpoch();
+    Epoch latest = node.epochs().getAnnouncedEpoch();
     long previousNumber = log.getProposedEpoch().number();
     log.handOverIfDecided(latest.primarySince());
     if (log.isPrimary()
-        && latest.primarySite() == shard.node().getSite()
+        && latest.primarySite() == shard.getSite()
         && latest.number() > log.getProposedEpoch().number()) {
       log.append(new ShardChange.InstallEpoch(latest));
       if (latest.sealed() && stream instanceof StreamSender sender) {
@@ -149,16 +172,16 @@ final class ShardLeader {
     if (isCommittedPrimary() != (stream instanceof StreamSender)) {
       stream.close();
       stream = createStreamEnd();
-      previousRoleLasted = shard.node().hasElapsed(WARM_UP_PERIOD, roleStartNanos);
-      roleStartNanos = shard.node().loop().nanoTime();
+      previousRoleLasted = node.loop().hasElapsed(WARM_UP_PERIOD, roleStartNanos);
+      roleStartNanos = node.loop().nanoTime();
       // The rate of a standby says nothing about its load as primary.
-      requestRate = new RequestRateMeter(shard.node().loop().nanoTime());
+      requestRate = new RequestRateMeter(node.loop().nanoTime());
     }
     switch (stream) {
       case StreamSender sender -> sender.sendPendingChanges();
       case StreamReceiver receiver -> receiver.acknowledge();
     }
-    shard.node().control().reportNow();
+    node.reporter().reportNow();
     followControlEpoch();
     requests.releaseDeferredCalls();
   }
@@ -199,9 +222,9 @@ final class ShardLeader {
   ShardStatus getStatus() {
     ShardState state = shard.state();
     return new ShardStatus(
-        shard.node().getSite(),
+        shard.getSite(),
         shard.index(),
-        shard.node().self().id(),
+        shard.getNodeId(),
         shard.group().getTerm(),
         state.getCommittedEpoch().number(),
         state.getPosition(),
@@ -222,7 +245,17 @@ final class ShardLeader {
 
   private StreamEnd createStreamEnd() {
     return isCommittedPrimary()
-        ? new StreamSender(shard, log, retained, replication, peerId)
-        : new StreamReceiver(shard, log, replication, receivedCopy, peerId);
+        ? new StreamSender(
+            shard,
+            node.loop(),
+            node.settings(),
+            node.raft().getCatchUpLimiter(),
+            node.reporter(),
+            log,
+            retained,
+            replication,
+            peerId)
+        : new StreamReceiver(
+            shard, node.loop(), node.reporter(), log, replication, receivedCopy, peerId);
   }
 }

@@ -8,7 +8,6 @@ import io.twoshape.core.codec.Since;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.runtime.ChunkSink;
 import io.twoshape.core.runtime.Disk;
-import io.twoshape.protocol.ShardMap;
 import io.twoshape.raft.FileTransfer;
 import io.twoshape.raft.GroupStatus;
 import io.twoshape.raft.Membership;
@@ -24,7 +23,6 @@ import io.twoshape.store.serving.ElectionCallQueue;
 import io.twoshape.store.serving.MirrorHandler;
 import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
-import io.twoshape.store.shard.StoreContext;
 import io.twoshape.store.state.ShardChange;
 import io.twoshape.store.state.ShardCommand;
 import io.twoshape.store.state.ShardImage;
@@ -53,6 +51,7 @@ public final class ShardReplica implements StateMachine {
   private final ShardStorage storage;
   private final ShardState state;
   private final ShardContext shard;
+  private final StoreContext node;
   private final ReplicationServices replication;
   private final DeferredCalls deferredCalls;
   private final ElectionCallQueue electionCalls;
@@ -73,6 +72,7 @@ public final class ShardReplica implements StateMachine {
       DeferredCalls deferredCalls,
       Semaphore freePatchBytes,
       @Nullable Membership bootstrap) {
+    this.node = node;
     this.deferredCalls = deferredCalls;
     this.replication = replication;
     this.storage = new ShardStorage(index, node.stores(), disk, node.loop());
@@ -81,16 +81,38 @@ public final class ShardReplica implements StateMachine {
         new ShardState(
             checkpoint == null ? ShardImage.EMPTY : checkpoint.image, storage, node.catalogs());
     this.shard =
-        new ShardContext(index, node, state, node.raft().openGroup(index, this, bootstrap));
+        new ShardContext(
+            index,
+            node.self(),
+            state,
+            node.raft().openGroup(index, this, bootstrap),
+            node.epochs(),
+            node.shardMaps());
     this.retained = new RetainedChanges(shard.group().getCommittedLog(), node.loop()::nanoTime);
     retained.restoreImage(
         checkpoint == null ? RetainedChanges.Image.EMPTY : checkpoint.retained,
         state.getPosition());
-    this.receivedCopy = new ReceivedCopy(shard);
-    this.electionCalls = new ElectionCallQueue(shard, deferredCalls);
-    this.uploader = new FollowerUploader(shard, replication);
-    this.worker = new ReplicaWorker(shard, freePatchBytes);
-    this.mirrorHandler = new MirrorHandler(shard);
+    this.receivedCopy = new ReceivedCopy(state, node.epochs());
+    this.electionCalls = new ElectionCallQueue(shard, node.loop(), deferredCalls);
+    this.uploader = new FollowerUploader(shard, node.loop(), replication);
+    this.worker =
+        new ReplicaWorker(
+            shard,
+            node.loop(),
+            node.network(),
+            node.settings(),
+            node.raft(),
+            node.governor(),
+            node.workOrders(),
+            freePatchBytes);
+    this.mirrorHandler =
+        new MirrorHandler(
+            shard,
+            node.loop(),
+            node.network(),
+            node.settings(),
+            node.clock(),
+            this::createLeaderLog);
   }
 
   public ShardContext getContext() {
@@ -105,7 +127,7 @@ public final class ShardReplica implements StateMachine {
 
   @Override
   public boolean acceptsCommands() {
-    return !shard.node().stores().isFull();
+    return !node.stores().isFull();
   }
 
   @Override
@@ -132,7 +154,16 @@ public final class ShardReplica implements StateMachine {
 
   @Override
   public void onLeadershipGained(long term) {
-    leader = new ShardLeader(shard, retained, replication, receivedCopy, worker, deferredCalls);
+    leader =
+        new ShardLeader(
+            shard,
+            node,
+            createLeaderLog(),
+            retained,
+            replication,
+            receivedCopy,
+            worker,
+            deferredCalls);
     leader.onEpochCommitted();
     electionCalls.releaseCalls();
   }
@@ -213,7 +244,7 @@ public final class ShardReplica implements StateMachine {
     worker.requestVerificationIfDue();
     storage
         .getCopies()
-        .deleteObsoleteImports(state.getPosition(), shard.node().control().getAnnouncedEpoch());
+        .deleteObsoleteImports(state.getPosition(), node.epochs().getAnnouncedEpoch());
     receivedCopy.deleteIfObsolete();
     uploader.cancelIfExpired();
     if (leader != null) {
@@ -230,14 +261,13 @@ public final class ShardReplica implements StateMachine {
    * because it may lack a part of the copy, and of a seal, which a transfer would prolong.
    */
   void followPlacement() {
-    ShardMap map = shard.node().control().getShardMap();
-    List<Integer> placement = map.getReplicas(shard.node().getSite(), shard.index());
+    List<Integer> placement = shard.getReplicas(shard.getSite());
     preferredLeaderId = placement.getFirst();
     rebalanceDeferred = defersRebalance();
     shard
         .group()
         .setTargetMembership(
-            map.version(),
+            node.getShardMap().version(),
             new Membership(placement, List.of()),
             rebalanceDeferred ? NodeInfo.NO_NODE : preferredLeaderId);
   }
@@ -245,7 +275,7 @@ public final class ShardReplica implements StateMachine {
   private boolean defersRebalance() {
     return leader != null
         && (leader.hasCopyProgress()
-            || shard.node().control().getAnnouncedEpoch().sealed()
+            || node.epochs().getAnnouncedEpoch().sealed()
             || !leader.getSuccessorWarmer().isReady(preferredLeaderId));
   }
 
@@ -285,8 +315,12 @@ public final class ShardReplica implements StateMachine {
     worker.close();
     uploader.cancel();
     retained.reset(0);
-    eraseLogIfPurged(state.getCommittedEpoch(), shard.node().control().getAnnouncedEpoch());
-    shard.node().raft().deleteGroup(shard.index(), () -> storage.destroy(onDestroyed));
+    eraseLogIfPurged(state.getCommittedEpoch(), node.epochs().getAnnouncedEpoch());
+    node.raft().deleteGroup(shard.index(), () -> storage.destroy(onDestroyed));
+  }
+
+  private LeaderLog createLeaderLog() {
+    return new LeaderLog(shard, node.loop(), node.settings(), node.catalogs(), node::isOverloaded);
   }
 
   private void applyChanges(long index, ShardCommand.Changes command) {
@@ -313,7 +347,7 @@ public final class ShardReplica implements StateMachine {
 
   private void applyChange(long index, ShardChange change, ByteSlice encoded) {
     state.applyChange(change);
-    boolean primary = state.getCommittedEpoch().primarySite() == shard.node().getSite();
+    boolean primary = state.getCommittedEpoch().primarySite() == shard.getSite();
     if (primary && state.getCommittedEpoch().replicating()) {
       retained.addChange(index);
       if (leader != null) {
@@ -351,14 +385,14 @@ public final class ShardReplica implements StateMachine {
     GroupStatus group = shard.group().getStatus();
     if (group.appliedIndex() < group.commitIndex()
         && snapshotEpoch.number() > state.getCommittedEpoch().number() + 1) {
-      shard.node().raft().eraseLogHistory();
+      node.raft().eraseLogHistory();
     }
   }
 
   /** A node that was down at the end of a purge learns of it only through its replicas. */
   private void eraseLogIfPurged(Epoch previous, Epoch next) {
     if (next.number() > previous.number() && next.hasPurgedColumnSince(previous)) {
-      shard.node().raft().eraseLogHistory();
+      node.raft().eraseLogHistory();
     }
   }
 

@@ -21,9 +21,9 @@ import io.twoshape.store.mirror.MirrorMessage;
 import io.twoshape.store.pacing.CatchUpRate;
 import io.twoshape.store.pacing.LatencyGovernor;
 import io.twoshape.store.serving.TrafficMeter;
+import io.twoshape.store.shard.EpochSource;
 import io.twoshape.store.shard.MedianClock;
 import io.twoshape.store.shard.ShardContext;
-import io.twoshape.store.shard.StoreContext;
 import io.twoshape.store.shard.StoreSettings;
 import io.twoshape.store.state.Catalog;
 import java.time.Duration;
@@ -38,7 +38,7 @@ import java.util.Optional;
  * A store node: its shard replicas, wired to clients, peers and the control log. Create and use it
  * on the event loop.
  */
-public final class StoreNode implements ControlLink.Node, StoreContext.Control {
+public final class StoreNode implements ControlLink.Node, EpochSource {
   /**
    * How a node starts.
    *
@@ -91,18 +91,34 @@ public final class StoreNode implements ControlLink.Node, StoreContext.Control {
             clock,
             new LatencyGovernor(
                 config.settings.speedThreadShare(), config.settings.backgroundTaskCount()),
-            this);
+            this,
+            this::getWorkOrder,
+            mapFile::getMap,
+            this::reportNow);
     raft.getCatchUpLimiter().setSharedRate(new CatchUpRate(node.governor()));
     controlLink = new ControlLink(config.self, mapFile.getMap(), loop, network, this);
 
     replicas = new LocalReplicas(node, disk);
-    traffic = new TrafficMeter(node);
+    traffic = new TrafficMeter(node.loop());
     new StepScheduler(
-            node,
+            node.loop(),
+            node.stores(),
+            node.governor(),
+            node.workOrders(),
             traffic::takeLatencySample,
             () -> getReplicas().stream().map(ShardReplica::getWorker))
         .scheduleTick();
-    clients = new ClientEndpoint(node, replicas, traffic);
+    clients =
+        new ClientEndpoint(
+            node.self(),
+            node.loop(),
+            node.network(),
+            node.settings(),
+            node.raft(),
+            node.epochs(),
+            node.shardMaps(),
+            replicas,
+            traffic);
     network.register(ClientMessage.PROTOCOL, clients::onMessage);
     network.register(RelayMessage.PROTOCOL, clients::onRelayMessage);
     network.register(MirrorMessage.PROTOCOL, clients::onMirrorMessage);
@@ -232,12 +248,10 @@ public final class StoreNode implements ControlLink.Node, StoreContext.Control {
     return epoch;
   }
 
-  @Override
   public WorkOrder getWorkOrder() {
     return workOrder;
   }
 
-  @Override
   public ShardMap getShardMap() {
     return mapFile.getMap();
   }
@@ -247,8 +261,7 @@ public final class StoreNode implements ControlLink.Node, StoreContext.Control {
     controlLink.fetchEpoch();
   }
 
-  @Override
-  public void reportNow() {
+  private void reportNow() {
     controlLink.reportNow();
   }
 

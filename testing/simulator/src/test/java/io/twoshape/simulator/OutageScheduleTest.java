@@ -143,7 +143,7 @@ class OutageScheduleTest extends ScriptedCluster {
 
   private void setSharedCatchUpRate(double bytesPerSecond) {
     for (SimNode node : getStoreNodes(Site.A)) {
-      node.findReplica(0).node().raft().getCatchUpLimiter().setSharedRate(() -> bytesPerSecond);
+      node.getRaftHost().getCatchUpLimiter().setSharedRate(() -> bytesPerSecond);
     }
   }
 

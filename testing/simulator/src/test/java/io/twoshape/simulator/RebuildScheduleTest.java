@@ -10,7 +10,6 @@ import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.store.maintenance.MaintenanceMessage;
-import io.twoshape.store.shard.ShardContext;
 import io.twoshape.store.state.ShardChange;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -150,9 +149,8 @@ class RebuildScheduleTest extends LargeShardCluster {
   private void limitRate(long newBytesPerSecond) {
     bytesPerSecond = newBytesPerSecond;
     for (SimNode node : getStoreNodes(Site.A)) {
-      ShardContext replica = node.findReplica(0);
-      if (replica != null) {
-        replica.node().raft().getFileTransfer().limitRate(bytesPerSecond);
+      if (node.findReplica(0) != null) {
+        node.getRaftHost().getFileTransfer().limitRate(bytesPerSecond);
       }
     }
   }

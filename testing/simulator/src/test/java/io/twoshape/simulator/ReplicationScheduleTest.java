@@ -157,7 +157,7 @@ class ReplicationScheduleTest extends ScriptedCluster {
     Result.Written earlier = writeRow(createPut(KEY, "status", "earlier"));
     advanceTo(Phase.DUAL_SHAPE);
     ShardContext replica = standby.findReplica(0);
-    waitUntil(() -> replica.node().control().getEpoch().number() > earlier.epoch());
+    waitUntil(() -> replica.epochs().getAnnouncedEpoch().number() > earlier.epoch());
     runMillis(100);
     assertThat(replica.state().getPosition()).isLessThan(earlier.version());
     stream.release();

@@ -41,8 +41,8 @@ final class NodeReportBuilder {
   }
 
   /**
-   * Returns every shard that the node leads if {@code complete}; otherwise those that reached a
-   * milestone.
+   * Returns every shard that the node leads if {@code complete}; otherwise those whose progress
+   * changed.
    */
   List<ShardReport> collectShardReports(List<GroupStatus> groups, boolean complete) {
     Map<Integer, ShardStatus> statuses = new HashMap<>();

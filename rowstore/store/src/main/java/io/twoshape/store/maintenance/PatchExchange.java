@@ -1,10 +1,11 @@
 package io.twoshape.store.maintenance;
 
 import io.twoshape.core.codec.Codecs;
+import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.core.runtime.Network;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.core.runtime.Protocol;
 import io.twoshape.store.shard.ShardContext;
-import io.twoshape.store.shard.StoreContext;
 import io.twoshape.store.storage.RewritePatch;
 import io.twoshape.store.storage.StepPatches;
 import io.twoshape.store.storage.TableStorage;
@@ -31,16 +32,18 @@ public final class PatchExchange {
   private static final Duration PATCH_TIMEOUT = Duration.ofMillis(500);
 
   private final ShardContext shard;
-  private final StoreContext node;
+  private final EventLoop loop;
+  private final Network network;
   private final Semaphore freeBytes;
   private final Deque<RewritePatch> patches = new ArrayDeque<>();
   private long receivedNanos;
   private boolean lastStepPatched;
 
   /** {@code freeBytes} bounds the received patches of all the node's replicas. */
-  PatchExchange(ShardContext shard, Semaphore freeBytes) {
+  PatchExchange(ShardContext shard, EventLoop loop, Network network, Semaphore freeBytes) {
     this.shard = shard;
-    this.node = shard.node();
+    this.loop = loop;
+    this.network = network;
     this.freeBytes = freeBytes;
   }
 
@@ -49,7 +52,7 @@ public final class PatchExchange {
     boolean inOrder = last == null || Arrays.compareUnsigned(last.lastKey(), patch.lastKey()) <= 0;
     if (inOrder && isNeeded(patch) && freeBytes.tryAcquire(patch.entries().length)) {
       patches.add(patch);
-      receivedNanos = node.loop().nanoTime();
+      receivedNanos = loop.nanoTime();
     }
   }
 
@@ -62,7 +65,7 @@ public final class PatchExchange {
   boolean isAwaitingPeer() {
     return (lastStepPatched || !patches.isEmpty())
         && !hasCompleteStep()
-        && !node.hasElapsed(PATCH_TIMEOUT, receivedNanos);
+        && !loop.hasElapsed(PATCH_TIMEOUT, receivedNanos);
   }
 
   StepPatches beginStep(TableStorage table) {
@@ -76,7 +79,7 @@ public final class PatchExchange {
       }
     }
     lastStepPatched = !received.isEmpty();
-    return new StepPatches(received, patch -> node.loop().execute(() -> sendPatch(patch)));
+    return new StepPatches(received, patch -> loop.execute(() -> sendPatch(patch)));
   }
 
   void removeObsoletePatches() {
@@ -98,9 +101,9 @@ public final class PatchExchange {
   }
 
   private void sendPatch(RewritePatch patch) {
-    for (int nodeId : node.control().getShardMap().getReplicas(node.getSite(), shard.index())) {
-      if (nodeId != node.self().id()) {
-        node.network().send(nodeId, PROTOCOL, new Message(shard.index(), patch));
+    for (int nodeId : shard.getReplicas(shard.getSite())) {
+      if (nodeId != shard.getNodeId()) {
+        network.send(nodeId, PROTOCOL, new Message(shard.index(), patch));
       }
     }
   }

@@ -1,7 +1,9 @@
 package io.twoshape.store.maintenance;
 
+import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.core.runtime.Network;
+import io.twoshape.store.pacing.LatencyGovernor;
 import io.twoshape.store.shard.ShardContext;
-import io.twoshape.store.shard.StoreContext;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -24,48 +26,48 @@ final class ReplicaPoller {
   private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(3);
 
   private final ShardContext shard;
-  private final StoreContext node;
+  private final EventLoop loop;
+  private final Network network;
+  private final LatencyGovernor governor;
   private final Map<Integer, CachedResponse> answers = new TreeMap<>();
   private final RoundTripEstimator link;
   private long lastPollNanos;
   private long pollingSinceNanos;
 
-  ReplicaPoller(ShardContext shard) {
+  ReplicaPoller(ShardContext shard, EventLoop loop, Network network, LatencyGovernor governor) {
     this.shard = shard;
-    this.node = shard.node();
-    this.link = new RoundTripEstimator(node.loop().nanoTime());
-    this.lastPollNanos = node.loop().nanoTime() - ANSWER_TIMEOUT.toNanos();
+    this.loop = loop;
+    this.network = network;
+    this.governor = governor;
+    this.link = new RoundTripEstimator(loop.nanoTime());
+    this.lastPollNanos = loop.nanoTime() - ANSWER_TIMEOUT.toNanos();
   }
 
   void pollIfDue(boolean permit) {
-    if (!node.hasElapsed(POLL_INTERVAL, lastPollNanos)) {
+    if (!loop.hasElapsed(POLL_INTERVAL, lastPollNanos)) {
       return;
     }
-    if (node.hasElapsed(ANSWER_TIMEOUT.dividedBy(2), lastPollNanos)) {
-      pollingSinceNanos = node.loop().nanoTime();
+    if (loop.hasElapsed(ANSWER_TIMEOUT.dividedBy(2), lastPollNanos)) {
+      pollingSinceNanos = loop.nanoTime();
       answers.clear();
     }
-    lastPollNanos = node.loop().nanoTime();
+    lastPollNanos = loop.nanoTime();
     List<Integer> remoteReplicas =
         shard.state().getCommittedEpoch().replicating() ? shard.getRemoteReplicas() : List.of();
     Stream.concat(getLocalReplicas().stream(), remoteReplicas.stream())
         .forEach(
             nodeId ->
-                node.network()
-                    .send(
-                        nodeId,
-                        MaintenanceMessage.PROTOCOL,
-                        new MaintenanceMessage.Poll(
-                            shard.index(),
-                            permit,
-                            node.governor().getLeaderShare(),
-                            lastPollNanos)));
+                network.send(
+                    nodeId,
+                    MaintenanceMessage.PROTOCOL,
+                    new MaintenanceMessage.Poll(
+                        shard.index(), permit, governor.getLeaderShare(), lastPollNanos)));
   }
 
   void onProgress(int senderId, MaintenanceMessage.Progress progress) {
-    answers.put(senderId, new CachedResponse(progress, node.loop().nanoTime()));
+    answers.put(senderId, new CachedResponse(progress, loop.nanoTime()));
     if (shard.getRemoteReplicas().contains(senderId)) {
-      link.addSample(progress.pollSentNanos(), node.loop().nanoTime());
+      link.addSample(progress.pollSentNanos(), loop.nanoTime());
     }
   }
 
@@ -80,7 +82,7 @@ final class ReplicaPoller {
   OptionalDouble computeMeanScannedCount() {
     return getLocalReplicas().stream()
         .map(answers::get)
-        .filter(answer -> answer != null && !node.hasElapsed(ANSWER_TIMEOUT, answer.arrivalNanos))
+        .filter(answer -> answer != null && !loop.hasElapsed(ANSWER_TIMEOUT, answer.arrivalNanos))
         .map(CachedResponse::progress)
         .mapToLong(
             progress ->
@@ -105,7 +107,7 @@ final class ReplicaPoller {
       CachedResponse answer = answers.get(nodeId);
       if (answer != null && finished.test(answer.progress)) {
         collected.put(nodeId, answer.progress);
-      } else if (!node.hasElapsed(
+      } else if (!loop.hasElapsed(
           ANSWER_TIMEOUT, answer == null ? pollingSinceNanos : answer.arrivalNanos)) {
         return null;
       }

@@ -1,14 +1,20 @@
 package io.twoshape.store.maintenance;
 
 import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.driver.WorkOrder;
+import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.core.runtime.Network;
+import io.twoshape.raft.RaftHost;
 import io.twoshape.store.pacing.DutyCycle;
+import io.twoshape.store.pacing.LatencyGovernor;
 import io.twoshape.store.shard.ShardContext;
-import io.twoshape.store.shard.StoreContext;
+import io.twoshape.store.shard.StoreSettings;
 import io.twoshape.store.state.ShardChange;
 import io.twoshape.store.storage.TableStorage;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one replica's share of a rewrite or a verification, a step at a time. */
@@ -47,7 +53,12 @@ public final class ReplicaWorker {
   private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(5);
 
   private final ShardContext shard;
-  private final StoreContext node;
+  private final EventLoop loop;
+  private final Network network;
+  private final StoreSettings settings;
+  private final RaftHost raft;
+  private final LatencyGovernor governor;
+  private final Supplier<WorkOrder> workOrders;
   private final VerificationCoverage coverage;
   private final PatchExchange patches;
   private int coordinatorId = NodeInfo.NO_NODE;
@@ -62,13 +73,26 @@ public final class ReplicaWorker {
   private @Nullable DigestScan digestScan;
   private boolean running;
 
-  public ReplicaWorker(ShardContext shard, Semaphore freePatchBytes) {
+  public ReplicaWorker(
+      ShardContext shard,
+      EventLoop loop,
+      Network network,
+      StoreSettings settings,
+      RaftHost raft,
+      LatencyGovernor governor,
+      Supplier<WorkOrder> workOrders,
+      Semaphore freePatchBytes) {
     this.shard = shard;
-    this.node = shard.node();
-    this.coverage = new VerificationCoverage(shard);
-    this.patches = new PatchExchange(shard, freePatchBytes);
-    this.permitEndNanos = node.loop().nanoTime();
-    this.restoreId = node.loop().getRandom().nextLong();
+    this.loop = loop;
+    this.network = network;
+    this.settings = settings;
+    this.raft = raft;
+    this.governor = governor;
+    this.workOrders = workOrders;
+    this.coverage = new VerificationCoverage(shard, loop, network);
+    this.patches = new PatchExchange(shard, loop, network, freePatchBytes);
+    this.permitEndNanos = loop.nanoTime();
+    this.restoreId = loop.getRandom().nextLong();
   }
 
   /** Reacts to a snapshot or a site copy that has replaced the rows. */
@@ -87,10 +111,9 @@ public final class ReplicaWorker {
         // Before that position, some copied rows are from after this mark.
         if (shard.state().getPosition()
             >= shard.state().getStorage().getCopies().getConsistentPosition()) {
-          digestScan =
-              new DigestScan(shard.state(), node.loop(), mark.inspectorId() == node.self().id());
+          digestScan = new DigestScan(shard.state(), loop, mark.inspectorId() == shard.getNodeId());
         }
-        digestNeededNanos = node.loop().nanoTime();
+        digestNeededNanos = loop.nanoTime();
       }
       case ShardChange.FinishVerification finish -> {
         coverage.onResultApplied(finish.result(), getDigest());
@@ -112,9 +135,9 @@ public final class ReplicaWorker {
     }
     coordinatorId = senderId;
     pollSentNanos = poll.sentNanos();
-    digestNeededNanos = node.loop().nanoTime();
-    permitEndNanos = node.loop().nanoTime() + (poll.permit() ? PERMIT_DURATION.toNanos() : 0);
-    node.governor().addLeaderShare(poll.threadShare());
+    digestNeededNanos = loop.nanoTime();
+    permitEndNanos = loop.nanoTime() + (poll.permit() ? PERMIT_DURATION.toNanos() : 0);
+    governor.addLeaderShare(poll.threadShare());
     sendProgress();
   }
 
@@ -161,17 +184,17 @@ public final class ReplicaWorker {
     if (patches.hasCompleteStep()) {
       return Priority.PATCHED_REWRITE;
     }
-    return shard.group().getLeaderId() == node.self().id()
+    return shard.group().getLeaderId() == shard.getNodeId()
         ? Priority.LEADER_REWRITE
         : Priority.FOLLOWER_REWRITE;
   }
 
   /** Starts a step if one is due, and returns whether it did. */
   boolean startStep(DutyCycle dutyCycle, BooleanSupplier canBeginRewrite, Runnable onDone) {
-    if (digestScan != null && node.hasElapsed(DIGEST_TIMEOUT, digestNeededNanos)) {
+    if (digestScan != null && loop.hasElapsed(DIGEST_TIMEOUT, digestNeededNanos)) {
       dropDigest();
     }
-    if (running || node.control().getWorkOrder().paused()) {
+    if (running || workOrders.get().paused()) {
       return false;
     }
     boolean permitted = hasPermit();
@@ -192,7 +215,7 @@ public final class ReplicaWorker {
     if (permitted && digestScan != null && !digestScan.getDigest().complete()) {
       running = true;
       digestScan.runStep(
-          node.settings().rewriteRowCountMax(),
+          settings.rewriteRowCountMax(),
           dutyCycle.createRowCallback(),
           () -> {
             sendProgress();
@@ -221,7 +244,7 @@ public final class ReplicaWorker {
   }
 
   private boolean hasPermit() {
-    return node.computeElapsedNanos(permitEndNanos) < 0;
+    return loop.computeElapsedNanos(permitEndNanos) < 0;
   }
 
   private boolean needsRewriteStep(TableStorage table, boolean permitted) {
@@ -234,11 +257,11 @@ public final class ReplicaWorker {
   }
 
   private boolean startRewriteStep(TableStorage table, DutyCycle dutyCycle, Runnable onDone) {
-    double rowsPerSecondMax = node.control().getWorkOrder().rowsPerSecondMax();
-    int rowLimit = node.settings().rewriteRowCountMax();
+    double rowsPerSecondMax = workOrders.get().rowsPerSecondMax();
+    int rowLimit = settings.rewriteRowCountMax();
     if (rowsPerSecondMax > 0) {
       if (lastStepRowCount > 0
-          && (double) node.computeElapsedNanos(lastStepNanos) * rowsPerSecondMax
+          && (double) loop.computeElapsedNanos(lastStepNanos) * rowsPerSecondMax
               < 1e9 * (double) lastStepRowCount) {
         return false;
       }
@@ -248,7 +271,7 @@ public final class ReplicaWorker {
               1,
               rowLimit);
     }
-    lastStepNanos = node.loop().nanoTime();
+    lastStepNanos = loop.nanoTime();
     int chargedRowCountMax = rowsPerSecondMax > 0 ? rowLimit : 0;
     table.runRewriteStep(
         rowLimit,
@@ -269,7 +292,7 @@ public final class ReplicaWorker {
       unsavedSinceNanos = lastStepNanos;
     }
     // A finished rewrite's old files are deleted once no checkpoint names them.
-    if (rewriteFinished || node.hasElapsed(CHECKPOINT_INTERVAL, unsavedSinceNanos)) {
+    if (rewriteFinished || loop.hasElapsed(CHECKPOINT_INTERVAL, unsavedSinceNanos)) {
       cursorUnsaved = false;
       shard.group().requestCheckpoint();
     }
@@ -277,28 +300,26 @@ public final class ReplicaWorker {
 
   private boolean hasDiskOrLinkFault() {
     int leaderId = shard.group().getLeaderId();
-    return (leaderId != NodeInfo.NO_NODE && node.network().isUnreachable(leaderId))
-        || node.raft().isDiskHung();
+    return (leaderId != NodeInfo.NO_NODE && network.isUnreachable(leaderId)) || raft.isDiskHung();
   }
 
   private void sendProgress() {
-    node.raft().probeDisk();
+    raft.probeDisk();
     // A replica without its group or its disk cannot finish, and any that answers is waited for.
     if (shard.group().getLeaderId() == NodeInfo.NO_NODE || hasDiskOrLinkFault()) {
       return;
     }
     boolean rewritten = shard.state().getStorage().isFullyRewritten();
-    node.network()
-        .send(
-            coordinatorId,
-            MaintenanceMessage.PROTOCOL,
-            new MaintenanceMessage.Progress(
-                shard.index(),
-                pollSentNanos,
-                shard.state().getPosition(),
-                restoreId,
-                shard.state().getStorage().getRewriteCounts().scannedCount(),
-                rewritten,
-                getDigest()));
+    network.send(
+        coordinatorId,
+        MaintenanceMessage.PROTOCOL,
+        new MaintenanceMessage.Progress(
+            shard.index(),
+            pollSentNanos,
+            shard.state().getPosition(),
+            restoreId,
+            shard.state().getStorage().getRewriteCounts().scannedCount(),
+            rewritten,
+            getDigest()));
   }
 }

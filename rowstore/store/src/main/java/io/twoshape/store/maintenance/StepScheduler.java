@@ -1,9 +1,11 @@
 package io.twoshape.store.maintenance;
 
+import io.twoshape.core.driver.WorkOrder;
+import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.lsm.SortedStores;
 import io.twoshape.store.pacing.CheckpointPacer;
 import io.twoshape.store.pacing.DutyCycle;
 import io.twoshape.store.pacing.LatencyGovernor;
-import io.twoshape.store.shard.StoreContext;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -22,8 +24,10 @@ public final class StepScheduler {
   /** The space estimate of {@code migrate start} allows for this many replicas on disk twice. */
   private static final int ACTIVE_REWRITE_COUNT_MAX = 3;
 
-  private final StoreContext node;
+  private final EventLoop loop;
+  private final SortedStores stores;
   private final LatencyGovernor governor;
+  private final Supplier<WorkOrder> workOrders;
   private final Supplier<Stream<ReplicaWorker>> workers;
   private final DoubleFunction<LatencyGovernor.Sample> latencySampler;
   private final DutyCycle dutyCycle;
@@ -35,37 +39,41 @@ public final class StepScheduler {
 
   /** {@code latencySampler} takes the loop's delay, and covers the time since its previous call. */
   public StepScheduler(
-      StoreContext node,
+      EventLoop loop,
+      SortedStores stores,
+      LatencyGovernor governor,
+      Supplier<WorkOrder> workOrders,
       DoubleFunction<LatencyGovernor.Sample> latencySampler,
       Supplier<Stream<ReplicaWorker>> workers) {
-    this.node = node;
-    this.governor = node.governor();
+    this.loop = loop;
+    this.stores = stores;
+    this.governor = governor;
+    this.workOrders = workOrders;
     this.workers = workers;
     this.latencySampler = latencySampler;
-    this.dutyCycle = new DutyCycle(node.loop()::nanoTime, node.loop()::sleep);
-    this.checkpoints = new CheckpointPacer(node.loop()::nanoTime, governor);
+    this.dutyCycle = new DutyCycle(loop::nanoTime, loop::sleep);
+    this.checkpoints = new CheckpointPacer(loop::nanoTime, governor);
   }
 
   /** Schedules the next tick, which schedules its successor. */
   public void scheduleTick() {
-    tickDueNanos = node.loop().nanoTime() + TICK_INTERVAL.toNanos();
-    node.loop().schedule(TICK_INTERVAL, this::onTick);
+    tickDueNanos = loop.nanoTime() + TICK_INTERVAL.toNanos();
+    loop.schedule(TICK_INTERVAL, this::onTick);
   }
 
   private void onTick() {
     // A timer's delay is the time that requests wait for the loop.
-    tickDelayNanos += node.computeElapsedNanos(tickDueNanos);
+    tickDelayNanos += loop.computeElapsedNanos(tickDueNanos);
     if (++tickCount == TICKS_PER_SAMPLE) {
       governor.addSample(
-          latencySampler.apply((double) tickDelayNanos / tickCount),
-          node.control().getWorkOrder().priority());
+          latencySampler.apply((double) tickDelayNanos / tickCount), workOrders.get().priority());
       tickCount = 0;
       tickDelayNanos = 0;
     }
     startSteps();
     if (runningCount == 0 || workers.get().noneMatch(ReplicaWorker::hasPendingRewrite)) {
       // No bulk load is due, and a rewrite is not finished while its old file waits to be reused.
-      node.stores().deleteSpareFiles();
+      stores.deleteSpareFiles();
     }
     scheduleTick();
   }
@@ -90,7 +98,7 @@ public final class StepScheduler {
 
   private boolean canBeginRewrite() {
     // A rate cap is divided among all shards, so they must all run.
-    return node.control().getWorkOrder().rowsPerSecondMax() > 0
+    return workOrders.get().rowsPerSecondMax() > 0
         || workers.get().filter(ReplicaWorker::hasActiveRewrite).count() < ACTIVE_REWRITE_COUNT_MAX;
   }
 

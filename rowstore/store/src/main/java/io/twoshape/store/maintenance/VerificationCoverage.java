@@ -4,8 +4,9 @@ import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transitions;
+import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.core.runtime.Network;
 import io.twoshape.store.shard.ShardContext;
-import io.twoshape.store.shard.StoreContext;
 import java.time.Duration;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -23,29 +24,30 @@ public final class VerificationCoverage {
   private static final Duration NOTICE_TIMEOUT = Duration.ofSeconds(3);
 
   private final ShardContext shard;
-  private final StoreContext node;
+  private final EventLoop loop;
+  private final Network network;
   private boolean locallyVerified;
   private long resultPosition;
   private long noticeSentNanos;
   private OptionalLong noticeReceivedNanos = OptionalLong.empty();
 
-  VerificationCoverage(ShardContext shard) {
+  VerificationCoverage(ShardContext shard, EventLoop loop, Network network) {
     this.shard = shard;
-    node = shard.node();
-    noticeSentNanos = node.loop().nanoTime() - NOTICE_INTERVAL.toNanos();
+    this.loop = loop;
+    this.network = network;
+    noticeSentNanos = loop.nanoTime() - NOTICE_INTERVAL.toNanos();
   }
 
   void sendNoticeIfDue() {
-    if (locallyVerified || !isResultInUse() || !node.hasElapsed(NOTICE_INTERVAL, noticeSentNanos)) {
+    if (locallyVerified || !isResultInUse() || !loop.hasElapsed(NOTICE_INTERVAL, noticeSentNanos)) {
       return;
     }
-    noticeSentNanos = node.loop().nanoTime();
+    noticeSentNanos = loop.nanoTime();
     MaintenanceMessage notice =
         new MaintenanceMessage.Unverified(shard.index(), shard.state().getPosition());
-    node.control()
-        .getShardMap()
-        .getReplicas(shard.state().getCommittedEpoch().primarySite(), shard.index())
-        .forEach(nodeId -> node.network().send(nodeId, MaintenanceMessage.PROTOCOL, notice));
+    shard
+        .getReplicas(shard.state().getCommittedEpoch().primarySite())
+        .forEach(nodeId -> network.send(nodeId, MaintenanceMessage.PROTOCOL, notice));
   }
 
   public void onNotice(int senderId, MaintenanceMessage.Unverified notice) {
@@ -59,13 +61,13 @@ public final class VerificationCoverage {
   }
 
   void recordUnverifiedReplica() {
-    noticeReceivedNanos = OptionalLong.of(node.loop().nanoTime());
+    noticeReceivedNanos = OptionalLong.of(loop.nanoTime());
   }
 
   /** Reacts to a result that was just applied, while this replica held {@code digest}. */
   void onResultApplied(ShardStatus.Verification result, @Nullable Digest digest) {
     locallyVerified =
-        digest != null && digest.complete() && !result.skippedNodeIds().contains(node.self().id());
+        digest != null && digest.complete() && !result.skippedNodeIds().contains(shard.getNodeId());
     resultPosition = shard.state().getPosition();
     noticeReceivedNanos = OptionalLong.empty();
   }
@@ -77,7 +79,7 @@ public final class VerificationCoverage {
   boolean hasUnverifiedReplica() {
     boolean notified =
         noticeReceivedNanos.isPresent()
-            && !node.hasElapsed(NOTICE_TIMEOUT, noticeReceivedNanos.getAsLong());
+            && !loop.hasElapsed(NOTICE_TIMEOUT, noticeReceivedNanos.getAsLong());
     return (notified || !locallyVerified) && isResultInUse();
   }
 

@@ -3,6 +3,7 @@ package io.twoshape.store.maintenance;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
+import io.twoshape.store.shard.StatusReporter;
 import io.twoshape.store.state.ShardChange;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ final class VerificationRound {
   private static final Logger LOG = LoggerFactory.getLogger(VerificationRound.class);
 
   private final ShardContext shard;
+  private final StatusReporter reporter;
   private final LeaderLog log;
   private final ReplicaPoller poller;
   private final VerificationCoverage coverage;
@@ -32,6 +34,7 @@ final class VerificationRound {
 
   VerificationRound(
       ShardContext shard,
+      StatusReporter reporter,
       LeaderLog log,
       ReplicaPoller poller,
       VerificationCoverage coverage,
@@ -40,6 +43,7 @@ final class VerificationRound {
       int firstInspectorId) {
     this.coverage = coverage;
     this.shard = shard;
+    this.reporter = reporter;
     this.log = log;
     this.poller = poller;
     this.epoch = epoch;
@@ -66,7 +70,7 @@ final class VerificationRound {
     Map<Integer, Long> differingRestoreIds = new TreeMap<>();
     Set<Integer> respondingNodeIds = new TreeSet<>();
     Set<Integer> skippedNodeIds = new TreeSet<>(shard.group().getStatus().membership().learners());
-    Digest inspected = inspectorId == shard.node().self().id() ? own : null;
+    Digest inspected = inspectorId == shard.getNodeId() ? own : null;
     for (List<Integer> nodeIds : sites) {
       Map<Integer, MaintenanceMessage.Progress> responses =
           poller.collectResponses(nodeIds, this::isFinished);
@@ -112,7 +116,7 @@ final class VerificationRound {
             : "the rows on nodes "
                 + differingNodeIds
                 + " differ from those on node "
-                + shard.node().self().id()
+                + shard.getNodeId()
                 + " at position "
                 + position;
     LOG.info(
@@ -138,7 +142,7 @@ final class VerificationRound {
           if (skippedNodeIds.stream().anyMatch(respondingNodeIds::contains)) {
             coverage.recordUnverifiedReplica();
           }
-          shard.node().control().reportNow();
+          reporter.reportNow();
         });
   }
 
@@ -148,7 +152,7 @@ final class VerificationRound {
 
   /** After a fault the leader inspects, so that no other single replica can prevent a result. */
   private void repeatMark() {
-    appendMark(shard.node().self().id());
+    appendMark(shard.getNodeId());
   }
 
   private void appendMark(int newInspectorId) {

@@ -4,15 +4,20 @@ import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.driver.ShardStatus.Replication;
 import io.twoshape.core.driver.WorkOrder;
 import io.twoshape.core.epoch.Transitions;
+import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.core.runtime.Network;
+import io.twoshape.store.pacing.LatencyGovernor;
 import io.twoshape.store.replication.StreamSender;
 import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
+import io.twoshape.store.shard.StatusReporter;
 import io.twoshape.store.state.ShardChange;
 import io.twoshape.store.state.ShardState;
 import io.twoshape.store.storage.RewriteCounts;
 import io.twoshape.store.storage.TableStorage;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +36,9 @@ public final class WorkCoordinator {
   private static final long EXCESS_LAG_MILLIS_MAX = 250;
 
   private final ShardContext shard;
+  private final LatencyGovernor governor;
+  private final Supplier<WorkOrder> workOrders;
+  private final StatusReporter reporter;
   private final ShardState state;
   private final LeaderLog log;
   private final ReplicaWorker worker;
@@ -39,16 +47,27 @@ public final class WorkCoordinator {
   private long lastAppendedPosition;
   private String throttleReason = "";
 
-  public WorkCoordinator(ShardContext shard, LeaderLog log, ReplicaWorker worker) {
+  public WorkCoordinator(
+      ShardContext shard,
+      EventLoop loop,
+      Network network,
+      LatencyGovernor governor,
+      Supplier<WorkOrder> workOrders,
+      StatusReporter reporter,
+      LeaderLog log,
+      ReplicaWorker worker) {
     this.shard = shard;
+    this.governor = governor;
+    this.workOrders = workOrders;
+    this.reporter = reporter;
     this.state = shard.state();
     this.log = log;
     this.worker = worker;
-    this.poller = new ReplicaPoller(shard);
+    this.poller = new ReplicaPoller(shard, loop, network, governor);
   }
 
   public void advanceWork(StreamSender stream) {
-    WorkOrder order = shard.node().control().getWorkOrder();
+    WorkOrder order = workOrders.get();
     updateLossFence(order);
     boolean rewriting =
         order.rewriteId() != 0
@@ -81,7 +100,7 @@ public final class WorkCoordinator {
   public ShardStatus.Work getStatus() {
     Collection<TableStorage> tables = state.getStorage().getTables();
 
-    WorkOrder order = shard.node().control().getWorkOrder();
+    WorkOrder order = workOrders.get();
     return new ShardStatus.Work(
         state.getRowCount(),
         state.getRowCount(order.tableId()),
@@ -94,14 +113,12 @@ public final class WorkCoordinator {
 
   /** Covers the node's work on any shard, since only leaders report. */
   private String describeStarvation() {
-    return shard
-        .node()
-        .governor()
+    return governor
         .findStarvationCause()
         .map(
             cause ->
                 "starved on node %d: %s; 'migrate prioritize speed' accepts the latency"
-                    .formatted(shard.node().self().id(), cause))
+                    .formatted(shard.getNodeId(), cause))
         .orElse("");
   }
 
@@ -146,10 +163,10 @@ public final class WorkCoordinator {
         && (streamState == Replication.State.OFF || streamState == Replication.State.STREAMING)) {
       // The standby serves no requests, and has no backfill of its own.
       int inspectorId =
-          streamState == Replication.State.OFF ? shard.node().self().id() : stream.getPeerId();
+          streamState == Replication.State.OFF ? shard.getNodeId() : stream.getPeerId();
       verification =
           new VerificationRound(
-              shard, log, poller, worker.getCoverage(), order.epoch(), id, inspectorId);
+              shard, reporter, log, poller, worker.getCoverage(), order.epoch(), id, inspectorId);
     }
   }
 
@@ -209,7 +226,7 @@ public final class WorkCoordinator {
   }
 
   private void append(ShardChange change) {
-    log.append(change, shard.node().control()::reportNow);
+    log.append(change, reporter::reportNow);
     lastAppendedPosition = log.getPosition();
   }
 }

@@ -1,5 +1,6 @@
 package io.twoshape.store.replication;
 
+import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.store.shard.ShardContext;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -10,13 +11,15 @@ public final class FollowerUploader {
   private static final Duration ORDER_TIMEOUT = Duration.ofSeconds(1);
 
   private final ShardContext shard;
+  private final EventLoop loop;
   private final ReplicationServices services;
   private @Nullable LocalUpload upload;
   private long offerId;
   private long orderNanos;
 
-  public FollowerUploader(ShardContext shard, ReplicationServices services) {
+  public FollowerUploader(ShardContext shard, EventLoop loop, ReplicationServices services) {
     this.shard = shard;
+    this.loop = loop;
     this.services = services;
   }
 
@@ -33,9 +36,8 @@ public final class FollowerUploader {
 
   private void onQuery(int leaderId) {
     if (upload == null && canStart()) {
-      offerId =
-          offerId != 0 ? offerId : shard.node().loop().getRandom().nextLong(1, Long.MAX_VALUE);
-      double threadShare = shard.node().governor().getThreadShare();
+      offerId = offerId != 0 ? offerId : loop.getRandom().nextLong(1, Long.MAX_VALUE);
+      double threadShare = services.governor().getThreadShare();
       services
           .channel()
           .send(leaderId, new StreamMessage.UploadOffer(shard.index(), offerId, threadShare));
@@ -46,12 +48,13 @@ public final class FollowerUploader {
     if (order.offerId() != offerId || order.term() != shard.group().getTerm()) {
       return;
     }
-    orderNanos = shard.node().loop().nanoTime();
+    orderNanos = loop.nanoTime();
     // After a crash the files may be ahead of the replica's position, but not of positionMin.
     if (upload == null && shard.state().getPosition() >= order.positionMin() && canStart()) {
       upload =
           new LocalUpload(
               shard,
+              loop,
               services,
               order.receiverId(),
               order.basePositionMin(),
@@ -70,7 +73,7 @@ public final class FollowerUploader {
   }
 
   public void cancelIfExpired() {
-    if (upload != null && shard.node().hasElapsed(ORDER_TIMEOUT, orderNanos)) {
+    if (upload != null && loop.hasElapsed(ORDER_TIMEOUT, orderNanos)) {
       cancel();
     }
   }

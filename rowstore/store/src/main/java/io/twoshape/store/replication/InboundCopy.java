@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class InboundCopy {
   private final ShardContext shard;
+  private final FileTransfer fileTransfer;
   private final LeaderLog log;
   private final ReceivedCopy received;
   private final Map<Integer, FileTransfer.Handle> relaysByNodeId = new TreeMap<>();
@@ -29,8 +30,9 @@ final class InboundCopy {
   private final Set<Integer> acceptingFollowerIds = new HashSet<>();
   private long proposedPosition;
 
-  InboundCopy(ShardContext shard, LeaderLog log, ReceivedCopy received) {
+  InboundCopy(ShardContext shard, FileTransfer fileTransfer, LeaderLog log, ReceivedCopy received) {
     this.shard = shard;
+    this.fileTransfer = fileTransfer;
     this.log = log;
     this.received = received;
     received.setListener(this::relayStagedCopy);
@@ -92,8 +94,8 @@ final class InboundCopy {
     return log.isOpen()
         && !log.isPrimary()
         && image.position() > log.getPosition()
-        && image.incarnations().get(shard.node().getSite()) <= shard.group().getIncarnation()
-        && image.epoch().primarySite() != shard.node().getSite();
+        && image.incarnations().get(shard.getSite()) <= shard.group().getIncarnation()
+        && image.epoch().primarySite() != shard.getSite();
   }
 
   private void relayStagedCopy() {
@@ -117,7 +119,7 @@ final class InboundCopy {
     var relay = new CopyHeader.Relay(shard.state().getPosition(), start);
     byte[] header =
         CopyHeader.CODEC.encode(new CopyHeader(shard.index(), image, image.position(), relay));
-    FileTransfer transfers = shard.node().raft().getFileTransfer();
+    FileTransfer transfers = fileTransfer;
     acceptingFollowerIds.remove(nodeId);
     relaysByNodeId.put(
         nodeId,
@@ -186,6 +188,6 @@ final class InboundCopy {
   }
 
   private boolean isSelf(int nodeId) {
-    return nodeId == shard.node().self().id();
+    return nodeId == shard.getNodeId();
   }
 }

@@ -2,9 +2,9 @@ package io.twoshape.store.replication;
 
 import io.twoshape.core.driver.WorkOrder;
 import io.twoshape.core.runtime.ChunkSource;
+import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.raft.FileTransfer;
 import io.twoshape.store.shard.ShardContext;
-import io.twoshape.store.shard.StoreContext;
 import io.twoshape.store.state.ShardState;
 import io.twoshape.store.storage.CopyCompression;
 import io.twoshape.store.storage.CopyCursor;
@@ -22,7 +22,6 @@ final class LocalUpload {
   private static final Logger LOG = LoggerFactory.getLogger(LocalUpload.class);
 
   private final ShardContext shard;
-  private final StoreContext node;
   private final ReplicationServices services;
   private final Consumer<UploadProgress> onProgress;
   private final FileTransfer.Handle transfer;
@@ -34,12 +33,12 @@ final class LocalUpload {
    */
   LocalUpload(
       ShardContext shard,
+      EventLoop loop,
       ReplicationServices services,
       int receiverId,
       long basePositionMin,
       Consumer<UploadProgress> onProgress) {
     this.shard = shard;
-    this.node = shard.node();
     this.services = services;
     this.onProgress = onProgress;
     if (!services.copyPermits().tryAcquire()) {
@@ -52,14 +51,14 @@ final class LocalUpload {
             .getCopies()
             .exportTables(CopyKind.SITE_COPY, state::getPosition, this::selectCompression);
     transfer =
-        node.raft()
-            .getFileTransfer()
+        services
+            .fileTransfer()
             .send(
                 receiverId,
                 CopyHeader.TRANSFER_KIND,
                 CopyHeader.CODEC.encode(
                     new CopyHeader(shard.index(), state.createImage(), basePositionMin, null)),
-                new DelayedChunkSource(source, node.loop(), this::reserveChunk),
+                new DelayedChunkSource(source, loop, this::reserveChunk),
                 reply -> onAccepted(CopyHeader.Reply.CODEC.decode(reply), source, receiverId),
                 this::onTransferDone);
   }
@@ -69,7 +68,7 @@ final class LocalUpload {
    * own.
    */
   static boolean canStart(ShardContext shard, ReplicationServices services) {
-    WorkOrder order = shard.node().control().getWorkOrder();
+    WorkOrder order = services.workOrders().get();
     boolean rewritten =
         shard.state().getRewrite().id() == order.rewriteId()
             && !shard.state().getStorage().hasPendingRewrite();
@@ -123,7 +122,7 @@ final class LocalUpload {
   private Duration reserveChunk(int byteCount) {
     reportProgress(progress.addBytes(byteCount));
     // A copy that outlasts the retained changes would have to be repeated.
-    return node.raft().getDiskStatus().isLogHalfFull()
+    return services.diskStatus().get().isLogHalfFull()
         ? Duration.ZERO
         : services.copyRate().reserveChunk(byteCount);
   }

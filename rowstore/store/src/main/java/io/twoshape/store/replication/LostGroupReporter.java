@@ -1,5 +1,6 @@
 package io.twoshape.store.replication;
 
+import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.raft.Membership;
 import io.twoshape.store.shard.ShardContext;
 import java.time.Duration;
@@ -27,10 +28,12 @@ public final class LostGroupReporter {
     }
   }
 
+  private final EventLoop loop;
   private final StreamChannel channel;
   private final Map<Integer, Request> requestsByShard = new HashMap<>();
 
-  public LostGroupReporter(StreamChannel channel) {
+  public LostGroupReporter(EventLoop loop, StreamChannel channel) {
+    this.loop = loop;
     this.channel = channel;
   }
 
@@ -38,7 +41,7 @@ public final class LostGroupReporter {
     if (shard.group().isGroupLost() || (leading && shard.hasMissedCutover())) {
       Request request =
           requestsByShard.computeIfAbsent(
-              shard.index(), _ -> new Request(shard.node().loop().getRandom().nextLong()));
+              shard.index(), _ -> new Request(loop.getRandom().nextLong()));
       if (++request.failedCheckCount >= FAILED_CHECK_COUNT_MIN) {
         var report = new StreamMessage.GroupLost(shard.index(), request.id);
         shard.getRemoteReplicas().forEach(nodeId -> channel.send(nodeId, report));

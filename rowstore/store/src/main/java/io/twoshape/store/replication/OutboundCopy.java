@@ -1,8 +1,8 @@
 package io.twoshape.store.replication;
 
+import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
-import io.twoshape.store.shard.StoreContext;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,7 +37,7 @@ final class OutboundCopy {
   private static final Duration START_DELAY = Duration.ofMillis(500);
 
   private final ShardContext shard;
-  private final StoreContext node;
+  private final EventLoop loop;
   private final RetainedChanges retained;
   private final ReplicationServices services;
   private final Runnable onSent;
@@ -61,17 +61,20 @@ final class OutboundCopy {
 
   OutboundCopy(
       ShardContext shard,
+      EventLoop loop,
       LeaderLog log,
       RetainedChanges retained,
       ReplicationServices services,
       Runnable onSent) {
     this.shard = shard;
-    this.node = shard.node();
+    this.loop = loop;
     this.retained = retained;
     this.services = services;
-    this.transferStartNanos = node.loop().nanoTime();
+    this.transferStartNanos = loop.nanoTime();
     this.onSent = onSent;
-    this.delegator = new UploadDelegator(shard, log, services.channel(), this::onUploadProgress);
+    this.delegator =
+        new UploadDelegator(
+            shard, loop, services.governor(), log, services.channel(), this::onUploadProgress);
   }
 
   void startIfPossible(int standbyLeaderId, boolean reachable) {
@@ -86,10 +89,10 @@ final class OutboundCopy {
     if (stage != Stage.WAITING || !reachable || standby.running()) {
       return;
     }
-    if (node.hasElapsed(delay, waitingSinceNanos) && tryStartUpload(standbyLeaderId)) {
+    if (loop.hasElapsed(delay, waitingSinceNanos) && tryStartUpload(standbyLeaderId)) {
       stage = Stage.SENDING;
       receiverId = standbyLeaderId;
-      uploadStartNanos = node.loop().nanoTime();
+      uploadStartNanos = loop.nanoTime();
       earlierBytes = copiedBytes;
     } else if (!delegationFailed) {
       delegator.queryFollowersIfDue();
@@ -108,7 +111,7 @@ final class OutboundCopy {
     if (isStandbyCopyUsable()) {
       return standby.position();
     }
-    return node.hasElapsed(TRIM_DELAY, waitingSinceNanos) ? shard.state().getPosition() : 0;
+    return loop.hasElapsed(TRIM_DELAY, waitingSinceNanos) ? shard.state().getPosition() : 0;
   }
 
   /** Returns whether the standby has rows of a copy that the retained changes can follow. */
@@ -127,9 +130,9 @@ final class OutboundCopy {
       cancelTransfer();
       startWaiting(RETRY_DELAY);
     } else if (stage == Stage.INSTALLING && status.running()) {
-      waitingSinceNanos = node.loop().nanoTime();
+      waitingSinceNanos = loop.nanoTime();
     } else if (stage == Stage.INSTALLING
-        && (resumable || node.hasElapsed(delay, waitingSinceNanos))) {
+        && (resumable || loop.hasElapsed(delay, waitingSinceNanos))) {
       startWaiting(RETRY_DELAY);
     }
   }
@@ -168,7 +171,8 @@ final class OutboundCopy {
       return true;
     }
     if (leaderCanStart) {
-      upload = new LocalUpload(shard, services, standbyLeaderId, position, this::onUploadProgress);
+      upload =
+          new LocalUpload(shard, loop, services, standbyLeaderId, position, this::onUploadProgress);
     }
     return leaderCanStart;
   }
@@ -215,8 +219,8 @@ final class OutboundCopy {
       delay =
           Duration.ofNanos(
               Math.min(
-                  node.computeElapsedNanos(transferStartNanos), INSTALL_TIMEOUT_MAX.toNanos()));
-      waitingSinceNanos = node.loop().nanoTime();
+                  loop.computeElapsedNanos(transferStartNanos), INSTALL_TIMEOUT_MAX.toNanos()));
+      waitingSinceNanos = loop.nanoTime();
       onSent.run();
     } else {
       startWaiting(RETRY_DELAY);
@@ -226,6 +230,6 @@ final class OutboundCopy {
   private void startWaiting(Duration newDelay) {
     stage = Stage.WAITING;
     delay = newDelay;
-    waitingSinceNanos = node.loop().nanoTime();
+    waitingSinceNanos = loop.nanoTime();
   }
 }

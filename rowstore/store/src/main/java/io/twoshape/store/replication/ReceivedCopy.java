@@ -5,8 +5,9 @@ import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.runtime.ChunkSink;
 import io.twoshape.raft.FileTransfer;
-import io.twoshape.store.shard.ShardContext;
+import io.twoshape.store.shard.EpochSource;
 import io.twoshape.store.state.ShardImage;
+import io.twoshape.store.state.ShardState;
 import io.twoshape.store.storage.CopyBase;
 import io.twoshape.store.storage.CopyCursor;
 import io.twoshape.store.storage.CopyImport;
@@ -22,14 +23,16 @@ public final class ReceivedCopy {
   private static final Codec<ShardImage> IMAGE_CODEC =
       Codec.addEscapedVersion(Codecs.derive(ShardImage.class), ShardImage.FORMAT_VERSION);
 
-  private final ShardContext shard;
+  private final ShardState state;
+  private final EpochSource epochs;
   private final ShardCopies copies;
   private @Nullable ShardImage decodedImage;
   private Runnable listener = () -> {};
 
-  public ReceivedCopy(ShardContext shard) {
-    this.shard = shard;
-    this.copies = shard.state().getStorage().getCopies();
+  public ReceivedCopy(ShardState state, EpochSource epochs) {
+    this.state = state;
+    this.epochs = epochs;
+    this.copies = state.getStorage().getCopies();
   }
 
   public static CopyBase createBase(ShardImage image) {
@@ -52,10 +55,10 @@ public final class ReceivedCopy {
       decodedImage = null;
       return;
     }
-    Epoch latest = shard.node().control().getAnnouncedEpoch();
+    Epoch latest = epochs.getAnnouncedEpoch();
     boolean detached =
         latest.number() > current.getBase().epoch().number() && !latest.replicating();
-    if (shard.state().getPosition() >= current.getBase().position()
+    if (state.getPosition() >= current.getBase().position()
         || (detached && !current.isComplete())) {
       deleteThrough(Long.MAX_VALUE);
     }

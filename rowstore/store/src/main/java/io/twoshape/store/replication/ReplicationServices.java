@@ -1,9 +1,12 @@
 package io.twoshape.store.replication;
 
+import io.twoshape.core.driver.DiskStatus;
+import io.twoshape.core.driver.WorkOrder;
+import io.twoshape.raft.FileTransfer;
 import io.twoshape.store.pacing.CopyRateLimiter;
-import io.twoshape.store.shard.StoreContext;
+import io.twoshape.store.pacing.LatencyGovernor;
 import java.util.concurrent.Semaphore;
-import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 
 /**
  * What the streams of one node share.
@@ -15,14 +18,8 @@ public record ReplicationServices(
     StreamChannel channel,
     SendWindow.Budget windowBudget,
     Semaphore copyPermits,
-    CopyRateLimiter copyRate) {
-  private static final int CONCURRENT_COPY_COUNT = 2;
-
-  public ReplicationServices(StoreContext node, BiConsumer<Integer, StreamMessage> receiver) {
-    this(
-        new StreamChannel(node, receiver),
-        new SendWindow.Budget(node.settings().sendWindowBytesMax()),
-        new Semaphore(CONCURRENT_COPY_COUNT),
-        new CopyRateLimiter(node.loop()::nanoTime, node.governor()));
-  }
-}
+    CopyRateLimiter copyRate,
+    LatencyGovernor governor,
+    FileTransfer fileTransfer,
+    Supplier<WorkOrder> workOrders,
+    Supplier<DiskStatus> diskStatus) {}

@@ -16,7 +16,7 @@ public final class SendWindow {
     private final long bytesMax;
     private int windowCount;
 
-    Budget(long bytesMax) {
+    public Budget(long bytesMax) {
       this.bytesMax = bytesMax;
     }
   }

@@ -1,7 +1,9 @@
 package io.twoshape.store.replication;
 
 import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.store.replication.StreamMessage.BootstrapPermit;
+import io.twoshape.store.shard.EpochSource;
 import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
 import io.twoshape.store.state.ShardChange;
@@ -24,14 +26,23 @@ public final class StandbyRecreator {
   private static final Duration COLLECTION_DELAY = Duration.ofMillis(500);
 
   private final ShardContext shard;
+  private final EventLoop loop;
+  private final EpochSource epochs;
   private final LeaderLog log;
   private final StreamChannel channel;
   private final Map<Integer, Long> requestIdsByNodeId = new TreeMap<>();
   private final Map<Integer, BootstrapPermit> permitsByNodeId = new TreeMap<>();
   private boolean recreating;
 
-  public StandbyRecreator(ShardContext shard, LeaderLog log, StreamChannel channel) {
+  public StandbyRecreator(
+      ShardContext shard,
+      EventLoop loop,
+      EpochSource epochs,
+      LeaderLog log,
+      StreamChannel channel) {
     this.shard = shard;
+    this.loop = loop;
+    this.epochs = epochs;
     this.log = log;
     this.channel = channel;
   }
@@ -44,13 +55,13 @@ public final class StandbyRecreator {
       requestIdsByNodeId.put(senderId, report.requestId());
       if (!recreating) {
         recreating = true;
-        shard.node().loop().schedule(COLLECTION_DELAY, this::proposeIncarnation);
+        loop.schedule(COLLECTION_DELAY, this::proposeIncarnation);
       }
     }
   }
 
   private void proposeIncarnation() {
-    Epoch latest = shard.node().control().getAnnouncedEpoch();
+    Epoch latest = epochs.getAnnouncedEpoch();
     recreating =
         log.isOpen()
             && log.isWritable()

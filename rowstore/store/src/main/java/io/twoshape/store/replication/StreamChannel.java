@@ -1,9 +1,10 @@
 package io.twoshape.store.replication;
 
 import io.twoshape.core.codec.Codecs;
+import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.core.runtime.Network;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.core.runtime.Protocol;
-import io.twoshape.store.shard.StoreContext;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,22 +28,24 @@ public final class StreamChannel {
           Peer.Role.NODE,
           Protocol.TrafficClass.REPLICATION);
 
-  private final StoreContext node;
+  private final EventLoop loop;
+  private final Network network;
   private final Map<Integer, List<StreamMessage>> outbox = new LinkedHashMap<>();
   private int queuedBytes;
 
-  public StreamChannel(StoreContext node, BiConsumer<Integer, StreamMessage> receiver) {
-    this.node = node;
-    node.network()
-        .register(
-            PROTOCOL,
-            (sender, frame) ->
-                frame.messages.forEach(message -> receiver.accept(sender.id(), message)));
+  public StreamChannel(
+      EventLoop loop, Network network, BiConsumer<Integer, StreamMessage> receiver) {
+    this.loop = loop;
+    this.network = network;
+    network.register(
+        PROTOCOL,
+        (sender, frame) ->
+            frame.messages.forEach(message -> receiver.accept(sender.id(), message)));
   }
 
   void send(int nodeId, StreamMessage message) {
     if (outbox.isEmpty()) {
-      node.loop().execute(this::flush);
+      loop.execute(this::flush);
     }
     outbox.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(message);
     if (message instanceof StreamMessage.Batch batch) {
@@ -56,8 +59,7 @@ public final class StreamChannel {
   }
 
   private void flush() {
-    outbox.forEach(
-        (nodeId, messages) -> node.network().send(nodeId, PROTOCOL, new Frame(messages)));
+    outbox.forEach((nodeId, messages) -> network.send(nodeId, PROTOCOL, new Frame(messages)));
     outbox.clear();
     queuedBytes = 0;
   }

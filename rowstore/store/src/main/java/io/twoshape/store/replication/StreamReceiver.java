@@ -2,14 +2,18 @@ package io.twoshape.store.replication;
 
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.driver.ShardStatus.Replication;
+import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.raft.FileTransfer;
 import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
+import io.twoshape.store.shard.StatusReporter;
 import org.jspecify.annotations.Nullable;
 
 /** Commits the primary's changes, in order, through the standby shard's own Raft group. */
 public final class StreamReceiver implements StreamEnd {
   private final ShardContext shard;
+  private final EventLoop loop;
+  private final StatusReporter reporter;
   private final LeaderLog log;
   private final StreamChannel channel;
   private final InboundCopy copy;
@@ -20,16 +24,20 @@ public final class StreamReceiver implements StreamEnd {
 
   public StreamReceiver(
       ShardContext shard,
+      EventLoop loop,
+      StatusReporter reporter,
       LeaderLog log,
       ReplicationServices services,
       ReceivedCopy receivedCopy,
       int peerId) {
     this.shard = shard;
+    this.loop = loop;
+    this.reporter = reporter;
     this.log = log;
     this.channel = services.channel();
     this.peerId = peerId;
-    this.copy = new InboundCopy(shard, log, receivedCopy);
-    this.startNanos = shard.node().loop().nanoTime();
+    this.copy = new InboundCopy(shard, services.fileTransfer(), log, receivedCopy);
+    this.startNanos = loop.nanoTime();
     this.echoedToken = startNanos - REACHABLE_TIMEOUT.toNanos();
   }
 
@@ -118,16 +126,16 @@ public final class StreamReceiver implements StreamEnd {
   private void acceptToken(long token) {
     if (token - echoedToken > 0
         && token - startNanos >= 0
-        && shard.node().computeElapsedNanos(token) >= 0) {
+        && loop.computeElapsedNanos(token) >= 0) {
       if (!isPeerReachable()) {
-        shard.node().control().reportNow();
+        reporter.reportNow();
       }
       echoedToken = token;
     }
   }
 
   private boolean isPeerReachable() {
-    return !shard.node().hasElapsed(REACHABLE_TIMEOUT, echoedToken);
+    return !loop.hasElapsed(REACHABLE_TIMEOUT, echoedToken);
   }
 
   private void sendAck(long resendFrom) {
@@ -138,7 +146,7 @@ public final class StreamReceiver implements StreamEnd {
               shard.index(),
               shard.group().getTerm(),
               round,
-              shard.node().loop().nanoTime(),
+              loop.nanoTime(),
               shard.state().getPosition(),
               resendFrom,
               copy.getStatus()));

@@ -2,10 +2,12 @@ package io.twoshape.store.replication;
 
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.driver.ShardStatus.Replication;
+import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.raft.CatchUpLimiter;
 import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
-import io.twoshape.store.shard.StoreContext;
+import io.twoshape.store.shard.StatusReporter;
+import io.twoshape.store.shard.StoreSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +38,9 @@ public final class StreamSender implements StreamEnd {
   private record PendingProbe(long id, long term, long position) {}
 
   private final ShardContext shard;
-  private final StoreContext node;
+  private final EventLoop loop;
+  private final StoreSettings settings;
+  private final StatusReporter reporter;
   private final LeaderLog log;
   private final RetainedChanges retained;
   private final SendWindow window;
@@ -55,21 +59,27 @@ public final class StreamSender implements StreamEnd {
 
   public StreamSender(
       ShardContext shard,
+      EventLoop loop,
+      StoreSettings settings,
+      CatchUpLimiter catchUpLimiter,
+      StatusReporter reporter,
       LeaderLog log,
       RetainedChanges retained,
       ReplicationServices services,
       int peerId) {
     this.shard = shard;
-    this.node = shard.node();
+    this.loop = loop;
+    this.settings = settings;
+    this.reporter = reporter;
     this.log = log;
     this.retained = retained;
     this.channel = services.channel();
     this.peerId = peerId;
-    this.copy = new OutboundCopy(shard, log, retained, services, () -> round++);
-    this.quota = node.raft().getCatchUpLimiter().createQuota();
+    this.copy = new OutboundCopy(shard, loop, log, retained, services, () -> round++);
+    this.quota = catchUpLimiter.createQuota();
     this.nextPosition = shard.state().getPosition() + 1;
-    this.nextHeartbeatNanos = node.loop().nanoTime();
-    this.round = node.loop().getRandom().nextLong();
+    this.nextHeartbeatNanos = loop.nanoTime();
+    this.round = loop.getRandom().nextLong();
     this.window =
         new SendWindow(
             shard.group().getCommittedLog(), retained, services.windowBudget(), this::sendChanges);
@@ -98,7 +108,7 @@ public final class StreamSender implements StreamEnd {
     }
     quota.discardUnusedCredit();
     shard.group().getCommittedLog().setReaderActive(isPeerReachable());
-    if (node.computeElapsedNanos(nextHeartbeatNanos) >= 0) {
+    if (loop.computeElapsedNanos(nextHeartbeatNanos) >= 0) {
       sendHeartbeat();
     }
   }
@@ -121,7 +131,7 @@ public final class StreamSender implements StreamEnd {
    */
   private void sendProbe(int nodeId) {
     if (probe == null) {
-      probe = new PendingProbe(node.loop().getRandom().nextLong(), peerTerm, acknowledgedPosition);
+      probe = new PendingProbe(loop.getRandom().nextLong(), peerTerm, acknowledgedPosition);
     }
     channel.send(nodeId, new StreamMessage.Probe(shard.index(), probe.id));
   }
@@ -155,7 +165,7 @@ public final class StreamSender implements StreamEnd {
     peerId = senderId;
     peerTerm = ack.term();
     ackToken = ack.token();
-    lastAckNanos = node.loop().nanoTime();
+    lastAckNanos = loop.nanoTime();
     acknowledgedPosition = committed;
     if (!isStreaming()) {
       if (ack.round() == round) {
@@ -176,7 +186,7 @@ public final class StreamSender implements StreamEnd {
       sendChanges();
     }
     if (!wasHealthy) {
-      node.control().reportNow();
+      reporter.reportNow();
     }
   }
 
@@ -230,7 +240,7 @@ public final class StreamSender implements StreamEnd {
   }
 
   private boolean isPeerReachable() {
-    return acknowledgedPosition != UNKNOWN && !node.hasElapsed(REACHABLE_TIMEOUT, lastAckNanos);
+    return acknowledgedPosition != UNKNOWN && !loop.hasElapsed(REACHABLE_TIMEOUT, lastAckNanos);
   }
 
   /** During a seal, writes wait for the standby. */
@@ -250,8 +260,7 @@ public final class StreamSender implements StreamEnd {
     while (nextPosition < endPosition && (!paced || quota.tryAcquireBatch())) {
       List<byte[]> changes = new ArrayList<>();
       int bytes = 0;
-      while (nextPosition + changes.size() < endPosition
-          && bytes < node.settings().commandBytesMax()) {
+      while (nextPosition + changes.size() < endPosition && bytes < settings.commandBytesMax()) {
         changes.add(window.getChange(nextPosition + changes.size()));
         bytes += changes.getLast().length;
       }
@@ -265,14 +274,14 @@ public final class StreamSender implements StreamEnd {
     boolean sealed = shard.state().getCommittedEpoch().sealed();
     // Aligning the deadlines puts the heartbeats of a node's shards in one frame.
     long intervalNanos = (sealed ? SEALED_HEARTBEAT_INTERVAL : HEARTBEAT_INTERVAL).toNanos();
-    nextHeartbeatNanos = (Math.floorDiv(node.loop().nanoTime(), intervalNanos) + 1) * intervalNanos;
+    nextHeartbeatNanos = (Math.floorDiv(loop.nanoTime(), intervalNanos) + 1) * intervalNanos;
     Set<Integer> targets = new TreeSet<>();
     if (peerId != NodeInfo.NO_NODE) {
       targets.add(peerId);
     }
     if (sealed
         || acknowledgedPosition == UNKNOWN
-        || node.hasElapsed(DISCOVERY_TIMEOUT, lastAckNanos)) {
+        || loop.hasElapsed(DISCOVERY_TIMEOUT, lastAckNanos)) {
       targets.addAll(shard.getRemoteReplicas());
     }
     targets.forEach(nodeId -> sendBatch(nodeId, List.of()));

@@ -1,8 +1,9 @@
 package io.twoshape.store.replication;
 
+import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.store.pacing.LatencyGovernor;
 import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
-import io.twoshape.store.shard.StoreContext;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,8 @@ final class UploadDelegator {
   private static final double SHARE_RATIO_MIN = 2;
 
   private final ShardContext shard;
-  private final StoreContext node;
+  private final EventLoop loop;
+  private final LatencyGovernor governor;
   private final LeaderLog log;
   private final StreamChannel channel;
   private final Consumer<UploadProgress> onProgress;
@@ -32,23 +34,26 @@ final class UploadDelegator {
 
   UploadDelegator(
       ShardContext shard,
+      EventLoop loop,
+      LatencyGovernor governor,
       LeaderLog log,
       StreamChannel channel,
       Consumer<UploadProgress> onProgress) {
     this.shard = shard;
-    this.node = shard.node();
+    this.loop = loop;
+    this.governor = governor;
     this.log = log;
     this.channel = channel;
     this.onProgress = onProgress;
-    this.sentNanos = node.loop().nanoTime();
+    this.sentNanos = loop.nanoTime();
   }
 
   void queryFollowersIfDue() {
-    if (node.hasElapsed(MESSAGE_INTERVAL, sentNanos)) {
-      sentNanos = node.loop().nanoTime();
+    if (loop.hasElapsed(MESSAGE_INTERVAL, sentNanos)) {
+      sentNanos = loop.nanoTime();
       offer = null;
       shard.group().getStatus().healthyMembers().stream()
-          .filter(nodeId -> nodeId != node.self().id())
+          .filter(nodeId -> nodeId != shard.getNodeId())
           .forEach(nodeId -> channel.send(nodeId, new StreamMessage.UploadQuery(shard.index())));
     }
   }
@@ -63,7 +68,7 @@ final class UploadDelegator {
   /** Orders an upload if a follower can start sooner than the leader, or is much less busy. */
   boolean tryDelegate(boolean leaderCanStart, int receiverId, long basePositionMin) {
     double shareRatioMin = leaderCanStart ? SHARE_RATIO_MIN : 1;
-    if (offer == null || offer.threadShare() < shareRatioMin * node.governor().getThreadShare()) {
+    if (offer == null || offer.threadShare() < shareRatioMin * governor.getThreadShare()) {
       return false;
     }
     order =
@@ -76,15 +81,15 @@ final class UploadDelegator {
             basePositionMin);
     offer = null;
     progress = UploadProgress.STARTED;
-    reportNanos = node.loop().nanoTime();
+    reportNanos = loop.nanoTime();
     sendOrder(order);
     return true;
   }
 
   void repeatOrderIfDue() {
-    if (order != null && node.hasElapsed(REPORT_TIMEOUT, reportNanos)) {
+    if (order != null && loop.hasElapsed(REPORT_TIMEOUT, reportNanos)) {
       updateProgress(progress.withState(UploadProgress.State.FAILED));
-    } else if (order != null && node.hasElapsed(MESSAGE_INTERVAL, sentNanos)) {
+    } else if (order != null && loop.hasElapsed(MESSAGE_INTERVAL, sentNanos)) {
       sendOrder(order);
     }
   }
@@ -93,7 +98,7 @@ final class UploadDelegator {
     if (order != null
         && report.offerId() == order.offerId()
         && report.progress().sentBytes() >= progress.sentBytes()) {
-      reportNanos = node.loop().nanoTime();
+      reportNanos = loop.nanoTime();
       updateProgress(report.progress());
     }
   }
@@ -116,7 +121,7 @@ final class UploadDelegator {
   }
 
   private void sendOrder(StreamMessage.UploadOrder message) {
-    sentNanos = node.loop().nanoTime();
+    sentNanos = loop.nanoTime();
     channel.send(followerId, message);
   }
 }

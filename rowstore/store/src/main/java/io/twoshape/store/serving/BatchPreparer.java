@@ -16,7 +16,12 @@ public final class BatchPreparer {
   /** Beyond this, the event loop does the work, which slows the reading of further requests. */
   private static final int PENDING_CALL_COUNT_MAX = 16;
 
+  private final EventLoop loop;
   private int pendingCallCount;
+
+  public BatchPreparer(EventLoop loop) {
+    this.loop = loop;
+  }
 
   /** Returns true if the call is passed to {@code onPrepared} later. */
   public boolean tryPrepare(ShardContext shard, ServerCall call, Consumer<ServerCall> onPrepared) {
@@ -30,16 +35,13 @@ public final class BatchPreparer {
       return false;
     }
     pendingCallCount++;
-    shard
-        .node()
-        .loop()
-        .offload(
-            EventLoop.Pool.PREFETCH,
-            () -> PreparedPuts.buildRecords(target, write.mutations()),
-            puts -> {
-              pendingCallCount--;
-              onPrepared.accept(call.withPreparedPuts(puts));
-            });
+    loop.offload(
+        EventLoop.Pool.PREFETCH,
+        () -> PreparedPuts.buildRecords(target, write.mutations()),
+        puts -> {
+          pendingCallCount--;
+          onPrepared.accept(call.withPreparedPuts(puts));
+        });
     return true;
   }
 }

@@ -1,5 +1,6 @@
 package io.twoshape.store.serving;
 
+import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.store.shard.ShardContext;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -18,11 +19,13 @@ public final class ElectionCallQueue {
   private record DeferredCall(DeferredCalls.Entry entry, Consumer<ServerCall> router) {}
 
   private final ShardContext shard;
+  private final EventLoop loop;
   private final DeferredCalls deferredCalls;
   private final Queue<DeferredCall> calls = new ArrayDeque<>();
 
-  public ElectionCallQueue(ShardContext shard, DeferredCalls deferredCalls) {
+  public ElectionCallQueue(ShardContext shard, EventLoop loop, DeferredCalls deferredCalls) {
     this.shard = shard;
+    this.loop = loop;
     this.deferredCalls = deferredCalls;
   }
 
@@ -51,6 +54,6 @@ public final class ElectionCallQueue {
   }
 
   private boolean isExpired(ServerCall call) {
-    return shard.node().hasElapsed(DEFERRAL_TIMEOUT, call.arrivalNanos());
+    return loop.hasElapsed(DEFERRAL_TIMEOUT, call.arrivalNanos());
   }
 }

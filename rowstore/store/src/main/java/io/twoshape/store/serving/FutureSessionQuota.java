@@ -1,7 +1,9 @@
 package io.twoshape.store.serving;
 
 import io.twoshape.protocol.SessionId;
+import io.twoshape.store.shard.MedianClock;
 import io.twoshape.store.shard.ShardContext;
+import io.twoshape.store.shard.StoreSettings;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Set;
@@ -26,23 +28,23 @@ final class FutureSessionQuota {
   private static final int SESSION_COUNT_MIN = 8;
 
   private final ShardContext shard;
+  private final MedianClock clock;
   private final int sessionCountMax;
 
   /** Null until a session is dated ahead, so that a new leader need not scan the table. */
   private @Nullable TreeSet<SessionId> futureSessions;
 
-  FutureSessionQuota(ShardContext shard) {
+  FutureSessionQuota(ShardContext shard, StoreSettings settings, MedianClock clock) {
     this.shard = shard;
+    this.clock = clock;
     sessionCountMax =
-        Math.max(
-            SESSION_COUNT_MIN, shard.node().settings().sessionBytesMax() / TABLE_BYTES_PER_SESSION);
+        Math.max(SESSION_COUNT_MIN, settings.sessionBytesMax() / TABLE_BYTES_PER_SESSION);
   }
 
   /** Returns whether {@code session} may write, and counts it if it is dated ahead. */
   boolean tryAdmit(SessionId session) {
     // Clients must date their sessions after the watermark, even if this node's clock is behind it.
-    long nowMillis =
-        Math.max(shard.node().clock().getTimeMillis(), shard.state().getSessions().getWatermark());
+    long nowMillis = Math.max(clock.getTimeMillis(), shard.state().getSessions().getWatermark());
     long toleratedMillis = nowMillis + TOLERATED_SKEW.toMillis();
     if (session.createdMillis() <= toleratedMillis) {
       return true;

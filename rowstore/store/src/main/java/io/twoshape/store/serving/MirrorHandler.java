@@ -1,10 +1,15 @@
 package io.twoshape.store.serving;
 
 import io.twoshape.core.row.ErrorCode;
+import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.core.runtime.Network;
 import io.twoshape.protocol.Operation;
 import io.twoshape.protocol.Result;
 import io.twoshape.store.shard.LeaderLog;
+import io.twoshape.store.shard.MedianClock;
 import io.twoshape.store.shard.ShardContext;
+import io.twoshape.store.shard.StoreSettings;
+import java.util.function.Supplier;
 
 /**
  * Answers a replica's mirrored requests, and changes no state in any epoch. It runs the handlers of
@@ -19,13 +24,19 @@ public final class MirrorHandler {
   private final ReadHandler reads;
   private long unconfirmedBytes;
 
-  public MirrorHandler(ShardContext shard) {
+  public MirrorHandler(
+      ShardContext shard,
+      EventLoop loop,
+      Network network,
+      StoreSettings settings,
+      MedianClock clock,
+      Supplier<LeaderLog> logFactory) {
     this.shard = shard;
-    log = new LeaderLog(shard);
+    log = logFactory.get();
     // A closed log proposes nothing.
     log.close();
-    writes = new WriteHandler(shard, log, () -> {});
-    reads = new ReadHandler(shard);
+    writes = new WriteHandler(shard, settings, clock, log, () -> {});
+    reads = new ReadHandler(shard, loop, network);
   }
 
   public void handleCall(ServerCall call) {

@@ -2,10 +2,12 @@ package io.twoshape.store.serving;
 
 import io.twoshape.core.row.Limits;
 import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.core.runtime.Network;
 import io.twoshape.protocol.Operation;
 import io.twoshape.protocol.Result;
 import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
+import io.twoshape.store.shard.StoreSettings;
 import io.twoshape.store.storage.TableReader;
 import io.twoshape.store.storage.TableStorage;
 import java.util.ArrayList;
@@ -36,6 +38,8 @@ final class ParallelReads {
   private static final int PENDING_READ_COUNT_MAX = 4096;
 
   private final ShardContext shard;
+  private final EventLoop loop;
+  private final Network network;
   private final LeaderLog log;
   private final Consumer<ServerCall> onInvalidated;
   private final LoopBudget budget;
@@ -43,12 +47,19 @@ final class ParallelReads {
   private int pendingReadCount;
 
   /** {@code onInvalidated} receives the gets that must be admitted and read again. */
-  ParallelReads(ShardContext shard, LeaderLog log, Consumer<ServerCall> onInvalidated) {
+  ParallelReads(
+      ShardContext shard,
+      EventLoop loop,
+      Network network,
+      StoreSettings settings,
+      LeaderLog log,
+      Consumer<ServerCall> onInvalidated) {
     this.shard = shard;
+    this.loop = loop;
+    this.network = network;
     this.log = log;
     this.onInvalidated = onInvalidated;
-    budget =
-        new LoopBudget(shard.node().settings().shardRowsPerMilli(), shard.node().loop().nanoTime());
+    budget = new LoopBudget(settings.shardRowsPerMilli(), loop.nanoTime());
   }
 
   /** Returns false if the caller must execute the admitted {@code call} itself. */
@@ -75,13 +86,12 @@ final class ParallelReads {
   }
 
   private boolean tryChargeLoop() {
-    return shard.node().network().getClientBacklogNanos() == 0
-        && budget.tryCharge(1, shard.node().loop().nanoTime());
+    return network.getClientBacklogNanos() == 0 && budget.tryCharge(1, loop.nanoTime());
   }
 
   private Batch getOpenBatch(TableStorage table) {
     if (openBatches.isEmpty()) {
-      shard.node().loop().execute(this::submitOpenBatches);
+      loop.execute(this::submitOpenBatches);
     }
     return openBatches.computeIfAbsent(
         table.getReader(),
@@ -99,11 +109,8 @@ final class ParallelReads {
   }
 
   private void submitBatch(Batch batch) {
-    shard
-        .node()
-        .loop()
-        .offload(
-            EventLoop.Pool.READ, () -> readRows(batch), results -> finishBatch(batch, results));
+    loop.offload(
+        EventLoop.Pool.READ, () -> readRows(batch), results -> finishBatch(batch, results));
   }
 
   /** Returns the results of the first gets, with null for a row that is not in memory. */
@@ -134,6 +141,6 @@ final class ParallelReads {
   }
 
   private boolean isCongested(ServerCall call) {
-    return shard.node().network().isCongested(call.client().id());
+    return network.isCongested(call.client().id());
   }
 }

@@ -3,6 +3,7 @@ package io.twoshape.store.serving;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.core.runtime.Network;
 import io.twoshape.lsm.NotCachedException;
 import io.twoshape.protocol.Operation;
 import io.twoshape.protocol.Result;
@@ -19,14 +20,18 @@ final class ReadHandler {
   private static final int RUNNING_SCAN_COUNT_MAX = 4;
 
   private final ShardContext shard;
+  private final EventLoop loop;
+  private final Network network;
   private int runningScanCount;
 
-  ReadHandler(ShardContext shard) {
+  ReadHandler(ShardContext shard, EventLoop loop, Network network) {
     this.shard = shard;
+    this.loop = loop;
+    this.network = network;
   }
 
   void execute(ServerCall call) {
-    if (shard.node().network().isCongested(call.client().id())) {
+    if (network.isCongested(call.client().id())) {
       call.replyRetry(ErrorCode.OVERLOADED, shard.group().getLeaderId());
       return;
     }
@@ -81,22 +86,19 @@ final class ReadHandler {
     runningScanCount++;
     TableView view = table.openView();
     long scanEpoch = getEpochNumber();
-    shard
-        .node()
-        .loop()
-        .offload(
-            EventLoop.Pool.STORAGE,
-            () -> scan.readPage(view),
-            result -> {
-              runningScanCount--;
-              view.close();
-              if (getEpochNumber() == scanEpoch) {
-                call.reply(result);
-              } else {
-                // The reply names the current epoch, in which the page's shape may be retired.
-                call.replyRetry(ErrorCode.OVERLOADED, shard.group().getLeaderId());
-              }
-            });
+    loop.offload(
+        EventLoop.Pool.STORAGE,
+        () -> scan.readPage(view),
+        result -> {
+          runningScanCount--;
+          view.close();
+          if (getEpochNumber() == scanEpoch) {
+            call.reply(result);
+          } else {
+            // The reply names the current epoch, in which the page's shape may be retired.
+            call.replyRetry(ErrorCode.OVERLOADED, shard.group().getLeaderId());
+          }
+        });
   }
 
   private long getEpochNumber() {

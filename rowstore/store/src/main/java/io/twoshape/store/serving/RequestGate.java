@@ -3,9 +3,14 @@ package io.twoshape.store.serving;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Limits;
+import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.core.runtime.Network;
 import io.twoshape.protocol.Operation;
+import io.twoshape.store.shard.EpochSource;
 import io.twoshape.store.shard.LeaderLog;
+import io.twoshape.store.shard.MedianClock;
 import io.twoshape.store.shard.ShardContext;
+import io.twoshape.store.shard.StoreSettings;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,6 +31,8 @@ public final class RequestGate {
   private static final long DEFERRED_BYTES_MAX = DeferredCalls.BYTES_MAX / 2;
 
   private final ShardContext shard;
+  private final EventLoop loop;
+  private final EpochSource epochs;
   private final LeaderLog log;
   private final WriteHandler writes;
   private final ReadHandler reads;
@@ -36,13 +43,23 @@ public final class RequestGate {
   private long deferredBytes;
   private int unconfirmedReadCount;
 
-  public RequestGate(ShardContext shard, LeaderLog log, DeferredCalls deferredCalls) {
+  public RequestGate(
+      ShardContext shard,
+      EventLoop loop,
+      Network network,
+      StoreSettings settings,
+      MedianClock clock,
+      EpochSource epochs,
+      LeaderLog log,
+      DeferredCalls deferredCalls) {
     this.shard = shard;
+    this.loop = loop;
+    this.epochs = epochs;
     this.log = log;
     this.deferredCalls = deferredCalls;
-    this.writes = new WriteHandler(shard, log, this::releaseDeferredCalls);
-    this.reads = new ReadHandler(shard);
-    this.parallelReads = new ParallelReads(shard, log, this::repeatRead);
+    this.writes = new WriteHandler(shard, settings, clock, log, this::releaseDeferredCalls);
+    this.reads = new ReadHandler(shard, loop, network);
+    this.parallelReads = new ParallelReads(shard, loop, network, settings, log, this::repeatRead);
   }
 
   public void handleCall(ServerCall call) {
@@ -176,10 +193,10 @@ public final class RequestGate {
       return true;
     }
     if (retryCode == ErrorCode.EPOCH_AHEAD) {
-      Epoch latest = shard.node().control().getAnnouncedEpoch();
+      Epoch latest = epochs.getAnnouncedEpoch();
       // During a seal, the control link asks for the decision by itself.
       if (call.request().epoch() > latest.number() && !latest.sealed()) {
-        shard.node().control().fetchEpoch();
+        epochs.fetchEpoch();
       }
       deferCall(call);
     } else if (epoch.number() > shard.state().getCommittedEpoch().number()) {
@@ -201,11 +218,11 @@ public final class RequestGate {
     if (call.isWrite() && call.request().epoch() < epoch.number()) {
       return ErrorCode.STALE_EPOCH;
     }
-    if (epoch.primarySite() != shard.node().getSite()) {
+    if (epoch.primarySite() != shard.getSite()) {
       return ErrorCode.NOT_PRIMARY;
     }
     // A restarted site's own disks do not prove that it is still the primary.
-    return shard.node().control().getAnnouncedEpoch().number() == 0 || shard.hasMissedCutover()
+    return epochs.getAnnouncedEpoch().number() == 0 || shard.hasMissedCutover()
         ? ErrorCode.EPOCH_AHEAD
         : null;
   }
@@ -225,7 +242,7 @@ public final class RequestGate {
   private List<DeferredCalls.Entry> dequeueCalls(
       Deque<DeferredCalls.Entry> deferred, Duration ageMin) {
     List<DeferredCalls.Entry> taken = new ArrayList<>();
-    long arrivalNanosMax = shard.node().loop().nanoTime() - ageMin.toNanos();
+    long arrivalNanosMax = loop.nanoTime() - ageMin.toNanos();
     while (!deferred.isEmpty()
         && deferred.getFirst().call().arrivalNanos() - arrivalNanosMax <= 0) {
       taken.add(deferred.removeFirst());

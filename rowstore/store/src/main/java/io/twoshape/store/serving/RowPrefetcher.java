@@ -4,6 +4,7 @@ import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.schema.Table;
 import io.twoshape.protocol.Operation;
+import io.twoshape.raft.RaftHost;
 import io.twoshape.store.shard.ShardContext;
 import java.util.List;
 import java.util.function.Consumer;
@@ -16,8 +17,13 @@ public final class RowPrefetcher {
   private static final int PENDING_KEY_COUNT_MAX = 4096;
   private static final long PENDING_BYTES_MAX = 16 << 20;
 
+  private final RaftHost raft;
   private int pendingKeyCount;
   private long pendingBytes;
+
+  public RowPrefetcher(RaftHost raft) {
+    this.raft = raft;
+  }
 
   /** Passes the call to {@code onLoaded} later, or refuses it if too many wait for the disk. */
   public void prefetchRows(ShardContext shard, ServerCall call, Consumer<ServerCall> onLoaded) {
@@ -35,7 +41,7 @@ public final class RowPrefetcher {
     int bytes = call.estimateHeapBytes();
     pendingKeyCount += keys.size();
     pendingBytes += bytes;
-    shard.node().raft().probeDisk();
+    raft.probeDisk();
     shard
         .state()
         .getStorage()

@@ -1,6 +1,8 @@
 package io.twoshape.store.serving;
 
 import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.core.runtime.Network;
 import io.twoshape.protocol.Operation;
 import io.twoshape.protocol.Result;
 import io.twoshape.store.mirror.MirrorMessage;
@@ -26,6 +28,8 @@ public final class SuccessorWarmer {
   private static final int WINDOW_BYTES = 96 << 10;
 
   private final ShardContext shard;
+  private final EventLoop loop;
+  private final Network network;
   private int successorId = NodeInfo.NO_NODE;
   private boolean warm;
   private long lastRequestNanos;
@@ -35,29 +39,31 @@ public final class SuccessorWarmer {
   private long servedCount;
   private long outstandingBytes;
 
-  public SuccessorWarmer(ShardContext shard) {
+  public SuccessorWarmer(ShardContext shard, EventLoop loop, Network network) {
     this.shard = shard;
-    lastRequestNanos = shard.node().loop().nanoTime() - PERIOD.toNanos();
+    this.loop = loop;
+    this.network = network;
+    lastRequestNanos = loop.nanoTime() - PERIOD.toNanos();
   }
 
   /** Returns whether leadership may move to {@code nodeId}. An idle shard needs no warming. */
   public boolean isReady(int nodeId) {
-    return nodeId == shard.node().self().id()
+    return nodeId == shard.getNodeId()
         || (nodeId == successorId && warm)
-        || shard.node().hasElapsed(PERIOD, lastRequestNanos);
+        || loop.hasElapsed(PERIOD, lastRequestNanos);
   }
 
   /** Starts to warm {@code preferredId} once it has caught up, and judges each period. */
   public void updateSuccessor(int preferredId) {
     boolean eligible =
-        preferredId != shard.node().self().id()
+        preferredId != shard.getNodeId()
             && shard.group().getStatus().healthyMembers().contains(preferredId);
     if (!eligible || preferredId != successorId) {
       successorId = eligible ? preferredId : NodeInfo.NO_NODE;
       warm = false;
       periodCount = 0;
       startPeriod();
-    } else if (!warm && shard.node().hasElapsed(PERIOD, periodStartNanos)) {
+    } else if (!warm && loop.hasElapsed(PERIOD, periodStartNanos)) {
       boolean due = ++periodCount > shard.index() % STEP_COUNT;
       warm =
           (due && 100 * servedCount >= SERVED_PERCENT_MIN * requestCount)
@@ -77,16 +83,10 @@ public final class SuccessorWarmer {
     requestCount++;
     if (outstandingBytes < WINDOW_BYTES) {
       var ticket =
-          new MirrorMessage.Ticket(
-              shard.index(), shard.node().loop().nanoTime(), call.estimateHeapBytes());
+          new MirrorMessage.Ticket(shard.index(), loop.nanoTime(), call.estimateHeapBytes());
       outstandingBytes += ticket.bytes();
-      shard
-          .node()
-          .network()
-          .send(
-              successorId,
-              MirrorMessage.PROTOCOL,
-              new MirrorMessage.Request(ticket, call.request()));
+      network.send(
+          successorId, MirrorMessage.PROTOCOL, new MirrorMessage.Request(ticket, call.request()));
     }
   }
 
@@ -96,14 +96,14 @@ public final class SuccessorWarmer {
       outstandingBytes -= ticket.bytes();
     }
     if (!(reply.result() instanceof Result.Retry)
-        && !shard.node().hasElapsed(LATENCY_MAX, ticket.sentNanos())) {
+        && !loop.hasElapsed(LATENCY_MAX, ticket.sentNanos())) {
       servedCount++;
     }
   }
 
   /** Also frees the window, since a message may have been lost. */
   private void startPeriod() {
-    periodStartNanos = shard.node().loop().nanoTime();
+    periodStartNanos = loop.nanoTime();
     requestCount = 0;
     servedCount = 0;
     outstandingBytes = 0;

@@ -4,9 +4,9 @@ import io.twoshape.core.driver.LatencyCounts;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.driver.TrafficTotals;
 import io.twoshape.core.row.ErrorCode;
+import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.protocol.Result;
 import io.twoshape.store.pacing.LatencyGovernor;
-import io.twoshape.store.shard.StoreContext;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,7 +41,7 @@ public final class TrafficMeter {
 
   private record ShapeCounts(Counts total, LinkedHashMap<String, Counts> byClient) {}
 
-  private final StoreContext node;
+  private final EventLoop loop;
   private final Map<ShapeKey, ShapeCounts> shapes = new LinkedHashMap<>();
   private final long[] readLatencies = new long[LatencyCounts.BUCKET_COUNT];
   private final long[] writeLatencies = new long[LatencyCounts.BUCKET_COUNT];
@@ -49,8 +49,8 @@ public final class TrafficMeter {
   private LatencyCounts sampledReads = LatencyCounts.EMPTY;
   private LatencyCounts sampledWrites = LatencyCounts.EMPTY;
 
-  public TrafficMeter(StoreContext node) {
-    this.node = node;
+  public TrafficMeter(EventLoop loop) {
+    this.loop = loop;
   }
 
   public void recordReply(ServerCall call, Result result) {
@@ -59,7 +59,7 @@ public final class TrafficMeter {
     if (result instanceof Result.Retry) {
       return;
     }
-    long latencyNanos = node.computeElapsedNanos(call.arrivalNanos());
+    long latencyNanos = loop.computeElapsedNanos(call.arrivalNanos());
     (call.isWrite() ? writeLatencies : readLatencies)
         [LatencyCounts.computeBucket(latencyNanos / 1000)]++;
     // A read of the default shape follows the migration by itself, so no gate waits for it.
@@ -110,7 +110,7 @@ public final class TrafficMeter {
                             key.table,
                             key.shape,
                             TimeUnit.NANOSECONDS.toMillis(
-                                node.computeElapsedNanos(counts.lastSeenNanos)),
+                                loop.computeElapsedNanos(counts.lastSeenNanos)),
                             counts.readCount,
                             counts.writeCount,
                             counts.refusedCount))));

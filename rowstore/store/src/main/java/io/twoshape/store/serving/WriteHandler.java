@@ -7,7 +7,9 @@ import io.twoshape.protocol.Operation;
 import io.twoshape.protocol.Result;
 import io.twoshape.protocol.SessionId;
 import io.twoshape.store.shard.LeaderLog;
+import io.twoshape.store.shard.MedianClock;
 import io.twoshape.store.shard.ShardContext;
+import io.twoshape.store.shard.StoreSettings;
 import io.twoshape.store.state.SessionTable;
 import io.twoshape.store.state.ShardChange;
 import java.util.ArrayDeque;
@@ -27,17 +29,24 @@ final class WriteHandler {
               ErrorCode.CANCELLED, "the client aborted the write before it applied", 0));
 
   private final ShardContext shard;
+  private final StoreSettings settings;
   private final LeaderLog log;
   private final Runnable onSessionsExpired;
   private final FutureSessionQuota futureSessionQuota;
   private final Map<RequestId, Deque<ServerCall>> uncommittedCalls = new LinkedHashMap<>();
   private boolean expiringSessions;
 
-  WriteHandler(ShardContext shard, LeaderLog log, Runnable onSessionsExpired) {
+  WriteHandler(
+      ShardContext shard,
+      StoreSettings settings,
+      MedianClock clock,
+      LeaderLog log,
+      Runnable onSessionsExpired) {
     this.shard = shard;
+    this.settings = settings;
     this.log = log;
     this.onSessionsExpired = onSessionsExpired;
-    futureSessionQuota = new FutureSessionQuota(shard);
+    futureSessionQuota = new FutureSessionQuota(shard, settings, clock);
   }
 
   /**
@@ -89,7 +98,7 @@ final class WriteHandler {
       evaluation =
           write.abort()
               ? ABORTED
-              : new WriteEvaluator(log, shard.node().getSite()).evaluate(call, write.mutations());
+              : new WriteEvaluator(log, shard.getSite()).evaluate(call, write.mutations());
     } catch (NotCachedException _) {
       call.restartAfterPrefetch();
       return;
@@ -132,7 +141,7 @@ final class WriteHandler {
 
   private void expireSessionsIfFull() {
     SessionTable sessions = shard.state().getSessions();
-    int bytesMax = shard.node().settings().sessionBytesMax();
+    int bytesMax = settings.sessionBytesMax();
     if (sessions.estimateBytes() > bytesMax) {
       expiringSessions = true;
       log.append(

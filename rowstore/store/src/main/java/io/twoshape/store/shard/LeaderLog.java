@@ -4,6 +4,7 @@ import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.core.codec.Codec;
 import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.store.state.Catalog;
 import io.twoshape.store.state.ShardChange;
 import io.twoshape.store.state.ShardCommand;
@@ -13,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,10 @@ public final class LeaderLog {
   private static final long PENDING_BYTES_MAX = 8 << 20;
 
   private final ShardContext shard;
+  private final EventLoop loop;
+  private final StoreSettings settings;
+  private final Catalog.Cache catalogs;
+  private final BooleanSupplier nodeOverloaded;
   private final ShardState state;
   private final Deque<Entry> pendingEntries = new ArrayDeque<>();
   private final PendingRows pendingRows = new PendingRows();
@@ -41,8 +47,17 @@ public final class LeaderLog {
   private long lossFencePosition;
   private boolean open = true;
 
-  public LeaderLog(ShardContext shard) {
+  public LeaderLog(
+      ShardContext shard,
+      EventLoop loop,
+      StoreSettings settings,
+      Catalog.Cache catalogs,
+      BooleanSupplier nodeOverloaded) {
     this.shard = shard;
+    this.loop = loop;
+    this.settings = settings;
+    this.catalogs = catalogs;
+    this.nodeOverloaded = nodeOverloaded;
     this.state = shard.state();
     this.pendingCatalog = state.getCatalog();
     this.pendingFloors = state.getVersionFloors();
@@ -88,9 +103,7 @@ public final class LeaderLog {
   }
 
   public boolean isOverloaded() {
-    return pendingBytes > PENDING_BYTES_MAX
-        || shard.node().raft().isOverloaded()
-        || shard.node().stores().isOverloaded();
+    return pendingBytes > PENDING_BYTES_MAX || nodeOverloaded.getAsBoolean();
   }
 
   /** Returns the row's record after every appended change. */
@@ -174,7 +187,7 @@ public final class LeaderLog {
 
   private void setPendingEpoch(Epoch epoch) {
     pendingFloors = getVersionFloors().applyEpoch(getProposedEpoch(), epoch, getPosition());
-    pendingCatalog = shard.node().catalogs().getCatalog(epoch);
+    pendingCatalog = catalogs.getCatalog(epoch);
   }
 
   private void addEntry(Entry entry) {
@@ -188,11 +201,11 @@ public final class LeaderLog {
       setPendingEpoch(install.epoch());
     }
     if (unproposed.isEmpty()) {
-      shard.node().loop().execute(this::proposeChanges);
+      loop.execute(this::proposeChanges);
     }
     unproposed.add(entry.encoded);
     unproposedBytes += entry.encoded.getLength();
-    if (unproposedBytes >= shard.node().settings().commandBytesMax()) {
+    if (unproposedBytes >= settings.commandBytesMax()) {
       proposeChanges();
     }
   }

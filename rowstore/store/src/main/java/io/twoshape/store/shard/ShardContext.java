@@ -1,15 +1,38 @@
 package io.twoshape.store.shard;
 
+import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Epoch;
+import io.twoshape.protocol.ShardMap;
 import io.twoshape.raft.RaftGroup;
 import io.twoshape.store.state.ShardState;
 import java.util.List;
+import java.util.function.Supplier;
 
-/** One local replica, as its parts see it. */
-public record ShardContext(int index, StoreContext node, ShardState state, RaftGroup group) {
-  /** Returns the node ids that the shard map assigns this shard at the other site. */
+/** One local replica: its committed state, its Raft group and its role in the cluster. */
+public record ShardContext(
+    int index,
+    NodeInfo self,
+    ShardState state,
+    RaftGroup group,
+    EpochSource epochs,
+    Supplier<ShardMap> shardMaps) {
+
+  public int getNodeId() {
+    return self.id();
+  }
+
+  public Site getSite() {
+    return self.site();
+  }
+
+  /** Returns the node ids that the shard map assigns this shard at {@code site}. */
+  public List<Integer> getReplicas(Site site) {
+    return shardMaps.get().getReplicas(site, index);
+  }
+
   public List<Integer> getRemoteReplicas() {
-    return node.control().getShardMap().getReplicas(node.getSite().getOther(), index);
+    return getReplicas(getSite().getOther());
   }
 
   /**
@@ -17,13 +40,12 @@ public record ShardContext(int index, StoreContext node, ShardState state, RaftG
    * as a standby.
    */
   public boolean isPrimaryIn(Epoch epoch) {
-    return epoch.primarySite() == node.getSite()
-        && (epoch.number() > 0 || group.getIncarnation() == 0);
+    return epoch.primarySite() == getSite() && (epoch.number() > 0 || group.getIncarnation() == 0);
   }
 
   /** Returns the committed incarnation of the shard's group at the other site. */
   public long getRemoteIncarnation() {
-    return state.getIncarnations().get(node.getSite().getOther());
+    return state.getIncarnations().get(getSite().getOther());
   }
 
   /**
@@ -31,8 +53,8 @@ public record ShardContext(int index, StoreContext node, ShardState state, RaftG
    * that has been decided.
    */
   public boolean hasMissedCutover() {
-    Epoch latest = node.control().getAnnouncedEpoch();
-    return latest.primarySite() != node.getSite()
+    Epoch latest = epochs.getAnnouncedEpoch();
+    return latest.primarySite() != getSite()
         && isPrimaryIn(state.getCommittedEpoch())
         && latest.primarySince() > state.getCommittedEpoch().number() + 1;
   }

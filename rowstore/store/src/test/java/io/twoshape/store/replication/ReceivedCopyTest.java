@@ -11,7 +11,6 @@ import io.twoshape.lsm.LsmStores;
 import io.twoshape.raft.FileTransfer;
 import io.twoshape.simruntime.SimDisk;
 import io.twoshape.simruntime.SimWorld;
-import io.twoshape.store.shard.ShardContext;
 import io.twoshape.store.state.Catalog;
 import io.twoshape.store.state.ShardImage;
 import io.twoshape.store.state.ShardState;
@@ -28,7 +27,7 @@ final class ReceivedCopyTest {
   private final SimWorld world = new SimWorld(1);
   private final ShardState state =
       new ShardState(ShardImage.EMPTY, createStorage(1), new Catalog.Cache());
-  private final ReceivedCopy received = new ReceivedCopy(new ShardContext(0, null, state, null));
+  private final ReceivedCopy received = new ReceivedCopy(state, null);
 
   @Test
   void followerWithoutACopyAcceptsOnlyARelayFromTheStart() {

@@ -31,8 +31,8 @@ final class SessionTableTest {
       long sequence = 1L + random.nextInt(5);
       if (table.findResult(session, sequence, 0) == null) {
         recorded.add(createReceipt(random, session, sequence, i));
-        table.addReceipt(recorded.getLast());
-        neverRestored.addReceipt(recorded.getLast());
+        table.addEntry(recorded.getLast());
+        neverRestored.addEntry(recorded.getLast());
       }
       if (random.nextInt(10) == 0) {
         table.expireSessions(table.selectOldestSessions(100));
@@ -65,8 +65,8 @@ final class SessionTableTest {
       assertThat(table.findResult(session, sequence, 0)).isEqualTo(result);
       if (result == null) {
         ShardChange.Receipt receipt = createReceipt(random, session, sequence, i);
-        table.addReceipt(receipt);
-        expected.addReceipt(receipt);
+        table.addEntry(receipt);
+        expected.addEntry(receipt);
       }
       if (random.nextInt(50) == 0) {
         List<SessionId> oldest = expected.selectOldestSessions(1000);
@@ -86,7 +86,7 @@ final class SessionTableTest {
   void checkpointOfAFullTableCreatesNoObjectPerSession() {
     SessionTable table = new SessionTable(SessionTable.Image.EMPTY);
     for (int i = 0; i < 60_000; i++) {
-      table.addReceipt(
+      table.addEntry(
           new ShardChange.Receipt(new SessionId(i, -i), 0, 0, i, new Result.Written(i, 1, Site.A)));
     }
     ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
@@ -100,7 +100,7 @@ final class SessionTableTest {
     SessionTable table = new SessionTable(SessionTable.Image.EMPTY);
     SessionId session = new SessionId(5, 5);
     Result written = new Result.Written(9, 1, Site.A);
-    table.addReceipt(new ShardChange.Receipt(session, 1, 1, 42, written));
+    table.addEntry(new ShardChange.Receipt(session, 1, 1, 42, written));
     assertThat(table.findResult(session, 1, 42)).isEqualTo(written);
     assertThat(table.findResult(session, 2, 42)).isNull();
     assertThat(table.findResult(session, 1, 43))

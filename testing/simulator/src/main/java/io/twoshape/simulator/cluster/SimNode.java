@@ -18,6 +18,7 @@ import io.twoshape.store.shard.ShardContext;
 import io.twoshape.storedriver.StoreDriver;
 import io.twoshape.storedriver.placement.Placement;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ public final class SimNode {
   private boolean bootstrapMarker;
   private boolean refusingDrops;
   private @Nullable StoreNode store;
+  private @Nullable RaftHost raft;
   private @Nullable ControlNode control;
 
   SimNode(SimCluster cluster, NodeInfo info, ShardMap initialMap) {
@@ -73,7 +75,7 @@ public final class SimNode {
       host.guardBootstrap(
           initialMap.nodes().stream().map(NodeInfo::id).toList(), () -> bootstrapMarker = false);
     }
-    RaftHost raft = new ObservedRaftHost(host, this, cluster.getObservers());
+    raft = new ObservedRaftHost(host, this, cluster.getObservers());
     if (info.role() == NodeInfo.Role.STORE) {
       store =
           new StoreNode(
@@ -166,6 +168,10 @@ public final class SimNode {
 
   public @Nullable StoreNode findStore() {
     return process.isAlive() ? store : null;
+  }
+
+  public RaftHost getRaftHost() {
+    return Objects.requireNonNull(raft);
   }
 
   public @Nullable ControlNode findControl() {
