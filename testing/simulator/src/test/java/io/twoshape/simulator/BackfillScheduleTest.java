@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
-import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.row.VersionedRow;
 import io.twoshape.core.runtime.EventLoop;
@@ -18,6 +17,7 @@ import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.workload.Shipments;
 import io.twoshape.simulator.workload.Submission;
 import io.twoshape.store.maintenance.MaintenanceMessage;
+import io.twoshape.store.state.RewriteResult;
 import io.twoshape.store.state.ShardChange;
 import io.twoshape.store.storage.TableStorage;
 import java.util.List;
@@ -239,7 +239,7 @@ class BackfillScheduleTest extends ScriptedCluster {
         .isEqualTo(rowCount);
   }
 
-  private ShardStatus.Rewrite getLastRewrite(int shard) {
+  private RewriteResult getLastRewrite(int shard) {
     return listChanges(shard, ShardChange.FinishRewrite.class).getLast().result();
   }
 }

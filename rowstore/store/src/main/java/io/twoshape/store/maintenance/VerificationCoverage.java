@@ -1,12 +1,12 @@
 package io.twoshape.store.maintenance;
 
-import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transitions;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
 import io.twoshape.store.shard.ShardContext;
+import io.twoshape.store.state.VerificationResult;
 import java.time.Duration;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +65,7 @@ public final class VerificationCoverage {
   }
 
   /** Reacts to a result that was just applied, while this replica held {@code digest}. */
-  void onResultApplied(ShardStatus.Verification result, @Nullable Digest digest) {
+  void onResultApplied(VerificationResult result, @Nullable Digest digest) {
     locallyVerified =
         digest != null && digest.complete() && !result.skippedNodeIds().contains(shard.getNodeId());
     resultPosition = shard.state().getPosition();
@@ -86,7 +86,7 @@ public final class VerificationCoverage {
   /** Returns whether the last result may still open a gate. */
   private boolean isResultInUse() {
     Epoch epoch = shard.state().getCommittedEpoch();
-    return shard.state().getVerification().isClean()
+    return shard.state().getVerification().toStatus().isClean()
         && Transitions.isMigrating(epoch)
         && epoch.phase().compareTo(Phase.BACKFILL) >= 0;
   }

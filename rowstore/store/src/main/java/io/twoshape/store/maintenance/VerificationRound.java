@@ -1,10 +1,10 @@
 package io.twoshape.store.maintenance;
 
-import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
 import io.twoshape.store.shard.StatusReporter;
 import io.twoshape.store.state.ShardChange;
+import io.twoshape.store.state.VerificationResult;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -126,13 +126,13 @@ final class VerificationRound {
     concluded = true;
     log.append(
         new ShardChange.FinishVerification(
-            new ShardStatus.Verification(
+            new VerificationResult(
                 id,
                 true,
                 own.rowCount(),
                 inspected.unparsedCount(),
                 mismatch,
-                inspected.untranslatable(),
+                VerificationResult.UntranslatableRows.copyOf(inspected.untranslatable()),
                 List.copyOf(skippedNodeIds),
                 sites.size() == 1),
             inspected.lossyCount()),

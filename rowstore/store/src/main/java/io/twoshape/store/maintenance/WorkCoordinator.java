@@ -11,6 +11,7 @@ import io.twoshape.store.replication.StreamSender;
 import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
 import io.twoshape.store.shard.StatusReporter;
+import io.twoshape.store.state.RewriteResult;
 import io.twoshape.store.state.ShardChange;
 import io.twoshape.store.state.ShardState;
 import io.twoshape.store.storage.RewriteCounts;
@@ -101,13 +102,14 @@ public final class WorkCoordinator {
     Collection<TableStorage> tables = state.getStorage().getTables();
 
     WorkOrder order = workOrders.get();
+    RewriteResult rewrite = state.getRewrite().done() ? state.getRewrite() : describeRewrite(false);
     return new ShardStatus.Work(
         state.getRowCount(),
         state.getRowCount(order.tableId()),
         tables.stream().mapToLong(TableStorage::estimateBytes).sum(),
-        state.getRewrite().done() ? state.getRewrite() : describeRewrite(false),
+        rewrite.toStatus(),
         describeVerification(order),
-        state.getLoss(),
+        state.getLoss().toStatus(),
         throttleReason.isEmpty() ? describeStarvation() : throttleReason);
   }
 
@@ -184,7 +186,7 @@ public final class WorkCoordinator {
     Digest digest = verification == null ? null : worker.getDigest();
     return id != 0 && (digest != null || worker.getCoverage().hasUnverifiedReplica())
         ? ShardStatus.Verification.createRunning(id, digest == null ? 0 : digest.rowCount())
-        : state.getVerification();
+        : state.getVerification().toStatus();
   }
 
   private boolean isRewritten(List<Integer> nodeIds) {
@@ -209,14 +211,14 @@ public final class WorkCoordinator {
         : "";
   }
 
-  private ShardStatus.Rewrite describeRewrite(boolean done) {
+  private RewriteResult describeRewrite(boolean done) {
     RewriteCounts counts = state.getStorage().getRewriteCounts();
     // Leaders rewrite first, so their own count would overstate the progress.
     long scannedCount =
         done
             ? counts.scannedCount()
             : (long) poller.computeMeanScannedCount().orElse((double) counts.scannedCount());
-    return new ShardStatus.Rewrite(
+    return new RewriteResult(
         state.getRewrite().id(),
         done,
         scannedCount,

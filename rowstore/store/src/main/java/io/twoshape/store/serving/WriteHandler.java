@@ -108,8 +108,8 @@ final class WriteHandler {
       call.replyRetry(ErrorCode.OVERLOADED, shard.group().getLeaderId());
       return;
     }
-    ShardChange.Receipt receipt =
-        new ShardChange.Receipt(
+    ShardChange.DeduplicationEntry deduplicationEntry =
+        new ShardChange.DeduplicationEntry(
             write.session(),
             write.sequence(),
             write.completedBelow(),
@@ -121,14 +121,14 @@ final class WriteHandler {
     uncommittedCalls.put(id, attempts);
     log.append(
         new ShardChange.Write(
-            receipt,
+            deduplicationEntry,
             evaluation.tableId(),
             evaluation.rows(),
             evaluation.rowCountDelta(),
             evaluation.lossyCountDelta()),
         () -> {
           uncommittedCalls.remove(id);
-          attempts.removeFirst().reply(receipt.result());
+          attempts.removeFirst().reply(deduplicationEntry.result());
           attempts.forEach(
               retry -> replyIfDuplicate(retry, (Operation.Write) retry.request().operation()));
         });

@@ -8,14 +8,18 @@ import io.twoshape.core.driver.ShardStatus;
  *
  * @param deltaSinceMark the sum of the writes' differences since the last verification mark
  */
-public record LossState(ShardStatus.Loss status, long deltaSinceMark) {
-  static final LossState NONE = new LossState(ShardStatus.Loss.NONE, 0);
+public record LossState(long verificationId, long lossyCount, long fenceId, long deltaSinceMark) {
+  static final LossState NONE = new LossState(0, 0, 0, 0);
+
+  public ShardStatus.Loss toStatus() {
+    return new ShardStatus.Loss(verificationId, lossyCount, fenceId);
+  }
 
   LossState applyChange(ShardChange change) {
     return switch (change) {
       case ShardChange.Write write ->
           write.lossyCountDelta() == 0 ? this : addDelta(write.lossyCountDelta());
-      case ShardChange.BeginVerification _ -> new LossState(status, 0);
+      case ShardChange.BeginVerification _ -> new LossState(verificationId, lossyCount, fenceId, 0);
       case ShardChange.FinishVerification finish -> applyVerification(finish);
       case ShardChange.SetLossFence fence -> withFence(fence.fenceId());
       case ShardChange.InstallEpoch _ -> withFence(0);
@@ -24,10 +28,7 @@ public record LossState(ShardStatus.Loss status, long deltaSinceMark) {
   }
 
   private LossState addDelta(int delta) {
-    return new LossState(
-        new ShardStatus.Loss(
-            status.verificationId(), status.lossyCount() + delta, status.fenceId()),
-        deltaSinceMark + delta);
+    return new LossState(verificationId, lossyCount + delta, fenceId, deltaSinceMark + delta);
   }
 
   private LossState applyVerification(ShardChange.FinishVerification finish) {
@@ -35,14 +36,10 @@ public record LossState(ShardStatus.Loss status, long deltaSinceMark) {
     return countAtMark == null
         ? this
         : new LossState(
-            new ShardStatus.Loss(
-                finish.result().id(), countAtMark + deltaSinceMark, status.fenceId()),
-            deltaSinceMark);
+            finish.result().id(), countAtMark + deltaSinceMark, fenceId, deltaSinceMark);
   }
 
   private LossState withFence(long fenceId) {
-    return new LossState(
-        new ShardStatus.Loss(status.verificationId(), status.lossyCount(), fenceId),
-        deltaSinceMark);
+    return new LossState(verificationId, lossyCount, fenceId, deltaSinceMark);
   }
 }

@@ -167,14 +167,15 @@ public final class SessionTable {
     return session;
   }
 
-  void addEntry(ShardChange.Receipt receipt) {
-    Session active = activeSessions.get(receipt.session());
-    Session session = active != null ? active : activateSession(receipt.session());
+  void addEntry(ShardChange.DeduplicationEntry deduplicationEntry) {
+    Session active = activeSessions.get(deduplicationEntry.session());
+    Session session = active != null ? active : activateSession(deduplicationEntry.session());
     estimatedBytes -= session.estimateBytes();
     session.setLastUse(++useCount);
-    session.completeBelow(receipt.completedBelow());
+    session.completeBelow(deduplicationEntry.completedBelow());
     session.addResponse(
-        receipt.sequence(), new CachedResponse(receipt.fingerprint(), receipt.result()));
+        deduplicationEntry.sequence(),
+        new CachedResponse(deduplicationEntry.fingerprint(), deduplicationEntry.result()));
     estimatedBytes += session.estimateBytes();
   }
 

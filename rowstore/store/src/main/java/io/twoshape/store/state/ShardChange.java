@@ -29,7 +29,7 @@ public sealed interface ShardChange {
    *
    * @param fingerprint detects a request id that is reused for another write
    */
-  record Receipt(
+  record DeduplicationEntry(
       SessionId session, long sequence, long completedBelow, long fingerprint, Result result) {}
 
   /**
@@ -40,7 +40,7 @@ public sealed interface ShardChange {
    */
   @Tag(1)
   record Write(
-      Receipt receipt,
+      DeduplicationEntry deduplicationEntry,
       int tableId,
       List<RowChange> rows,
       int rowCountDelta,
@@ -59,7 +59,7 @@ public sealed interface ShardChange {
 
   /** Records that the rewrite is durable on every answering replica, and on a majority. */
   @Tag(5)
-  record FinishRewrite(ShardStatus.Rewrite result) implements ShardChange {}
+  record FinishRewrite(RewriteResult result) implements ShardChange {}
 
   /**
    * Makes every replica compute a digest of its rows at this position, and the one on node {@code
@@ -70,7 +70,7 @@ public sealed interface ShardChange {
 
   /** {@code lossyCount} is that of the last mark, or null if format version 1 counted none. */
   @Tag(7)
-  record FinishVerification(ShardStatus.Verification result, @Since(2) @Nullable Long lossyCount)
+  record FinishVerification(VerificationResult result, @Since(2) @Nullable Long lossyCount)
       implements ShardChange {}
 
   /** Sets {@link ShardStatus.Loss#fenceId}. */

@@ -1,7 +1,6 @@
 package io.twoshape.store.state;
 
 import io.twoshape.core.codec.Since;
-import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.store.storage.CopyBase;
 import java.util.Map;
@@ -15,9 +14,9 @@ public record ShardImage(
     Epoch epoch,
     @Since(2) GroupIncarnations incarnations,
     SessionTable.Image sessions,
-    ShardStatus.Rewrite rewrite,
+    RewriteResult rewrite,
     long rewritePosition,
-    ShardStatus.Verification verification,
+    VerificationResult verification,
     @Since(2) VersionFloors versionFloors,
     @Since(2) LossState loss) {
   /**
@@ -33,9 +32,9 @@ public record ShardImage(
           Epoch.INITIAL,
           GroupIncarnations.INITIAL,
           SessionTable.Image.EMPTY,
-          ShardStatus.Rewrite.NONE,
+          RewriteResult.NONE,
           0,
-          ShardStatus.Verification.NONE,
+          VerificationResult.NONE,
           VersionFloors.NONE,
           LossState.NONE);
 

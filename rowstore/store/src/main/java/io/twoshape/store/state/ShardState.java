@@ -1,6 +1,5 @@
 package io.twoshape.store.state;
 
-import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transitions;
@@ -21,9 +20,9 @@ public final class ShardState {
   private Catalog catalog;
   private GroupIncarnations incarnations;
   private SessionTable sessions;
-  private ShardStatus.Rewrite rewrite;
+  private RewriteResult rewrite;
   private long rewritePosition;
-  private ShardStatus.Verification verification;
+  private VerificationResult verification;
   private VersionFloors versionFloors;
   private LossState loss;
 
@@ -120,7 +119,7 @@ public final class ShardState {
     return storage;
   }
 
-  public ShardStatus.Rewrite getRewrite() {
+  public RewriteResult getRewrite() {
     return rewrite;
   }
 
@@ -135,19 +134,19 @@ public final class ShardState {
     return rewritePosition;
   }
 
-  public ShardStatus.Verification getVerification() {
+  public VerificationResult getVerification() {
     return verification;
   }
 
-  public ShardStatus.Loss getLoss() {
-    return loss.status();
+  public LossState getLoss() {
+    return loss;
   }
 
   private void applyWrite(ShardChange.Write write) {
     if (write.rowCountDelta() != 0) {
       rowCountsByTable.merge(write.tableId(), (long) write.rowCountDelta(), Long::sum);
     }
-    sessions.addEntry(write.receipt());
+    sessions.addEntry(write.deduplicationEntry());
     List<ShardChange.RowChange> rows = write.rows();
     if (rows.size() == 1) {
       storage.getTable(write.tableId()).writeSlice(rows.getFirst().key(), rows.getFirst().record());
@@ -178,7 +177,7 @@ public final class ShardState {
             .findFirst()
             .orElseThrow();
     storage.getTable(table.id()).beginRewrite(position, table);
-    rewrite = new ShardStatus.Rewrite(begin.rewriteId(), false, 0, 0, 0, "");
+    rewrite = new RewriteResult(begin.rewriteId(), false, 0, 0, 0, "");
     rewritePosition = position;
   }
 }

@@ -49,7 +49,8 @@ class PendingRowsTest {
 
   private static ShardChange.Write createWrite(RandomGenerator random) {
     return new ShardChange.Write(
-        new ShardChange.Receipt(new SessionId(1, 1), 1, 1, 0, new Result.Written(1, 1, Site.A)),
+        new ShardChange.DeduplicationEntry(
+            new SessionId(1, 1), 1, 1, 0, new Result.Written(1, 1, Site.A)),
         TABLE_ID,
         KEYS.stream()
             .filter(_ -> random.nextInt(3) == 0)

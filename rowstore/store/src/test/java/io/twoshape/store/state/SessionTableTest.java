@@ -25,12 +25,12 @@ final class SessionTableTest {
     SplittableRandom random = new SplittableRandom(seed);
     SessionTable table = new SessionTable(SessionTable.Image.EMPTY);
     SessionTable neverRestored = new SessionTable(SessionTable.Image.EMPTY);
-    List<ShardChange.Receipt> recorded = new ArrayList<>();
+    List<ShardChange.DeduplicationEntry> recorded = new ArrayList<>();
     for (int i = 1; i <= 100; i++) {
       SessionId session = new SessionId(i / 5 + random.nextInt(10), random.nextInt(2));
       long sequence = 1L + random.nextInt(5);
       if (table.findResult(session, sequence, 0) == null) {
-        recorded.add(createReceipt(random, session, sequence, i));
+        recorded.add(createDeduplicationEntry(random, session, sequence, i));
         table.addEntry(recorded.getLast());
         neverRestored.addEntry(recorded.getLast());
       }
@@ -44,11 +44,11 @@ final class SessionTableTest {
       assertThat(restored.createImage()).isEqualTo(neverRestored.createImage());
       table = restored;
     }
-    for (ShardChange.Receipt receipt : recorded) {
-      Result result = table.findResult(receipt.session(), receipt.sequence(), 0);
+    for (ShardChange.DeduplicationEntry entry : recorded) {
+      Result result = table.findResult(entry.session(), entry.sequence(), 0);
       if (!(result instanceof Result.Refused refused
           && refused.code() == ErrorCode.OUTCOME_UNKNOWN)) {
-        assertThat(result).isEqualTo(receipt.result());
+        assertThat(result).isEqualTo(entry.result());
       }
     }
   }
@@ -64,9 +64,10 @@ final class SessionTableTest {
       Result result = expected.findResult(session, sequence, 0);
       assertThat(table.findResult(session, sequence, 0)).isEqualTo(result);
       if (result == null) {
-        ShardChange.Receipt receipt = createReceipt(random, session, sequence, i);
-        table.addEntry(receipt);
-        expected.addEntry(receipt);
+        ShardChange.DeduplicationEntry entry =
+            createDeduplicationEntry(random, session, sequence, i);
+        table.addEntry(entry);
+        expected.addEntry(entry);
       }
       if (random.nextInt(50) == 0) {
         List<SessionId> oldest = expected.selectOldestSessions(1000);
@@ -87,7 +88,8 @@ final class SessionTableTest {
     SessionTable table = new SessionTable(SessionTable.Image.EMPTY);
     for (int i = 0; i < 60_000; i++) {
       table.addEntry(
-          new ShardChange.Receipt(new SessionId(i, -i), 0, 0, i, new Result.Written(i, 1, Site.A)));
+          new ShardChange.DeduplicationEntry(
+              new SessionId(i, -i), 0, 0, i, new Result.Written(i, 1, Site.A)));
     }
     ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     long startBytes = threads.getCurrentThreadAllocatedBytes();
@@ -100,7 +102,7 @@ final class SessionTableTest {
     SessionTable table = new SessionTable(SessionTable.Image.EMPTY);
     SessionId session = new SessionId(5, 5);
     Result written = new Result.Written(9, 1, Site.A);
-    table.addEntry(new ShardChange.Receipt(session, 1, 1, 42, written));
+    table.addEntry(new ShardChange.DeduplicationEntry(session, 1, 1, 42, written));
     assertThat(table.findResult(session, 1, 42)).isEqualTo(written);
     assertThat(table.findResult(session, 2, 42)).isNull();
     assertThat(table.findResult(session, 1, 43))
@@ -109,9 +111,9 @@ final class SessionTableTest {
             refused -> assertThat(refused.code()).isEqualTo(ErrorCode.BAD_REQUEST));
   }
 
-  private static ShardChange.Receipt createReceipt(
+  private static ShardChange.DeduplicationEntry createDeduplicationEntry(
       SplittableRandom random, SessionId session, long sequence, int version) {
-    return new ShardChange.Receipt(
+    return new ShardChange.DeduplicationEntry(
         session,
         sequence,
         random.nextLong(sequence + 1),

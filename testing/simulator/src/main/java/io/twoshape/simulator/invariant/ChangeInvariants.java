@@ -103,7 +103,8 @@ public final class ChangeInvariants implements ReplicaObserver {
     Invariant.FENCED_CHANGE.require(
         !epoch.sealed() && epoch.primarySite() == group.site(), location);
     switch (change) {
-      case ShardChange.Write write -> checkReceipt(history, write.receipt(), location);
+      case ShardChange.Write write ->
+          checkDeduplicationEntry(history, write.deduplicationEntry(), location);
       case ShardChange.InstallEpoch install -> {
         if (install.epoch().number() > epoch.number() + 1) {
           coverage.count("store: superseded epoch skipped");
@@ -131,12 +132,12 @@ public final class ChangeInvariants implements ReplicaObserver {
     return Transitions.isPurging(previous) ? findRetiringEpoch(previous) : purging;
   }
 
-  private static void checkReceipt(
-      ShardHistory history, ShardChange.Receipt receipt, Supplier<String> location) {
+  private static void checkDeduplicationEntry(
+      ShardHistory history, ShardChange.DeduplicationEntry entry, Supplier<String> location) {
     Invariant.APPLIED_ONCE.require(
-        history.requestIds.add(new RequestId(receipt.session(), receipt.sequence())), location);
+        history.requestIds.add(new RequestId(entry.session(), entry.sequence())), location);
     Invariant.FENCED_CHANGE.require(
-        !(receipt.result() instanceof Result.Written written)
+        !(entry.result() instanceof Result.Written written)
             || written.epoch() == history.epoch.number(),
         location);
   }
