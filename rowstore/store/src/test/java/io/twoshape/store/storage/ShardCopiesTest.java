@@ -1,5 +1,7 @@
 package io.twoshape.store.storage;
 
+import static io.twoshape.store.storage.Callbacks.awaitCallback;
+import static io.twoshape.store.storage.Callbacks.awaitResult;
 import static io.twoshape.store.storage.ShardStorageTest.CONTRACTED;
 import static io.twoshape.store.storage.ShardStorageTest.DUAL;
 import static io.twoshape.store.storage.ShardStorageTest.V1;
@@ -29,7 +31,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -129,7 +130,7 @@ final class ShardCopiesTest {
       ChunkSink sink = openSink(receiver.storage, CopyKind.SNAPSHOT);
       if (remainingCount == 0) {
         writeChunks(chunks, sink);
-        awaitCallback(sink::finish);
+        awaitCallback(world, sink::finish);
       } else {
         int writtenCount = random.nextInt(Math.min(90, chunks.size()));
         writeChunks(chunks.subList(0, writtenCount), sink);
@@ -172,7 +173,7 @@ final class ShardCopiesTest {
     for (Node standby : List.of(receiver, follower)) {
       ChunkSink sink = openSink(standby.storage, CopyKind.SITE_COPY);
       writeChunks(chunks, sink);
-      awaitCallback(sink::finish);
+      awaitCallback(world, sink::finish);
       standby.restartAfterPowerLoss();
       assertThat(standby.findImport(CopyKind.SITE_COPY).isComplete()).isTrue();
       assertThat(standby.storage.activateCopy(base.position())).isTrue();
@@ -212,14 +213,14 @@ final class ShardCopiesTest {
 
     ChunkSink sink = openSink(receiver.storage, CopyKind.SNAPSHOT);
     writeChunks(readChunks(receiver.findImport(CopyKind.SNAPSHOT).getCursor()), sink);
-    awaitCallback(sink::finish);
+    awaitCallback(world, sink::finish);
     assertReplayEqualsSenders(receiver, base);
   }
 
   @Test
   void damagedImportIsDroppedWithoutTheReplicasOwnRows() {
     receiver.storage.getTable(1).write("own", new byte[] {1});
-    awaitCallback(onDone -> receiver.storage.checkpoint(1, new byte[1], onDone));
+    awaitCallback(world, onDone -> receiver.storage.checkpoint(1, new byte[1], onDone));
     storeInterruptedSnapshot();
     receiver.process.crash();
     receiver.disk.listFilesContaining(OLD_VALUE).forEach(receiver.disk::delete);
@@ -298,14 +299,14 @@ final class ShardCopiesTest {
   private void runRewriteStep(Node sender, int rowLimit) {
     TableStorage table = sender.storage.getTable(2);
     if (table.hasPendingRewrite()) {
-      this.<RewriteCounts>awaitResult(
-          onDone -> table.runRewriteStep(rowLimit, StepPatches.NONE, () -> {}, onDone));
+      Callbacks.<RewriteCounts>awaitResult(
+          world, onDone -> table.runRewriteStep(rowLimit, StepPatches.NONE, () -> {}, onDone));
     }
   }
 
   private void finishRewrite(Node sender) {
     runRewriteStep(sender, Integer.MAX_VALUE);
-    awaitCallback(onDone -> sender.storage.checkpoint(changes.size(), new byte[1], onDone));
+    awaitCallback(world, onDone -> sender.storage.checkpoint(changes.size(), new byte[1], onDone));
     world.runFor(Duration.ofSeconds(1));
     sender.stores.deleteSpareFiles();
     world.runFor(Duration.ofSeconds(1));
@@ -341,9 +342,9 @@ final class ShardCopiesTest {
     ChunkSource source = openExport(senders.get(random.nextInt(2)));
     source.seek(CopyCursor.CODEC.encode(start));
     List<byte[]> chunks = new ArrayList<>();
-    for (Optional<byte[]> chunk = awaitResult(source::readNext);
+    for (Optional<byte[]> chunk = awaitResult(world, source::readNext);
         chunk.isPresent();
-        chunk = awaitResult(source::readNext)) {
+        chunk = awaitResult(world, source::readNext)) {
       chunks.add(chunk.get());
       if (random.nextInt(50) == 0) {
         changeRows(5);
@@ -360,7 +361,7 @@ final class ShardCopiesTest {
   }
 
   private void writeChunks(List<byte[]> chunks, ChunkSink sink) {
-    chunks.forEach(chunk -> awaitCallback(onWritten -> sink.write(chunk, onWritten)));
+    chunks.forEach(chunk -> awaitCallback(world, onWritten -> sink.write(chunk, onWritten)));
   }
 
   private void assertReplayEqualsSenders(Node node, CopyBase base) {
@@ -383,16 +384,5 @@ final class ShardCopiesTest {
       }
     }
     return rows;
-  }
-
-  private void awaitCallback(Consumer<Runnable> operation) {
-    this.<Boolean>awaitResult(onDone -> operation.accept(() -> onDone.accept(true)));
-  }
-
-  private <T> T awaitResult(Consumer<Consumer<T>> operation) {
-    CompletableFuture<T> result = new CompletableFuture<>();
-    operation.accept(result::complete);
-    world.runUntil(result::isDone, Duration.ofSeconds(10));
-    return result.join();
   }
 }

@@ -1,5 +1,7 @@
 package io.twoshape.store.storage;
 
+import static io.twoshape.store.storage.Callbacks.awaitCallback;
+import static io.twoshape.store.storage.Callbacks.awaitResult;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,8 +32,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -108,6 +108,7 @@ final class ShardStorageTest {
     getTable().beginRewrite(++position, DUAL);
     RewriteCounts counts =
         awaitResult(
+            world,
             onDone -> {
               getTable().runRewriteStep(10, StepPatches.NONE, () -> {}, onDone);
               putRow(DUAL, "a", "new");
@@ -363,7 +364,7 @@ final class ShardStorageTest {
 
   private RewriteCounts runStep(int rowLimit) {
     return awaitResult(
-        onDone -> getTable().runRewriteStep(rowLimit, StepPatches.NONE, () -> {}, onDone));
+        world, onDone -> getTable().runRewriteStep(rowLimit, StepPatches.NONE, () -> {}, onDone));
   }
 
   private RewriteCounts finishRewrite() {
@@ -395,7 +396,7 @@ final class ShardStorageTest {
   }
 
   private void checkpointStorage() {
-    awaitCallback(onDone -> storage.checkpoint(position, new byte[1], onDone));
+    awaitCallback(world, onDone -> storage.checkpoint(position, new byte[1], onDone));
   }
 
   /** Returns a copy of the disk after the checkpoint. */
@@ -423,14 +424,14 @@ final class ShardStorageTest {
     receiver.getCopies().beginImport(kind, new CopyBase(position, 0, Epoch.INITIAL, new byte[1]));
     ChunkSink sink = ShardCopiesTest.openSink(receiver, kind);
     while (true) {
-      Optional<byte[]> chunk = awaitResult(source::readNext);
+      Optional<byte[]> chunk = awaitResult(world, source::readNext);
       if (chunk.isEmpty()) {
         break;
       }
-      awaitCallback(onDone -> sink.write(chunk.get(), onDone));
+      awaitCallback(world, onDone -> sink.write(chunk.get(), onDone));
     }
     source.close();
-    awaitCallback(sink::finish);
+    awaitCallback(world, sink::finish);
   }
 
   private static Map<String, Bytes> readRows(ShardStorage source) {
@@ -445,16 +446,5 @@ final class ShardStorageTest {
           .isTrue();
     }
     return rows;
-  }
-
-  private void awaitCallback(Consumer<Runnable> operation) {
-    this.<Boolean>awaitResult(onDone -> operation.accept(() -> onDone.accept(true)));
-  }
-
-  private <T> T awaitResult(Consumer<Consumer<T>> operation) {
-    AtomicReference<T> result = new AtomicReference<>();
-    operation.accept(result::set);
-    world.runUntil(() -> result.get() != null, Duration.ofSeconds(10));
-    return result.get();
   }
 }

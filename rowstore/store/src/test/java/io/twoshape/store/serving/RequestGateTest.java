@@ -1,0 +1,166 @@
+package io.twoshape.store.serving;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.row.ErrorCode;
+import io.twoshape.core.row.Mutation;
+import io.twoshape.core.row.Row;
+import io.twoshape.core.runtime.Network;
+import io.twoshape.core.runtime.Peer;
+import io.twoshape.protocol.ClientMessage;
+import io.twoshape.protocol.Operation;
+import io.twoshape.protocol.Result;
+import io.twoshape.protocol.SessionId;
+import io.twoshape.store.shard.MedianClock;
+import io.twoshape.store.shard.StoreSettings;
+import io.twoshape.store.shard.TestShard;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Sends requests to a leader that has committed epoch 1. */
+final class RequestGateTest implements ServerCall.Origin {
+  private static final Operation READ = new Operation.Get("key");
+  private static final Operation WRITE =
+      new Operation.Write(
+          new SessionId(1, 1),
+          1,
+          0,
+          List.of(new Mutation(Mutation.Kind.PUT, "key", Row.of("a", "x"), Mutation.ANY_VERSION)));
+
+  private final TestShard shard = new TestShard();
+  private final Network network = shard.process.getNetwork();
+  private final RequestGate gate =
+      new RequestGate(
+          shard.context,
+          shard.loop,
+          network,
+          StoreSettings.DEFAULTS,
+          new MedianClock(shard.context.self(), shard.loop, network, shard.context.shardMaps()),
+          shard,
+          shard.log,
+          new DeferredCalls(shard.loop));
+  private final List<Result> results = new ArrayList<>();
+
+  RequestGateTest() {
+    shard.proposeEpoch(false);
+    shard.commitChanges();
+  }
+
+  @Test
+  void repliesToAWriteOnlyAfterItCommits() {
+    sendRequest(1, WRITE);
+    assertThat(results).isEmpty();
+
+    commitChanges();
+    assertThat(results).singleElement().isInstanceOf(Result.Written.class);
+  }
+
+  @Test
+  void refusesAStaleWriteOnlyAfterTheNewerEpochCommits() {
+    shard.proposeEpoch(false);
+    sendRequest(1, WRITE);
+    assertThat(results).isEmpty();
+
+    commitChanges();
+    assertRetry(ErrorCode.STALE_EPOCH);
+  }
+
+  @Test
+  void retryGetsItsFirstResultAfterASeal() {
+    sendRequest(1, WRITE);
+    shard.proposeEpoch(true);
+    commitChanges();
+    sendRequest(1, WRITE);
+
+    assertThat(results)
+        .hasSize(2)
+        .containsOnly(results.getFirst())
+        .hasOnlyElementsOfType(Result.Written.class);
+  }
+
+  @Test
+  void fetchesANewerEpochAndDefersTheWriteUntilItArrives() {
+    sendRequest(2, WRITE);
+    commitChanges();
+    assertThat(results).isEmpty();
+    assertThat(shard.fetchCount).isPositive();
+
+    shard.proposeEpoch(false);
+    commitChanges();
+    shard.commitChanges();
+    assertThat(((Result.Written) results.getFirst()).epoch()).isEqualTo(2);
+  }
+
+  @Test
+  void deferredCallExpiresAfterOneSecond() {
+    sendRequest(2, READ);
+    shard.world.runFor(Duration.ofMillis(900));
+    gate.expireDeferredCalls();
+    shard.world.runFor(Duration.ofMillis(200));
+    assertThat(results).isEmpty();
+
+    gate.expireDeferredCalls();
+    assertRetry(ErrorCode.EPOCH_AHEAD);
+  }
+
+  @Test
+  void refusesAReadIfASealCommitsBeforeItsConfirmation() {
+    sendRequest(1, READ);
+    shard.proposeEpoch(true);
+    commitChanges();
+    shard.unconfirmedReads.getFirst().accept(true);
+
+    assertRetry(ErrorCode.SEALED);
+  }
+
+  @Test
+  void redirectsAReadWhoseConfirmationFails() {
+    sendRequest(1, READ);
+    shard.unconfirmedReads.getFirst().accept(false);
+
+    assertRetry(ErrorCode.NOT_LEADER);
+  }
+
+  @Test
+  void defersWritesWithoutAnAnnouncedEpochAndRedirectsThemOnClose() {
+    shard.announcedEpoch = Epoch.INITIAL;
+    sendRequest(1, WRITE);
+    assertThat(shard.commitChanges()).isEmpty();
+
+    gate.close();
+    assertRetry(ErrorCode.NOT_LEADER);
+  }
+
+  @Override
+  public void sendReply(ServerCall call, Result result) {
+    results.add(result);
+  }
+
+  @Override
+  public void restartAfterPrefetch(ServerCall call) {
+    gate.handleCall(call.markPrefetched());
+  }
+
+  private void sendRequest(long epoch, Operation operation) {
+    gate.handleCall(
+        new ServerCall(
+            new Peer(-1, Peer.Role.APP, "app"),
+            new ClientMessage.Request(1, 0, epoch, "t", "v1", 0, operation, null, 0),
+            shard.loop.nanoTime(),
+            this));
+  }
+
+  private void commitChanges() {
+    shard.commitChanges();
+    gate.releaseDeferredCalls();
+    shard.world.runFor(Duration.ofMillis(10));
+  }
+
+  private void assertRetry(ErrorCode expectedCode) {
+    shard.world.runFor(Duration.ofMillis(10));
+    assertThat(results).containsExactly(new Result.Retry(expectedCode, TestShard.LEADER_ID));
+  }
+}
