@@ -13,7 +13,7 @@ import io.twoshape.testkit.scenario.Fault;
 import io.twoshape.testkit.scenario.ScenarioStep;
 import io.twoshape.testkit.task.ExitGuard;
 import io.twoshape.testkit.task.TaskGroup;
-import io.twoshape.testkit.workload.ClusterClient;
+import io.twoshape.testkit.workload.ToolClient;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
@@ -29,7 +29,7 @@ public final class FaultInjector {
 
   private final LocalCluster cluster;
   private final OperatorClient operator;
-  private final ClusterClient probeClient;
+  private final ToolClient probeClient;
   private final FaultActions actions;
   private final RunRecorder recorder;
   private final RandomGenerator random;
@@ -38,7 +38,7 @@ public final class FaultInjector {
       LocalCluster cluster,
       OperatorClient operator,
       LinkControl link,
-      ClusterClient probeClient,
+      ToolClient probeClient,
       RunRecorder recorder,
       long seed) {
     this.cluster = cluster;

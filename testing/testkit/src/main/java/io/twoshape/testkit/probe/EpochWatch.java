@@ -2,19 +2,15 @@ package io.twoshape.testkit.probe;
 
 import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.orchestrator.api.Status;
-import io.twoshape.protocol.Operation;
-import io.twoshape.protocol.ShardMap;
-import io.twoshape.testkit.data.ShipmentGenerator;
 import io.twoshape.testkit.measure.RunClock;
 import io.twoshape.testkit.scenario.Fault;
-import io.twoshape.testkit.workload.ClusterClient;
+import io.twoshape.testkit.workload.ProbeSender;
+import io.twoshape.testkit.workload.ToolClient;
 import java.time.Duration;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /**
  * Polls a few of the primary site's leaders for their epoch. A seal lasts only tens of
@@ -22,53 +18,35 @@ import java.util.stream.IntStream;
  */
 public final class EpochWatch implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
-  private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(1);
-  // Enough that a fault on one of the nodes hides no event.
-  private static final int WATCHED_NODE_COUNT = 3;
 
-  private record Leader(int nodeId, int shard, String key) {
-    /** A poll reads an absent row. A scan would merge the shard's memtables and files each time. */
-    static Leader of(int nodeId, int shard, int shardCount) {
-      String key =
-          IntStream.iterate(0, index -> index + 1)
-              .mapToObj(index -> "epoch-watch-" + index)
-              .filter(candidate -> ShardMap.computeShard(candidate, shardCount) == shard)
-              .findFirst()
-              .orElseThrow();
-      return new Leader(nodeId, shard, key);
-    }
-  }
-
-  private final ClusterClient client;
+  private final ToolClient client;
   private final Status initial;
-  private final List<Leader> leaders;
+  private final ProbeSender sender;
   private final Map<Fault.Trigger, CompletableFuture<Boolean>> events =
       new EnumMap<>(Fault.Trigger.class);
   private long newestEpoch;
-  private int pollCount;
   private volatile long lastOpenMicros = RunClock.readMicros();
   private volatile long firstSealedMicros = Long.MAX_VALUE;
   private volatile long lastSealedMicros;
   private volatile boolean closed;
 
   /** Starts watching for the epochs after that of {@code initial}. */
-  public EpochWatch(ClusterClient client, Status initial) {
+  public EpochWatch(ToolClient client, Status initial) {
     this.client = client;
     this.initial = initial;
     newestEpoch = initial.epoch();
-    List<Integer> leaderIds =
-        IntStream.of(ShardLeaders.findLeaderIds(initial, initial.primarySite())).boxed().toList();
-    leaders =
-        leaderIds.stream()
-            .distinct()
-            .limit(WATCHED_NODE_COUNT)
-            .map(nodeId -> Leader.of(nodeId, leaderIds.indexOf(nodeId), leaderIds.size()))
-            .toList();
+    sender = client.createProbeSender();
     for (Fault.Trigger trigger : Fault.Trigger.values()) {
       events.put(trigger, new CompletableFuture<>());
     }
     getEvent(Fault.Trigger.STEP_START).complete(true);
-    client.getLoop().execute(this::sendPoll);
+    client
+        .getLoop()
+        .execute(
+            () -> {
+              sender.selectTargets(initial);
+              sendPoll();
+            });
   }
 
   /** Blocks until {@code trigger} has happened; returns false if the watch was closed first. */
@@ -98,17 +76,8 @@ public final class EpochWatch implements AutoCloseable {
     if (closed) {
       return;
     }
-    Leader leader = leaders.get(pollCount++ % leaders.size());
     long sentMicros = RunClock.readMicros();
-    client.sendOnce(
-        leader.nodeId(),
-        leader.shard(),
-        initial.epoch(),
-        ShipmentGenerator.TABLE,
-        null,
-        new Operation.Get(leader.key()),
-        REPLY_TIMEOUT,
-        reply -> reply.ifPresent(answer -> onReply(answer.epoch(), sentMicros)));
+    sender.pollEpoch(epoch -> onReply(epoch, sentMicros));
     client.getLoop().schedule(POLL_INTERVAL, this::sendPoll);
   }
 

@@ -12,13 +12,15 @@ import io.twoshape.testkit.data.ShipmentGenerator;
 import io.twoshape.testkit.fault.LinkControl;
 import io.twoshape.testkit.measure.RunListener;
 import io.twoshape.testkit.report.GeneratorReport;
+import io.twoshape.testkit.rowstore.StoreConnector;
 import io.twoshape.testkit.scenario.Scenario;
 import io.twoshape.testkit.workload.ClientLoops;
-import io.twoshape.testkit.workload.ClusterClient;
 import io.twoshape.testkit.workload.GeneratorShare;
 import io.twoshape.testkit.workload.KeySpace;
 import io.twoshape.testkit.workload.LoadGenerator;
+import io.twoshape.testkit.workload.ToolClient;
 import io.twoshape.testkit.workload.Workload;
+import io.twoshape.testkit.workload.WorkloadConnector;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -50,16 +52,16 @@ public final class BenchRun {
             ? options.loopCount()
             : LoadGenerator.computeLoopCount(scenario, share, coreCount);
     int rowLoopCount = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4);
+    WorkloadConnector connector = new StoreConnector(directory);
     // Probes and bulk transfers have their own loops, so that they and the load do not delay each
     // other.
-    try (ClientLoops probeLoop = new ClientLoops(directory, "probe", 1)) {
-      ClusterClient probeClient = probeLoop.connectTool(0, "bench-probe");
-      Preconditions.requireRunnable(
-          scenario, directory.getConfig(), probeClient.describeCluster().epoch());
+    try (ClientLoops probeLoop = new ClientLoops(connector, "probe", 1)) {
+      ToolClient probeClient = probeLoop.connectTool(0, "bench-probe");
+      Preconditions.requireRunnable(scenario, directory.getConfig(), probeClient.fetchEpoch());
       try (ProgressRows progress = new ProgressRows(probeClient, keys, share);
           HistoryRecorder history = HistoryRecorder.create(options.historyFile(), header);
-          ClientLoops loadLoops = new ClientLoops(directory, "load", loadLoopCount);
-          ClientLoops rowLoops = new ClientLoops(directory, "rows", rowLoopCount)) {
+          ClientLoops loadLoops = new ClientLoops(connector, "load", loadLoopCount);
+          ClientLoops rowLoops = new ClientLoops(connector, "rows", rowLoopCount)) {
         clientCores.ifPresent(loadLoops::pinLoops);
         Workload workload = createWorkload(scenario, options, cluster, keys, history);
         RunContext context =
@@ -105,7 +107,7 @@ public final class BenchRun {
         history);
   }
 
-  private static List<ClusterClient> connectRowClients(ClientLoops loops) {
+  private static List<ToolClient> connectRowClients(ClientLoops loops) {
     return IntStream.range(0, Math.max(loops.getLoopCount(), RowAuditor.RANGE_COUNT_MIN))
         .mapToObj(index -> loops.connectTool(index % loops.getLoopCount(), "bench-rows"))
         .toList();

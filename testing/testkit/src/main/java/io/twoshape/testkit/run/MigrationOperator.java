@@ -16,7 +16,7 @@ import io.twoshape.testkit.probe.EpochWatch;
 import io.twoshape.testkit.probe.FenceProber;
 import io.twoshape.testkit.probe.GateWatch;
 import io.twoshape.testkit.scenario.Scenario;
-import io.twoshape.testkit.workload.ClusterClient;
+import io.twoshape.testkit.workload.ToolClient;
 import io.twoshape.testkit.workload.Workload;
 import java.time.Duration;
 import java.util.EnumSet;
@@ -31,7 +31,7 @@ final class MigrationOperator {
   private final Command.Start startCommand;
   private final @Nullable DecisionSite decideAt;
   private final Workload workload;
-  private final ClusterClient probeClient;
+  private final ToolClient probeClient;
   private final FenceProber prober;
   private final RunRecorder recorder;
   private final RunListener listener;
@@ -49,7 +49,7 @@ final class MigrationOperator {
       Command.Start startCommand,
       @Nullable DecisionSite decideAt,
       Workload workload,
-      ClusterClient probeClient,
+      ToolClient probeClient,
       RunRecorder recorder,
       RunListener listener) {
     this.operator = operator;

@@ -1,20 +1,18 @@
 package io.twoshape.testkit.run;
 
-import io.twoshape.client.routing.CallOptions;
-import io.twoshape.client.routing.CallOutcome;
-import io.twoshape.core.epoch.EpochSummary;
+import io.twoshape.checker.history.Outcome;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.Row;
-import io.twoshape.protocol.Result;
+import io.twoshape.core.row.VersionedRow;
 import io.twoshape.server.ClusterException;
 import io.twoshape.server.Deadline;
 import io.twoshape.testkit.data.ShipmentGenerator;
 import io.twoshape.testkit.task.TaskGroup;
-import io.twoshape.testkit.workload.ClusterClient;
 import io.twoshape.testkit.workload.GeneratorShare;
 import io.twoshape.testkit.workload.KeySpace;
+import io.twoshape.testkit.workload.ToolClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -43,7 +41,7 @@ final class ProgressRows implements AutoCloseable {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(2);
   private static final Duration HEARTBEAT_TIMEOUT = Duration.ofMinutes(5);
 
-  private final ClusterClient client;
+  private final ToolClient client;
   private final KeySpace keys;
   private final GeneratorShare share;
   private final TaskGroup heartbeat = new TaskGroup();
@@ -51,16 +49,17 @@ final class ProgressRows implements AutoCloseable {
   private volatile long originMicros;
 
   /** Creates this generator's row, which also claims the seed's keys for this run. */
-  ProgressRows(ClusterClient client, KeySpace keys, GeneratorShare share) {
+  ProgressRows(ToolClient client, KeySpace keys, GeneratorShare share) {
     this.client = client;
     this.keys = keys;
     this.share = share;
-    if (writeRow(Mutation.ABSENT) instanceof Result.Refused refused) {
+    ToolClient.WriteResult result = writeRow(Mutation.ABSENT);
+    if (result.outcome() instanceof Outcome.Refused refused
+        && refused.code() == ErrorCode.VERSION_MISMATCH) {
       throw new ClusterException(
-          refused.code() == ErrorCode.VERSION_MISMATCH
-              ? "the cluster holds the rows of an earlier run with this seed; choose another --seed"
-              : refused.code() + ": " + refused.message());
+          "the cluster holds the rows of an earlier run with this seed; choose another --seed");
     }
+    var _ = result.requireVersion("writing the progress row");
     if (share.count() > 1) {
       heartbeat.startRepeating(
           HEARTBEAT_INTERVAL,
@@ -118,16 +117,8 @@ final class ProgressRows implements AutoCloseable {
     // All generators together read the row of generator 1 at most 1,000 times a second.
     Duration pollInterval = Duration.ofMillis(Math.max(POLL_INTERVAL_MILLIS_MIN, share.count()));
     while (true) {
-      CallOutcome outcome =
-          client.awaitReply(
-              (router, onOutcome) ->
-                  router.read(
-                      ShipmentGenerator.TABLE,
-                      null,
-                      keys.formatProgressKey(index),
-                      CallOptions.DEFAULT,
-                      onOutcome));
-      if (outcome.result() instanceof Result.Found row
+      VersionedRow row = client.readRow(keys.formatProgressKey(index)).orElse(null);
+      if (row != null
           && row.version() != lastVersion
           && row.columns().get(STAGE_COLUMN) instanceof Long reached) {
         if (reached == FAILED) {
@@ -145,16 +136,13 @@ final class ProgressRows implements AutoCloseable {
   }
 
   // The row is used in the default read shape, so it holds up neither contract nor a rollback.
-  private synchronized Result writeRow(long expectedVersion) {
-    Phase phase =
-        client
-            .<EpochSummary>awaitReply((router, onEpoch) -> onEpoch.accept(router.getEpoch()))
-            .phase();
+  private synchronized ToolClient.WriteResult writeRow(long expectedVersion) {
+    Phase phase = client.getKnownEpoch().phase();
     String shape =
         phase.compareTo(Phase.READ_FLIP) >= 0
             ? ShipmentGenerator.NEW_SHAPE
             : ShipmentGenerator.OLD_SHAPE;
-    return client.awaitWrite(
+    return client.writeRows(
         shape,
         List.of(
             new Mutation(

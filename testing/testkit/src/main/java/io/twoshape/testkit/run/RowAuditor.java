@@ -1,21 +1,17 @@
 package io.twoshape.testkit.run;
 
 import io.twoshape.checker.history.Event;
-import io.twoshape.client.routing.CallOptions;
-import io.twoshape.client.routing.CallOutcome;
-import io.twoshape.core.row.Limits;
 import io.twoshape.core.row.VersionedRow;
 import io.twoshape.core.schema.Shape;
 import io.twoshape.core.schema.Table;
-import io.twoshape.protocol.Operation;
-import io.twoshape.protocol.Result;
 import io.twoshape.testkit.data.ShipmentGenerator;
 import io.twoshape.testkit.measure.RunClock;
 import io.twoshape.testkit.measure.RunListener;
 import io.twoshape.testkit.task.TaskGroup;
-import io.twoshape.testkit.workload.ClusterClient;
 import io.twoshape.testkit.workload.GeneratorShare;
+import io.twoshape.testkit.workload.ToolClient;
 import io.twoshape.testkit.workload.Workload;
+import io.twoshape.testkit.workload.WorkloadClient;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,13 +27,13 @@ final class RowAuditor {
 
   private static final int PARALLELISM = 2 * Runtime.getRuntime().availableProcessors();
 
-  private final List<ClusterClient> clients;
+  private final List<ToolClient> clients;
   private final Workload workload;
   private final RunListener listener;
   private final int rowCount;
   private final int rangeCountPerShard;
 
-  RowAuditor(List<ClusterClient> clients, Workload workload, RunListener listener) {
+  RowAuditor(List<ToolClient> clients, Workload workload, RunListener listener) {
     this.clients = clients;
     this.workload = workload;
     this.listener = listener;
@@ -69,8 +65,7 @@ final class RowAuditor {
   /** Scans this generator's shards in every readable shape. Steps use the lower audit ids. */
   Map<Integer, String> auditReadableShapes() {
     Table table =
-        Objects.requireNonNull(
-            clients.getFirst().describeCluster().epoch().findTable(ShipmentGenerator.TABLE));
+        Objects.requireNonNull(clients.getFirst().fetchEpoch().findTable(ShipmentGenerator.TABLE));
     Map<Integer, String> shapesByAuditId = new TreeMap<>();
     for (Shape shape : table.getReadableShapes()) {
       int auditId = workload.scenario().steps().size() + shapesByAuditId.size();
@@ -99,18 +94,14 @@ final class RowAuditor {
   }
 
   private void scanRange(
-      ClusterClient client,
-      String shape,
-      int shard,
-      int range,
-      Consumer<List<VersionedRow>> onRows) {
+      ToolClient client, String shape, int shard, int range, Consumer<List<VersionedRow>> onRows) {
     Predicate<String> isInRange =
         range == rangeCountPerShard - 1
             ? key -> key.startsWith(workload.keys().getPrefix())
             : isAtMost(formatRangeEnd(range));
     String afterKey = range == 0 ? workload.keys().getPrefix() : formatRangeEnd(range - 1);
     while (afterKey != null && isInRange.test(afterKey)) {
-      Result.Page page = scanPage(client, shape, shard, afterKey);
+      WorkloadClient.Page page = client.scanPage(shape, shard, afterKey);
       onRows.accept(page.rows().stream().filter(row -> isInRange.test(row.key())).toList());
       afterKey = page.resumeAfterKey();
     }
@@ -122,17 +113,5 @@ final class RowAuditor {
 
   private String formatRangeEnd(int range) {
     return workload.keys().formatRowKey((range + 1L) * rowCount / rangeCountPerShard);
-  }
-
-  private static Result.Page scanPage(
-      ClusterClient client, String shape, int shard, String afterKey) {
-    Operation.Scan scan = new Operation.Scan(afterKey, Limits.BATCH_ROW_COUNT_MAX, false);
-    CallOutcome outcome =
-        client.awaitReply(
-            (router, onOutcome) ->
-                router.scan(
-                    ShipmentGenerator.TABLE, shape, shard, scan, CallOptions.DEFAULT, onOutcome));
-    return ClusterClient.requireResult(
-        outcome.result(), Result.Page.class, "the audit of shard " + shard);
   }
 }

@@ -3,12 +3,11 @@ package io.twoshape.testkit.run;
 import io.twoshape.checker.history.Event;
 import io.twoshape.core.row.Limits;
 import io.twoshape.core.row.Mutation;
-import io.twoshape.protocol.Result;
 import io.twoshape.protocol.ShardMap;
 import io.twoshape.testkit.data.ShipmentGenerator;
 import io.twoshape.testkit.measure.RunListener;
 import io.twoshape.testkit.task.TaskGroup;
-import io.twoshape.testkit.workload.ClusterClient;
+import io.twoshape.testkit.workload.ToolClient;
 import io.twoshape.testkit.workload.Workload;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,7 +25,7 @@ final class RowLoader {
   private static final int CHUNK_ROW_COUNT_MAX = 100_000;
   private static final int PARALLELISM = 2 * Runtime.getRuntime().availableProcessors();
 
-  private final List<ClusterClient> clients;
+  private final List<ToolClient> clients;
   private final Workload workload;
   private final RowProgress progress;
   private final int rowCount;
@@ -35,7 +34,7 @@ final class RowLoader {
   /** A chunk holds about one batch per shard. */
   private final int chunkRowCount;
 
-  RowLoader(List<ClusterClient> clients, Workload workload, RunListener listener) {
+  RowLoader(List<ToolClient> clients, Workload workload, RunListener listener) {
     this.clients = clients;
     this.workload = workload;
     rowCount = workload.scenario().rows().count();
@@ -59,7 +58,7 @@ final class RowLoader {
         workload.share().selectIndexes(Math.ceilDiv(rowCount, chunkRowCount)).toArray(),
         PARALLELISM,
         this::loadChunk);
-    clients.forEach(client -> client.getLoop().execute(client::close));
+    clients.forEach(ToolClient::close);
   }
 
   private void loadChunk(int chunk) {
@@ -81,11 +80,10 @@ final class RowLoader {
     return ShardMap.computeShard(workload.keys().formatRowKey(rowIndex), workload.shardCount());
   }
 
-  private void loadBatch(ClusterClient client, List<Integer> indexes) {
+  private void loadBatch(ToolClient client, List<Integer> indexes) {
     List<Mutation> batch = indexes.stream().map(this::generateMutation).toList();
-    Result result = client.awaitWrite(ShipmentGenerator.OLD_SHAPE, batch);
     long version =
-        ClusterClient.requireResult(result, Result.Written.class, "loading rows").version();
+        client.writeRows(ShipmentGenerator.OLD_SHAPE, batch).requireVersion("loading rows");
     for (Mutation row : batch) {
       workload
           .history()

@@ -6,7 +6,7 @@ import io.twoshape.testkit.measure.RunListener;
 import io.twoshape.testkit.measure.RunLog;
 import io.twoshape.testkit.report.GeneratorReport;
 import io.twoshape.testkit.workload.ClientLoops;
-import io.twoshape.testkit.workload.ClusterClient;
+import io.twoshape.testkit.workload.ToolClient;
 import io.twoshape.testkit.workload.Workload;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +15,7 @@ record RunContext(
     LocalCluster cluster,
     Workload workload,
     ClientLoops loops,
-    ClusterClient probeClient,
+    ToolClient probeClient,
     RowLoader loader,
     RowAuditor auditor,
     ProgressRows progress,

@@ -1,32 +1,31 @@
 package io.twoshape.testkit.workload;
 
-import static io.twoshape.testkit.data.ShipmentGenerator.NEW_SHAPE;
-import static io.twoshape.testkit.data.ShipmentGenerator.OLD_SHAPE;
-import static io.twoshape.testkit.data.ShipmentGenerator.TABLE;
-
-import io.twoshape.client.routing.CallOptions;
-import io.twoshape.client.routing.CallOutcome;
+import io.twoshape.checker.history.Outcome;
+import io.twoshape.core.epoch.EpochSummary;
+import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
+import io.twoshape.core.row.Row;
 import io.twoshape.core.row.VersionedRow;
-import io.twoshape.protocol.Result;
+import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.testkit.measure.RunClock;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One simulated app server. It is used on its loop only. */
 final class AppServer {
   private final int index;
-  private final ClusterClient client;
+  private final EventLoop loop;
+  private final WorkloadClient client;
   private final RequestRecorder recorder;
   private @Nullable VersionedRow lastRead;
   private boolean lastReadInNewShape;
   private int outstandingCount;
   private @Nullable Runnable idleTask;
 
-  AppServer(int index, ClusterClient client, RequestRecorder recorder) {
+  AppServer(int index, EventLoop loop, WorkloadClient client, RequestRecorder recorder) {
     this.index = index;
+    this.loop = loop;
     this.client = client;
     this.recorder = recorder;
   }
@@ -47,31 +46,27 @@ final class AppServer {
   }
 
   void sendRead(String key, boolean newShape, long intendedMicros) {
-    RequestRecorder.Request request = startRequest(newShape, intendedMicros);
-    Consumer<CallOutcome> onOutcome =
-        outcome -> {
-          recorder.recordRead(request, key, outcome);
-          if (outcome.result() instanceof Result.Found found) {
-            lastRead = new VersionedRow(key, found.version(), found.columns());
-            lastReadInNewShape = newShape;
-          }
-          finishRequest();
-        };
-    client.getRouter().read(TABLE, request.shape(), key, CallOptions.DEFAULT, onOutcome);
+    PendingRead read = new PendingRead(key, newShape, intendedMicros);
+    startRequest(read);
+    client.readRow(read.shape, key, read);
   }
 
   void sendWrite(Mutation mutation, boolean newShape, long intendedMicros) {
-    submitWrite(startRequest(newShape, intendedMicros), mutation, false);
+    PendingWrite write = new PendingWrite(mutation, newShape, intendedMicros, false);
+    startRequest(write);
+    write.submitWrite();
   }
 
   /**
-   * Freezes once the outstanding requests are answered, holding {@code mutation} in the old shape.
+   * Freezes once the outstanding requests are answered, before sending {@code mutation} in the old
+   * shape.
    */
   void freezeWithWrite(Mutation mutation) {
     runWhenIdle(
         () -> {
-          RequestRecorder.Request request = startRequest(false, RunClock.readMicros());
-          client.freezeBefore(() -> submitWrite(request, mutation, true));
+          PendingWrite write = new PendingWrite(mutation, false, RunClock.readMicros(), true);
+          startRequest(write);
+          client.freezeBefore(write::submitWrite);
         });
   }
 
@@ -88,20 +83,9 @@ final class AppServer {
     runWhenIdle(client::close);
   }
 
-  private void submitWrite(RequestRecorder.Request request, Mutation mutation, boolean frozen) {
-    Consumer<CallOutcome> onOutcome =
-        outcome -> {
-          recorder.recordWrite(request, mutation, frozen, outcome);
-          finishRequest();
-        };
-    client
-        .getRouter()
-        .write(TABLE, request.shape(), List.of(mutation), CallOptions.DEFAULT, onOutcome);
-  }
-
-  private RequestRecorder.Request startRequest(boolean newShape, long intendedMicros) {
+  private void startRequest(TimedRequest request) {
     outstandingCount++;
-    return recorder.startRequest(index, newShape ? NEW_SHAPE : OLD_SHAPE, intendedMicros);
+    recorder.recordSendDelay(request);
   }
 
   private void finishRequest() {
@@ -114,16 +98,69 @@ final class AppServer {
     scheduleIdleTask();
   }
 
-  // The task runs outside the router's callback, because it freezes or closes the router.
+  // The task runs outside the client's callback, because it freezes or closes the client.
   private void scheduleIdleTask() {
     if (idleTask != null && isIdle()) {
-      client
-          .getLoop()
-          .execute(
-              () -> {
-                Optional.ofNullable(idleTask).ifPresent(Runnable::run);
-                idleTask = null;
-              });
+      loop.execute(
+          () -> {
+            Optional.ofNullable(idleTask).ifPresent(Runnable::run);
+            idleTask = null;
+          });
+    }
+  }
+
+  private final class PendingRead extends TimedRequest implements WorkloadClient.ReadListener {
+    private final String key;
+    private final boolean newShape;
+
+    PendingRead(String key, boolean newShape, long intendedMicros) {
+      super(index, newShape, intendedMicros);
+      this.key = key;
+      this.newShape = newShape;
+    }
+
+    @Override
+    public void onRow(long version, Row columns, EpochSummary epoch) {
+      recorder.recordRead(this, key, version, columns, epoch);
+      lastRead = new VersionedRow(key, version, columns);
+      lastReadInNewShape = newShape;
+      finishRequest();
+    }
+
+    @Override
+    public void onRefusal(ErrorCode code, String message, EpochSummary epoch) {
+      recorder.recordRefusedRead(this, key, code, message, epoch);
+      finishRequest();
+    }
+  }
+
+  private final class PendingWrite extends TimedRequest implements WorkloadClient.WriteListener {
+    private final Mutation mutation;
+    private final boolean frozen;
+
+    PendingWrite(Mutation mutation, boolean newShape, long intendedMicros, boolean frozen) {
+      super(index, newShape, intendedMicros);
+      this.mutation = mutation;
+      this.frozen = frozen;
+    }
+
+    void submitWrite() {
+      client.writeRows(shape, List.of(mutation), this);
+    }
+
+    @Override
+    public void onOutcome(
+        Outcome outcome,
+        String message,
+        EpochSummary epoch,
+        WorkloadClient.@Nullable UnansweredWrite unanswered) {
+      long completedMicros = RunClock.readMicros();
+      recorder.recordWrite(this, mutation, frozen, completedMicros, outcome, unanswered);
+      // The write of a frozen app server counts toward no latency.
+      if (!frozen) {
+        recorder.measureWrite(this, mutation, completedMicros, outcome, message, epoch);
+      }
+      finishRequest();
     }
   }
 }

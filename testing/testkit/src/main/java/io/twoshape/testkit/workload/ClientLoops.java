@@ -1,17 +1,10 @@
 package io.twoshape.testkit.workload;
 
-import io.twoshape.client.routing.RouterSettings;
-import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.row.RefusalException;
-import io.twoshape.core.runtime.Peer;
 import io.twoshape.rpc.loop.NettyEventLoop;
-import io.twoshape.rpc.security.ClientCredentials;
-import io.twoshape.rpc.transport.NettyNetwork;
 import io.twoshape.server.ClusterException;
 import io.twoshape.server.Posix;
-import io.twoshape.server.config.ClusterDirectory;
-import io.twoshape.server.config.NodeEntry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -26,18 +19,13 @@ import org.jspecify.annotations.Nullable;
 public final class ClientLoops implements AutoCloseable {
   static final Duration TOOL_TIMEOUT = Duration.ofMinutes(1);
 
-  private final ClientCredentials credentials;
-  private final List<NodeInfo> seeds;
+  private final WorkloadConnector connector;
   private final List<NettyEventLoop> loops;
   private final Set<Consumer<Throwable>> failureListeners = ConcurrentHashMap.newKeySet();
   private volatile @Nullable Throwable failure;
 
-  public ClientLoops(ClusterDirectory directory, String threadName, int loopCount) {
-    credentials = directory.getCredentials().loadClientCredentials(Peer.Role.APP);
-    seeds =
-        directory.getConfig().selectNodes(NodeInfo.Role.STORE).stream()
-            .map(NodeEntry::toNodeInfo)
-            .toList();
+  public ClientLoops(WorkloadConnector connector, String threadName, int loopCount) {
+    this.connector = connector;
     loops =
         IntStream.range(0, loopCount)
             .mapToObj(_ -> new NettyEventLoop(threadName, this::failWaiters))
@@ -59,8 +47,10 @@ public final class ClientLoops implements AutoCloseable {
   /**
    * Connects a client that is not part of the load. It has no site, so no emulated link delays it.
    */
-  public ClusterClient connectTool(int loopIndex, String name) {
-    return getLoop(loopIndex).call(() -> connectClient(loopIndex, name, null, TOOL_TIMEOUT));
+  public ToolClient connectTool(int loopIndex, String name) {
+    NettyEventLoop loop = getLoop(loopIndex);
+    return new ToolClient(
+        this, loop, loop.call(() -> connectClient(loopIndex, name, null, TOOL_TIMEOUT)));
   }
 
   /** Throws if a task on a loop has thrown, or a node has refused the credentials. */
@@ -99,12 +89,8 @@ public final class ClientLoops implements AutoCloseable {
   }
 
   /** Connects a client. It must be called on loop {@code loopIndex}. */
-  ClusterClient connectClient(int loopIndex, String name, @Nullable Site site, Duration timeout) {
-    NettyEventLoop loop = getLoop(loopIndex);
-    NettyNetwork network = NettyNetwork.createClient(loop, credentials, name, site);
-    network.addRejectionListener(this::failWaiters);
-    return new ClusterClient(
-        this, loop, network, seeds, RouterSettings.DEFAULT.withTimeout(timeout));
+  WorkloadClient connectClient(int loopIndex, String name, @Nullable Site site, Duration timeout) {
+    return connector.connectClient(getLoop(loopIndex), name, site, timeout, this::failWaiters);
   }
 
   private void failWaiters(Throwable cause) {

@@ -103,9 +103,9 @@ final class LoadWorker {
       onResolved.run();
       return;
     }
-    ClusterClient client =
+    WorkloadClient client =
         loops.connectClient(loopIndex, "bench-resolver", null, ClientLoops.TOOL_TIMEOUT);
-    resolver.resolveWrites(client.getRouter());
+    resolver.resolveWrites(client);
     waiter = new Waiter(resolver::isIdle, onResolved);
   }
 
@@ -204,6 +204,7 @@ final class LoadWorker {
   private AppServer connectServer(int index, String name) {
     return new AppServer(
         index,
+        getLoop(),
         loops.connectClient(loopIndex, name, clients.getSite(index), clients.timeout()),
         recorder);
   }

@@ -4,11 +4,11 @@ import static io.twoshape.testkit.data.ShipmentGenerator.TABLE;
 
 import io.twoshape.checker.format.HistoryRecorder;
 import io.twoshape.checker.history.Event;
-import io.twoshape.client.routing.CallOutcome;
+import io.twoshape.checker.history.Outcome;
+import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.Row;
-import io.twoshape.protocol.Result;
 import io.twoshape.protocol.ShardMap;
 import io.twoshape.testkit.measure.LatencySeries;
 import io.twoshape.testkit.measure.LoadMeasurements;
@@ -19,12 +19,10 @@ import io.twoshape.testkit.measure.SlowestRequests;
 import io.twoshape.testkit.scenario.Scenario;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Times every request of one event loop's app servers, and records it in the history. */
 final class RequestRecorder {
-  /** A request that has been sent. Times are those of {@link RunClock}. */
-  record Request(int clientIndex, String shape, long intendedMicros, long sentMicros) {}
-
   private final HistoryRecorder history;
   private final Scenario.Clients clients;
   private final LoadMeasurements measurements = LoadMeasurements.createEmpty();
@@ -46,32 +44,31 @@ final class RequestRecorder {
     return measurements;
   }
 
-  Request startRequest(int clientIndex, String shape, long intendedMicros) {
-    long sentMicros = RunClock.readMicros();
+  void recordSendDelay(TimedRequest request) {
     measurements
         .sendDelays()
-        .recordLatency(intendedMicros - originMicros, sentMicros - intendedMicros);
-    return new Request(clientIndex, shape, intendedMicros, sentMicros);
+        .recordLatency(
+            request.intendedMicros - originMicros, request.sentMicros - request.intendedMicros);
   }
 
-  void recordRead(Request request, String key, CallOutcome outcome) {
+  void recordRead(TimedRequest request, String key, long version, Row columns, EpochSummary epoch) {
     long completedMicros = RunClock.readMicros();
     recordLatency(
-        measurements.reads(), measurements.slowestReads(), request, completedMicros, outcome);
-    if (outcome.result() instanceof Result.Found found) {
-      recordRow(request, completedMicros, key, found.version(), found.columns());
-      return;
-    }
-    Result.Refused refusal = (Result.Refused) outcome.result();
-    ErrorCode code = refusal.code();
+        measurements.reads(), measurements.slowestReads(), request, completedMicros, epoch);
+    recordRow(request, completedMicros, key, version, columns);
+  }
+
+  void recordRefusedRead(
+      TimedRequest request, String key, ErrorCode code, String message, EpochSummary epoch) {
+    long completedMicros = RunClock.readMicros();
+    recordLatency(
+        measurements.reads(), measurements.slowestReads(), request, completedMicros, epoch);
     measurements.readRefusals().merge(code, 1L, Long::sum);
     if (code == ErrorCode.NOT_FOUND) {
       recordRow(request, completedMicros, key, Mutation.ABSENT, Row.EMPTY);
       return;
     }
-    measurements
-        .failures()
-        .merge(code, new RequestFailures(0, 1, refusal.message()), RequestFailures::add);
+    measurements.failures().merge(code, new RequestFailures(0, 1, message), RequestFailures::add);
     if (code == ErrorCode.SHAPE_RETIRED) {
       history.record(
           new Event.RefusedRead(
@@ -81,21 +78,27 @@ final class RequestRecorder {
               TABLE,
               request.shape,
               key,
-              outcome.epoch().number()));
+              epoch.number()));
     }
   }
 
-  /** Records a write. One that a {@code frozen} app server held counts toward no latency. */
-  void recordWrite(Request request, Mutation mutation, boolean frozen, CallOutcome outcome) {
-    long completedMicros = RunClock.readMicros();
+  /**
+   * Records a write in the history: at once or, if it is {@code unanswered}, once it is resolved.
+   */
+  void recordWrite(
+      TimedRequest request,
+      Mutation mutation,
+      boolean frozen,
+      long completedMicros,
+      Outcome outcome,
+      WorkloadClient.@Nullable UnansweredWrite unanswered) {
     long pauseMicros = completedMicros - request.intendedMicros;
-    if (outcome.abandonedWrite() == null) {
+    if (unanswered == null) {
       history.record(
-          createWriteEvent(
-              request, mutation, frozen, outcome.result(), completedMicros, pauseMicros));
+          createWriteEvent(request, mutation, frozen, outcome, completedMicros, pauseMicros));
     } else {
       resolver.addWrite(
-          outcome.abandonedWrite(),
+          unanswered,
           result -> {
             history.record(
                 createWriteEvent(
@@ -104,27 +107,37 @@ final class RequestRecorder {
           });
     }
     if (frozen) {
-      countOutcome(measurements.stragglerOutcomes(), outcome.result());
-      return;
+      countOutcome(measurements.stragglerOutcomes(), outcome);
     }
+  }
+
+  /** Records a write's latency, and counts its refusal. */
+  void measureWrite(
+      TimedRequest request,
+      Mutation mutation,
+      long completedMicros,
+      Outcome outcome,
+      String message,
+      EpochSummary epoch) {
+    long pauseMicros = completedMicros - request.intendedMicros;
     recordLatency(
-        measurements.writes(), measurements.slowestWrites(), request, completedMicros, outcome);
+        measurements.writes(), measurements.slowestWrites(), request, completedMicros, epoch);
     if (pauseMicros >= SlowWrites.LATENCY_MICROS_MIN) {
       measurements.slowWrites().addWrite(describeSlowWrite(request, mutation, pauseMicros));
     }
-    if (outcome.result() instanceof Result.Refused refusal) {
-      measurements.writeRefusals().merge(refusal.code(), 1L, Long::sum);
-      if (WriteOutcomes.isFailure(mutation, refusal)) {
+    if (!(outcome instanceof Outcome.Acknowledged)) {
+      ErrorCode code = WriteOutcomes.getErrorCode(outcome);
+      measurements.writeRefusals().merge(code, 1L, Long::sum);
+      if (WriteOutcomes.isFailure(mutation, code, message)) {
         measurements
             .failures()
-            .merge(
-                refusal.code(), new RequestFailures(1, 0, refusal.message()), RequestFailures::add);
+            .merge(code, new RequestFailures(1, 0, message), RequestFailures::add);
       }
     }
   }
 
   private SlowWrites.SlowWrite describeSlowWrite(
-      Request request, Mutation mutation, long latencyMicros) {
+      TimedRequest request, Mutation mutation, long latencyMicros) {
     return new SlowWrites.SlowWrite(
         (request.intendedMicros - originMicros) / 1e6,
         latencyMicros / 1e3,
@@ -134,10 +147,10 @@ final class RequestRecorder {
   }
 
   private static Event.Write createWriteEvent(
-      Request request,
+      TimedRequest request,
       Mutation mutation,
       boolean frozen,
-      Result result,
+      Outcome outcome,
       long completedMicros,
       long pauseMicros) {
     return new Event.Write(
@@ -148,21 +161,23 @@ final class RequestRecorder {
         TABLE,
         request.shape,
         mutation,
-        WriteOutcomes.convertResult(result),
+        outcome,
         frozen,
         null,
         pauseMicros);
   }
 
-  private static void countOutcome(Map<String, Long> counts, Result result) {
+  private static void countOutcome(Map<String, Long> counts, Outcome outcome) {
     counts.merge(
-        result instanceof Result.Refused refused ? refused.code().name() : LoadMeasurements.APPLIED,
+        outcome instanceof Outcome.Acknowledged
+            ? LoadMeasurements.APPLIED
+            : WriteOutcomes.getErrorCode(outcome).name(),
         1L,
         Long::sum);
   }
 
   private void recordRow(
-      Request request, long completedMicros, String key, long version, Row columns) {
+      TimedRequest request, long completedMicros, String key, long version, Row columns) {
     history.record(
         new Event.Read(
             request.clientIndex,
@@ -179,12 +194,12 @@ final class RequestRecorder {
   private void recordLatency(
       LatencySeries series,
       SlowestRequests slowest,
-      Request request,
+      TimedRequest request,
       long completedMicros,
-      CallOutcome outcome) {
+      EpochSummary epoch) {
     // A branch that is first taken at the cutover would deoptimize every client's reply path then.
     int crossingCount =
-        Math.abs(outcome.epoch().primarySite().compareTo(clients.getSite(request.clientIndex)));
+        Math.abs(epoch.primarySite().compareTo(clients.getSite(request.clientIndex)));
     long elapsedMicros = request.intendedMicros - originMicros;
     long latencyMicros = completedMicros - request.intendedMicros;
     series.recordLatency(elapsedMicros, latencyMicros - crossingCount * roundTripMicros);

@@ -1,10 +1,7 @@
 package io.twoshape.testkit.workload;
 
-import io.twoshape.client.routing.AbandonedWrite;
-import io.twoshape.client.routing.CallOptions;
-import io.twoshape.client.routing.CallOutcome;
-import io.twoshape.client.routing.RequestRouter;
-import io.twoshape.protocol.Result;
+import io.twoshape.checker.history.Outcome;
+import io.twoshape.testkit.workload.WorkloadClient.UnansweredWrite;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -16,38 +13,39 @@ import java.util.function.Consumer;
 final class WriteResolver {
   private static final int CONCURRENT_CALL_COUNT = 256;
 
-  private record UnansweredWrite(AbandonedWrite write, Consumer<Result> onResolved) {}
+  private record QueuedWrite(UnansweredWrite write, Consumer<Outcome> onResolved) {}
 
-  private final Queue<UnansweredWrite> writes = new ArrayDeque<>();
+  private final Queue<QueuedWrite> writes = new ArrayDeque<>();
   private int outstandingCount;
 
-  /** Queues {@code write}. Its result is OUTCOME_UNKNOWN if it cannot be resolved. */
-  void addWrite(AbandonedWrite write, Consumer<Result> onResolved) {
-    writes.add(new UnansweredWrite(write, onResolved));
+  /** Queues {@code write}. Its outcome stays unanswered if it cannot be resolved. */
+  void addWrite(UnansweredWrite write, Consumer<Outcome> onResolved) {
+    writes.add(new QueuedWrite(write, onResolved));
   }
 
   boolean isIdle() {
     return writes.isEmpty() && outstandingCount == 0;
   }
 
-  /** Aborts each queued write, which returns its first answer if it has one. */
-  void resolveWrites(RequestRouter router) {
+  void resolveWrites(WorkloadClient client) {
     while (outstandingCount < CONCURRENT_CALL_COUNT && !writes.isEmpty()) {
-      UnansweredWrite next = writes.remove();
+      QueuedWrite next = writes.remove();
       outstandingCount++;
-      router.abortWrite(
-          next.write, CallOptions.DEFAULT, outcome -> onAbortEnded(router, next, outcome));
+      client.resolveWrite(
+          next.write,
+          (outcome, _, _, unanswered) -> onCallEnded(client, next, outcome, unanswered != null));
     }
   }
 
-  private void onAbortEnded(RequestRouter router, UnansweredWrite aborted, CallOutcome outcome) {
+  private void onCallEnded(
+      WorkloadClient client, QueuedWrite write, Outcome outcome, boolean timedOut) {
     outstandingCount--;
-    aborted.onResolved.accept(outcome.result());
-    if (outcome.abandonedWrite() != null) {
+    write.onResolved.accept(outcome);
+    if (timedOut) {
       // A shard is still down, and a timeout for each remaining write could take hours.
-      writes.forEach(remaining -> remaining.onResolved.accept(outcome.result()));
+      writes.forEach(remaining -> remaining.onResolved.accept(outcome));
       writes.clear();
     }
-    resolveWrites(router);
+    resolveWrites(client);
   }
 }

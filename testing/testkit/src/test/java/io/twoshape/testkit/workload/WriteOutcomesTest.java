@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.Row;
-import io.twoshape.protocol.Result;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -22,7 +21,6 @@ class WriteOutcomesTest {
       String column, ErrorCode code, String message, boolean expected) {
     Mutation patch =
         new Mutation(Mutation.Kind.PATCH, "key", Row.of(column, "x"), Mutation.ANY_VERSION);
-    assertThat(WriteOutcomes.isFailure(patch, new Result.Refused(code, message, 0)))
-        .isEqualTo(expected);
+    assertThat(WriteOutcomes.isFailure(patch, code, message)).isEqualTo(expected);
   }
 }

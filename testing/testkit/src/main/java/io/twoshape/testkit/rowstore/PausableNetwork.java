@@ -1,4 +1,4 @@
-package io.twoshape.testkit.workload;
+package io.twoshape.testkit.rowstore;
 
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.runtime.Network;
