@@ -26,20 +26,39 @@ public final class JsonLinesReader implements RowReader {
   }
 
   private void decodeRows(TextBlock block, ObjLongConsumer<Row> action) {
-    long nextLine = block.firstLine();
-    for (String text : block.decodeText().lines().toList()) {
-      long line = nextLine++;
-      if (!text.isBlank()) {
-        block.runAtLine(line, () -> action.accept(parseRow(text, line), line));
-      }
+    block.requireUtf8();
+    byte[] bytes = block.bytes().getArray();
+    int position = block.bytes().getOffset();
+    int blockEnd = position + block.bytes().getLength();
+    for (long nextLine = block.firstLine(); position < blockEnd; nextLine++) {
+      long line = nextLine;
+      int start = position;
+      int end = findLineEnd(bytes, start, blockEnd);
+      block.runAtLine(line, () -> decodeLine(bytes, start, end - start, line, action));
+      position = end + (end + 1 < blockEnd && bytes[end] == '\r' && bytes[end + 1] == '\n' ? 2 : 1);
     }
   }
 
-  private Row parseRow(String text, long line) {
-    if (line == 1 && !text.stripLeading().startsWith("{")) {
-      throw FileColumns.createRefusal(
-          "expected a JSON object of columns" + FormatHints.describeFirstLine(text));
+  private static int findLineEnd(byte[] bytes, int start, int blockEnd) {
+    int end = start;
+    while (end < blockEnd && bytes[end] != '\n' && bytes[end] != '\r') {
+      end++;
     }
-    return RowJson.parse(text.getBytes(StandardCharsets.UTF_8), shape);
+    return end;
+  }
+
+  private void decodeLine(
+      byte[] bytes, int start, int length, long line, ObjLongConsumer<Row> action) {
+    if (bytes[start] != '{') {
+      String text = new String(bytes, start, length, StandardCharsets.UTF_8);
+      if (text.isBlank()) {
+        return;
+      }
+      if (line == 1 && !text.stripLeading().startsWith("{")) {
+        throw FileColumns.createRefusal(
+            "expected a JSON object of columns" + FormatHints.describeFirstLine(text));
+      }
+    }
+    action.accept(RowJson.parse(bytes, start, length, shape), line);
   }
 }

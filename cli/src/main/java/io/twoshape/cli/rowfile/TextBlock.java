@@ -10,10 +10,14 @@ import java.nio.charset.StandardCharsets;
 
 /** Whole records of a file, as bytes that should be UTF-8. */
 record TextBlock(String fileName, long firstLine, ByteSlice bytes) {
-  String decodeText() {
+  void requireUtf8() {
     if (!Utf8.isWellFormed(bytes.getArray(), bytes.getOffset(), bytes.getLength())) {
       throw TextFiles.describeFailure(fileName, new CharacterCodingException());
     }
+  }
+
+  String decodeText() {
+    requireUtf8();
     return new String(
         bytes.getArray(), bytes.getOffset(), bytes.getLength(), StandardCharsets.UTF_8);
   }

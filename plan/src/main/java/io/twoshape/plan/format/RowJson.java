@@ -36,7 +36,12 @@ public final class RowJson {
 
   /** Parses a document that holds exactly one object. */
   public static Row parse(byte[] json, @Nullable Shape shape) {
-    try (JsonParser parser = FACTORY.createParser(json)) {
+    return parse(json, 0, json.length, shape);
+  }
+
+  /** Parses the document in {@code length} bytes of {@code json} from {@code offset}. */
+  public static Row parse(byte[] json, int offset, int length, @Nullable Shape shape) {
+    try (JsonParser parser = FACTORY.createParser(json, offset, length)) {
       Row row = read(parser, shape);
       if (parser.nextToken() != null) {
         throw createRefusal("unexpected content after the JSON object");

@@ -12,7 +12,6 @@ import io.twoshape.plan.RecordMappers;
 import io.twoshape.protocol.ClientMessage;
 import io.twoshape.protocol.Operation;
 import io.twoshape.protocol.Result;
-import io.twoshape.protocol.ShardMap;
 import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simulator.workload.Shipments;
 import io.twoshape.store.control.ControlMessage;
@@ -20,7 +19,6 @@ import io.twoshape.store.state.ShardChange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -28,12 +26,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** A write that is large enough for its records to be built off the event loop. */
 class BatchScheduleTest extends ScriptedCluster {
   private static final String ADDRESS = "7 Elm Ave, Boston, MA 02108";
-  private static final List<String> KEYS =
-      IntStream.iterate(0, i -> i + 1)
-          .mapToObj(i -> "b" + i)
-          .filter(key -> ShardMap.computeShard(key, SETTINGS.shardCount()) == 0)
-          .limit(20)
-          .toList();
+  private static final List<String> KEYS = listKeys(0, "b", 0, 20);
   private static final List<Mutation> PUTS =
       KEYS.stream().map(key -> createPut(key, "address", ADDRESS)).toList();
 

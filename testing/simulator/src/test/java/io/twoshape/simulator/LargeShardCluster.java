@@ -4,12 +4,10 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.row.Bytes;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.protocol.Result;
-import io.twoshape.protocol.ShardMap;
 import io.twoshape.simruntime.Envelope;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.workload.AppClient;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 
 /** A fixture whose shard 0 takes hundreds of chunks to copy. */
@@ -17,12 +15,7 @@ abstract class LargeShardCluster extends ScriptedCluster {
   static final int FILE_TRANSFER_PROTOCOL_ID = 3;
   static final int POLL_BYTES_MAX = 20;
   static final int VALUE_BYTES = 600;
-  static final List<String> KEYS =
-      IntStream.iterate(10_000, index -> index + 1)
-          .mapToObj(index -> "large" + index)
-          .filter(key -> ShardMap.computeShard(key, SETTINGS.shardCount()) == 0)
-          .limit(600)
-          .toList();
+  static final List<String> KEYS = listKeys(0, "large", 10_000, 600);
   static final long SHARD_BYTES = (long) KEYS.size() * VALUE_BYTES;
 
   private int changedKeyCount;

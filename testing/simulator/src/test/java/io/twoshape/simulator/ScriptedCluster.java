@@ -199,11 +199,16 @@ abstract class ScriptedCluster {
 
   /** Returns a key of {@code shard} that sorts before the loaded keys. */
   static String findKey(int shard) {
-    return IntStream.range(0, 100)
-        .mapToObj(i -> "a" + i)
+    return listKeys(shard, "a", 0, 1).getFirst();
+  }
+
+  /** Returns the first {@code count} keys of {@code shard} that are {@code prefix} and a number. */
+  static List<String> listKeys(int shard, String prefix, int firstNumber, int count) {
+    return IntStream.iterate(firstNumber, number -> number + 1)
+        .mapToObj(number -> prefix + number)
         .filter(key -> ShardMap.computeShard(key, SETTINGS.shardCount()) == shard)
-        .findFirst()
-        .orElseThrow();
+        .limit(count)
+        .toList();
   }
 
   static Mutation createPut(String key, String column, Object value) {
