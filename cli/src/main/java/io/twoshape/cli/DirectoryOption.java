@@ -2,7 +2,6 @@ package io.twoshape.cli;
 
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.driver.RowSource;
-import io.twoshape.storenode.rows.StoreRowSource;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +21,8 @@ public final class DirectoryOption {
 
   /** Connects to the database of the cluster in this directory. */
   public RowSource openRowSource() {
-    return new StoreRowSource(ClusterDirectory.open(getPath()));
+    ClusterDirectory directory = ClusterDirectory.open(getPath());
+    return directory.getConfig().loadProvider().openRowSource(directory);
   }
 
   public boolean isSpecified() {

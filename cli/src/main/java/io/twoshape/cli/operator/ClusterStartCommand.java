@@ -9,6 +9,7 @@ import io.twoshape.rpc.transport.LinkConditions;
 import io.twoshape.server.config.ClusterConfig;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.ConfigurationException;
+import io.twoshape.server.config.NodeEntry;
 import io.twoshape.server.config.NodeSettings;
 import io.twoshape.server.config.Topology;
 import io.twoshape.server.launcher.LocalCluster;
@@ -73,12 +74,18 @@ final class ClusterStartCommand implements Runnable {
     LocalCluster cluster =
         ClusterDirectory.containsCluster(path) ? restartCluster(path) : createCluster(path);
     ClusterConfig config = cluster.getDirectory().getConfig();
-    System.out.printf(
-        "Cluster ready: %d nodes, %d shards.%n", config.nodes().size(), config.shardCount());
+    List<NodeEntry> storeNodes = config.selectNodes(NodeInfo.Role.STORE);
+    TextTable summary = new TextTable();
+    if (storeNodes.isEmpty()) {
+      System.out.printf("Cluster ready: %d control nodes.%n", config.nodes().size());
+    } else {
+      System.out.printf(
+          "Cluster ready: %d nodes, %d shards.%n", config.nodes().size(), config.shardCount());
+      summary.addRow("Row API", storeNodes.getFirst().httpUrl());
+      summary.addRow("App token", path.resolve("app.token"));
+    }
     System.out.print(
-        new TextTable()
-            .addRow("Row API", config.selectNodes(NodeInfo.Role.STORE).getFirst().httpUrl())
-            .addRow("App token", path.resolve("app.token"))
+        summary
             .addRow("Dashboard", DashboardUrl.format(cluster.getDirectory()))
             .addRow("Logs", path.resolve("logs")));
   }

@@ -23,7 +23,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Formats the control leader's answers for a terminal. */
+/** Formats the control leader's responses for a terminal. */
 final class StatusText {
 
   private static final int LISTED_COUNT_MAX = 10;
@@ -61,7 +61,9 @@ final class StatusText {
             .formatted(
                 status.nodes().stream().filter(Status.NodeHealth::live).count(),
                 status.nodes().size()));
-    addDisks(summary, status);
+    if (hasStoreNodes(status)) {
+      addDisks(summary, status);
+    }
     addWork(summary, status.work());
     Status.MigrationInfo migration = status.migration();
     if (migration != null) {
@@ -133,20 +135,35 @@ final class StatusText {
   }
 
   static String formatNodes(Status status, boolean tls) {
-    TextTable table =
-        new TextTable().addRow("ID", "ROLE", "SITE", "STATE", "REPLICAS", "LEADERS", "URL");
+    boolean showsReplicas = hasStoreNodes(status);
+    TextTable table = new TextTable();
+    if (showsReplicas) {
+      table.addRow("ID", "ROLE", "SITE", "STATE", "REPLICAS", "LEADERS", "URL");
+    } else {
+      table.addRow("ID", "ROLE", "SITE", "STATE", "URL");
+    }
     for (Status.NodeHealth health : status.nodes()) {
       NodeInfo node = health.node();
-      table.addRow(
-          node.id(),
-          node.role(),
-          node.site(),
-          (health.live() ? "live" : "down") + (health.draining() ? ", draining" : ""),
-          health.replicaCount(),
-          health.leaderCount(),
-          NodeEntry.formatHttpUrl(node, tls));
+      String state = (health.live() ? "live" : "down") + (health.draining() ? ", draining" : "");
+      String url = NodeEntry.formatHttpUrl(node, tls);
+      if (showsReplicas) {
+        table.addRow(
+            node.id(),
+            node.role(),
+            node.site(),
+            state,
+            health.replicaCount(),
+            health.leaderCount(),
+            url);
+      } else {
+        table.addRow(node.id(), node.role(), node.site(), state, url);
+      }
     }
     return table + formatProblems(status);
+  }
+
+  private static boolean hasStoreNodes(Status status) {
+    return status.nodes().stream().anyMatch(health -> health.node().role() == NodeInfo.Role.STORE);
   }
 
   private static String formatProblems(Status status) {

@@ -16,10 +16,12 @@ import io.twoshape.server.config.DatabaseConfig;
 import io.twoshape.server.config.Topology;
 import io.twoshape.server.config.TopologyFile;
 import io.twoshape.server.driver.DriverProvider;
+import io.twoshape.server.driver.RowSource;
 import io.twoshape.server.node.NodeRuntime;
 import io.twoshape.server.node.NodeService;
 import io.twoshape.storedriver.StoreDriver;
 import io.twoshape.storedriver.placement.Placement;
+import io.twoshape.storenode.rows.StoreRowSource;
 import io.twoshape.storenode.warmup.WarmUpTrigger;
 import java.nio.file.Path;
 import java.util.List;
@@ -123,5 +125,10 @@ public final class StoreProvider implements DriverProvider {
         runtime.listInitialNodes(),
         first.replicasA(),
         first.replicasB());
+  }
+
+  @Override
+  public RowSource openRowSource(ClusterDirectory directory) {
+    return new StoreRowSource(directory);
   }
 }

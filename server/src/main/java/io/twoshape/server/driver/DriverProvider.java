@@ -81,6 +81,9 @@ public interface DriverProvider {
   /** Creates a control node's driver. It runs on the node's loop, and must not block. */
   DatabaseDriver createDriver(NodeRuntime runtime);
 
+  /** Connects a command to the database of the cluster in {@code directory}. It may block. */
+  RowSource openRowSource(ClusterDirectory directory);
+
   /** Starts the service of a node whose role is {@code store}. */
   default NodeService createStoreService(NodeRuntime runtime) {
     throw new ConfigurationException("database '" + getName() + "' has no store nodes");

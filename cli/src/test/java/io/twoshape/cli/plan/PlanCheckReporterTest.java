@@ -1,0 +1,38 @@
+package io.twoshape.cli.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twoshape.cli.CommandException;
+import io.twoshape.plan.Plan;
+import io.twoshape.plan.SchemaFile;
+import io.twoshape.server.driver.PlanCheck;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class PlanCheckReporterTest {
+  @Test
+  void blockerIsPrintedWithItsRemedyAndFailsTheCheck() {
+    StringWriter output = new StringWriter();
+    PlanCheckReporter reporter =
+        new PlanCheckReporter(
+            new PrintWriter(output), Plan.load(Path.of("../examples/split-address.yaml")));
+    PlanCheck check =
+        new PlanCheck(
+            SchemaFile.load(Path.of("../examples/shipments.yaml")).getFirst(),
+            List.of(new PlanCheck.Blocker("no primary key", "add one")),
+            Map.of(),
+            false,
+            List.of());
+    assertThatThrownBy(() -> reporter.reportCheck(check))
+        .isInstanceOf(CommandException.class)
+        .hasFieldOrPropertyWithValue("exitStatus", 1);
+    assertThat(output.toString())
+        .contains("no primary key", "Remedy: add one")
+        .doesNotContain("is valid", "no rows");
+  }
+}
