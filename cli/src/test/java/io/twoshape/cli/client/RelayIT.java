@@ -12,7 +12,7 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.runtime.Peer;
-import io.twoshape.rpc.transport.LinkConditions;
+import io.twoshape.rpc.emulation.LinkConditions;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;

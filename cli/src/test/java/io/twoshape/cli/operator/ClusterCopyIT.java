@@ -9,7 +9,7 @@ import io.twoshape.cli.support.TestCluster;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.orchestrator.api.Status;
-import io.twoshape.rpc.transport.LinkConditions;
+import io.twoshape.rpc.emulation.LinkConditions;
 import io.twoshape.server.disk.FileTrees;
 import io.twoshape.server.launcher.LocalCluster;
 import io.twoshape.server.launcher.LocalClusterOptions;

@@ -10,7 +10,7 @@ import io.twoshape.cli.support.HttpCaller;
 import io.twoshape.cli.support.TestCluster;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
-import io.twoshape.rpc.transport.LinkConditions;
+import io.twoshape.rpc.emulation.LinkConditions;
 import io.twoshape.server.config.NodeEntry;
 import io.twoshape.server.launcher.LocalCluster;
 import io.twoshape.server.launcher.PortAllocator;

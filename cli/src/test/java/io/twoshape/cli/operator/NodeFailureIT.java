@@ -11,7 +11,7 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.Status;
-import io.twoshape.rpc.transport.LinkConditions;
+import io.twoshape.rpc.emulation.LinkConditions;
 import io.twoshape.server.Json;
 import io.twoshape.server.config.NodeEntry;
 import io.twoshape.server.operator.OperatorClient;

@@ -5,7 +5,7 @@ import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.orchestrator.api.Status;
-import io.twoshape.rpc.transport.LinkConditions;
+import io.twoshape.rpc.emulation.LinkConditions;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.NodeSettings;
 import io.twoshape.server.launcher.LocalCluster;

@@ -105,7 +105,7 @@ final class StoreService implements NodeService {
             runtime.credentials().toClientCredentials(Peer.Role.APP),
             "http-gateway-" + runtime.self().id(),
             runtime.self().site());
-    runtime.links().addNetwork(httpLoop, network);
+    runtime.links().addNetwork(network);
     return new RequestRouter(
         httpLoop, network, runtime.config().getNodeInfos(), RouterSettings.DEFAULT);
   }

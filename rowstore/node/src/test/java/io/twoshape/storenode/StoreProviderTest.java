@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twoshape.plan.input.InvalidInputException;
-import io.twoshape.rpc.transport.LinkConditions;
+import io.twoshape.rpc.emulation.LinkConditions;
 import io.twoshape.server.config.NodeSettings;
 import io.twoshape.server.launcher.LocalCluster;
 import io.twoshape.server.launcher.LocalClusterOptions;

@@ -86,7 +86,7 @@ final class AcceptorHandshake extends Handshake {
 
   private Remote createRemote(Claims claims, Peer.Role role) {
     Peer peer = new Peer(claims.nodeId() > 0 ? claims.nodeId() : clientId, role, claims.name());
-    // An operator must be able to remove an emulated cut.
+    // An operator has no site, so that no traffic shaper disconnects it.
     return new Remote(
         peer,
         role == Peer.Role.OPERATOR ? null : claims.site(),

@@ -77,10 +77,11 @@ final class ClientWorker implements Connection.Listener {
   public void onFrame(Remote remote, Frame frame) {
     Runnable delivery = owner.protocols.decodeDelivery(remote.peer(), frame);
     int payloadBytes = frame.length();
-    if (group.link.isInboundImmediate(remote)) {
+    TrafficShaper.Action action = group.shaper.classifyInput(remote);
+    if (action == TrafficShaper.Action.PASS) {
       addDelivery(delivery, payloadBytes);
-    } else {
-      group.link.delayInbound(remote, () -> addDelivery(delivery, payloadBytes));
+    } else if (action == TrafficShaper.Action.DELAY) {
+      group.shaper.delayInput(() -> addDelivery(delivery, payloadBytes));
     }
   }
 

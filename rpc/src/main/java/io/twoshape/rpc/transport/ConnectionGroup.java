@@ -10,10 +10,10 @@ import java.util.concurrent.ThreadLocalRandom;
 /** The connections of one network on one thread, and what they share. */
 final class ConnectionGroup {
   final NettyEventLoop loop;
-  final LinkEmulator link;
   final OutputBudget budget;
   final Connection.Listener listener;
   final boolean ownedByClient;
+  TrafficShaper shaper = TrafficShaper.NONE;
 
   private final Set<Connection> connections = new HashSet<>();
   private boolean closed;
@@ -21,7 +21,6 @@ final class ConnectionGroup {
   ConnectionGroup(
       NettyEventLoop loop, LocalIdentity self, long outputBytesMax, Connection.Listener listener) {
     this.loop = loop;
-    this.link = new LinkEmulator(loop, self);
     this.budget = new OutputBudget(outputBytesMax);
     this.listener = listener;
     ownedByClient = self.nodeId() == NodeInfo.NO_NODE;

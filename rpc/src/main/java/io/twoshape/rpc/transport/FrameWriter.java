@@ -20,7 +20,7 @@ final class FrameWriter {
 
   private final NettyEventLoop loop;
   private final Channel channel;
-  private final LinkEmulator link;
+  private final ConnectionGroup group;
   private final Remote remote;
   private final LivenessMonitor liveness;
   private final OutputBudget budget;
@@ -33,7 +33,7 @@ final class FrameWriter {
   FrameWriter(ConnectionGroup group, Channel channel, Remote remote, LivenessMonitor liveness) {
     this.loop = group.loop;
     this.channel = channel;
-    this.link = group.link;
+    this.group = group;
     this.remote = remote;
     this.liveness = liveness;
     this.budget = group.budget;
@@ -41,12 +41,13 @@ final class FrameWriter {
     channel.config().setWriteBufferHighWaterMark(Integer.MAX_VALUE - 1);
   }
 
-  /** Queues {@code frame}, or drops it if the queue is full or the link is cut. */
+  /** Queues {@code frame}, or drops it if the queue is full or the shaper drops it. */
   void write(Frame frame) {
     if (queuedBytes > 0 || batch != null) {
       updateBudget();
     }
-    if (budget.isFull(queuedBytes) || link.isCutTo(remote)) {
+    if (budget.isFull(queuedBytes)
+        || group.shaper.classifyOutput(remote) == TrafficShaper.Action.DROP) {
       return;
     }
     int frameBytes = FrameCodec.HEADER_BYTES + frame.length();
@@ -82,13 +83,13 @@ final class FrameWriter {
     if (buffer == null) {
       return;
     }
-    if (!link.isAcrossLink(remote)) {
+    if (group.shaper.classifyOutput(remote) == TrafficShaper.Action.PASS) {
       writeToChannel(buffer);
       return;
     }
     delayedBytes += buffer.readableBytes();
-    link.delayOutbound(
-        remote.trafficClass(),
+    group.shaper.delayOutput(
+        remote,
         buffer.readableBytes(),
         () -> {
           delayedBytes -= buffer.readableBytes();

@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The TCP {@link Network} of a node or a client. Connections between nodes belong to the loop that
  * owns the protocol state. Those from clients move to {@link ClientWorker}s. Except for the factory
- * methods and {@link #close}, it is used on that loop only.
+ * methods, {@link #installShapers} and {@link #close}, it is used on that loop only.
  */
 public final class NettyNetwork implements Network, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
@@ -123,8 +123,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
   }
 
   /**
-   * Creates a network that only initiates connections. {@code site} matters to link emulation
-   * alone.
+   * Creates a network that only initiates connections. {@code site} matters only to a {@link
+   * TrafficShaper}.
    */
   public static NettyNetwork createClient(
       NettyEventLoop loop, ClientCredentials credentials, String clientName, @Nullable Site site) {
@@ -147,9 +147,15 @@ public final class NettyNetwork implements Network, AutoCloseable {
     return ((InetSocketAddress) Objects.requireNonNull(serverChannel).localAddress()).getPort();
   }
 
-  public void setLinkConditions(LinkConditions conditions) {
-    group.link.setConditions(conditions);
-    forEachClientGroup(clients -> clients.link.setConditions(conditions));
+  /** Gives each loop of this network a shaper from {@code factory}. Any thread may call it. */
+  public void installShapers(TrafficShaper.Factory factory) {
+    installShaper(group, factory);
+    clientWorkers.forEach(worker -> installShaper(worker.getGroup(), factory));
+  }
+
+  private void installShaper(ConnectionGroup target, TrafficShaper.Factory factory) {
+    TrafficShaper shaper = factory.createShaper(target.loop, self.nodeId(), self.site());
+    target.loop.execute(() -> target.shaper = shaper);
   }
 
   /** Reports why a connection was refused, such as an invalid token or certificate. */
@@ -333,8 +339,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     @Override
     public void onFrame(Remote remote, Frame frame) {
       Runnable delivery = protocols.decodeDelivery(remote.peer(), frame);
-      // Between nodes the sender adds the delay, so other input is cut off.
-      if (group.link.isInboundImmediate(remote)) {
+      if (group.shaper.classifyInput(remote) == TrafficShaper.Action.PASS) {
         loop.runTask(delivery);
       }
     }

@@ -8,16 +8,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * The authenticated other end of a connection.
  *
- * @param site null if link emulation does not apply to it
+ * @param site null for an operator, and for a client that declares none
  * @param inbound whether it opened the connection
  */
-record Remote(
+public record Remote(
     Peer peer,
     @Nullable Site site,
     Protocol.TrafficClass trafficClass,
     long processId,
     boolean inbound) {
-  boolean isNode() {
+  public boolean isNode() {
     return peer.id() > 0;
   }
 }

@@ -1,4 +1,4 @@
-/** The production network: framed, authenticated TCP connections, and link emulation. */
+/** The production network: framed, authenticated TCP connections. */
 @NullMarked
 package io.twoshape.rpc.transport;
 

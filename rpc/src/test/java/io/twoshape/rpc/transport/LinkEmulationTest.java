@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
+import io.twoshape.rpc.emulation.LinkConditions;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

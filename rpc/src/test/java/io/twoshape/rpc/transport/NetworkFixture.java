@@ -10,6 +10,8 @@ import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.core.runtime.Protocol;
 import io.twoshape.core.runtime.Protocol.TrafficClass;
+import io.twoshape.rpc.emulation.LinkConditions;
+import io.twoshape.rpc.emulation.LinkEmulator;
 import io.twoshape.rpc.loop.NettyEventLoop;
 import io.twoshape.rpc.security.ClientCredentials;
 import io.twoshape.rpc.security.NodeCredentials;
@@ -46,6 +48,7 @@ abstract class NetworkFixture {
     final BlockingQueue<Received> messages = new LinkedBlockingQueue<>();
     final BlockingQueue<RefusalException> rejections = new LinkedBlockingQueue<>();
     final BlockingQueue<Integer> disconnects = new LinkedBlockingQueue<>();
+    private LinkEmulator emulator;
 
     Endpoint(NettyNetwork network) {
       this.network = network;
@@ -70,7 +73,12 @@ abstract class NetworkFixture {
     }
 
     void setLinkConditions(LinkConditions conditions) {
-      loop.runCleanup(() -> network.setLinkConditions(conditions));
+      if (emulator == null) {
+        emulator = new LinkEmulator(LinkConditions.NONE);
+        network.installShapers(emulator);
+      }
+      emulator.setConditions(conditions);
+      loop.runCleanup(() -> {});
       ioLoop.runCleanup(() -> {});
     }
 

@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.util.NetUtil;
 import io.twoshape.core.cluster.NodeInfo;
-import io.twoshape.rpc.transport.LinkConditions;
+import io.twoshape.rpc.emulation.LinkConditions;
 import io.twoshape.server.ClusterException;
 import io.twoshape.server.Json;
 import io.twoshape.server.disk.FileDisk;

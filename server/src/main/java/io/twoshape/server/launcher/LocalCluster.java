@@ -3,7 +3,7 @@ package io.twoshape.server.launcher;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.plan.SchemaFile;
-import io.twoshape.rpc.transport.LinkConditions;
+import io.twoshape.rpc.emulation.LinkConditions;
 import io.twoshape.server.ClusterException;
 import io.twoshape.server.Posix;
 import io.twoshape.server.config.AddressChange;

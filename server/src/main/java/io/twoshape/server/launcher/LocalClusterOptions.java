@@ -1,7 +1,7 @@
 package io.twoshape.server.launcher;
 
 import io.twoshape.core.cluster.Site;
-import io.twoshape.rpc.transport.LinkConditions;
+import io.twoshape.rpc.emulation.LinkConditions;
 import io.twoshape.server.config.ConfigurationException;
 import io.twoshape.server.config.DatabaseConfig;
 import io.twoshape.server.config.NodeSettings;

@@ -3,39 +3,39 @@ package io.twoshape.server.node;
 import io.netty.handler.codec.http.HttpMethod;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.RefusalException;
-import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Peer;
-import io.twoshape.rpc.transport.LinkConditions;
+import io.twoshape.rpc.emulation.LinkConditions;
+import io.twoshape.rpc.emulation.LinkEmulator;
 import io.twoshape.rpc.transport.NettyNetwork;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.http.HttpRoutes;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Applies emulated link conditions to every network of the process. It is thread-safe. */
 public final class LinkEmulation {
   private final ClusterDirectory directory;
-  private final boolean enabled;
-  private final List<Consumer<LinkConditions>> networks = new ArrayList<>();
-  private LinkConditions conditions = LinkConditions.NONE;
+
+  /** Null unless the cluster allows link emulation. */
+  private final @Nullable LinkEmulator emulator;
 
   LinkEmulation(ClusterDirectory directory) {
     this.directory = directory;
-    enabled = directory.getConfig().allowsLinkEmulation();
+    emulator =
+        directory.getConfig().allowsLinkEmulation() ? new LinkEmulator(LinkConditions.NONE) : null;
     loadConditions();
   }
 
   /** Applies the conditions that the cluster directory records. */
   synchronized void loadConditions() {
-    if (enabled) {
-      setConditions(directory.readLinkConditions());
+    if (emulator != null) {
+      emulator.setConditions(directory.readLinkConditions());
     }
   }
 
-  public synchronized void addNetwork(EventLoop loop, NettyNetwork network) {
-    networks.add(newConditions -> loop.execute(() -> network.setLinkConditions(newConditions)));
-    networks.getLast().accept(conditions);
+  public void addNetwork(NettyNetwork network) {
+    if (emulator != null) {
+      network.installShapers(emulator);
+    }
   }
 
   void addRoutes(HttpRoutes routes) {
@@ -44,17 +44,12 @@ public final class LinkEmulation {
         "/v1/link-conditions",
         Peer.Role.OPERATOR,
         exchange -> {
-          if (!enabled) {
+          if (emulator == null) {
             throw new RefusalException(ErrorCode.FORBIDDEN, "the setting link_emulation is false");
           }
           LinkConditions requested = exchange.readJson(LinkConditions.class);
-          setConditions(requested);
+          emulator.setConditions(requested);
           exchange.sendJson(requested);
         });
-  }
-
-  private synchronized void setConditions(LinkConditions newConditions) {
-    conditions = newConditions;
-    networks.forEach(network -> network.accept(newConditions));
   }
 }

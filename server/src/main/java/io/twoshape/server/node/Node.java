@@ -97,7 +97,7 @@ public final class Node {
     NettyNetwork transport =
         NettyNetwork.listen(loop, createIoLoops(self, loop), self.toNodeInfo(), credentials);
     LinkEmulation links = new LinkEmulation(directory);
-    links.addNetwork(loop, transport);
+    links.addNetwork(transport);
     Network network = loop.call(() -> new RelayingNetwork(nodeId, loop, transport));
 
     boolean bootstrap = data.hasMarker(DataDirectory.Marker.BOOTSTRAP);

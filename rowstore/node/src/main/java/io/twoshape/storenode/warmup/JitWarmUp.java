@@ -1,8 +1,8 @@
 package io.twoshape.storenode.warmup;
 
 import io.twoshape.orchestrator.api.Status;
+import io.twoshape.rpc.emulation.LinkConditions;
 import io.twoshape.rpc.loop.NettyEventLoop;
-import io.twoshape.rpc.transport.LinkConditions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

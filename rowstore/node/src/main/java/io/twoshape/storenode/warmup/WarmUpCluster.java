@@ -16,10 +16,11 @@ import io.twoshape.protocol.ShardMap;
 import io.twoshape.raft.MultiRaft;
 import io.twoshape.raft.RaftHost;
 import io.twoshape.raft.RaftSettings;
+import io.twoshape.rpc.emulation.LinkConditions;
+import io.twoshape.rpc.emulation.LinkEmulator;
 import io.twoshape.rpc.loop.NettyEventLoop;
 import io.twoshape.rpc.relay.RelayingNetwork;
 import io.twoshape.rpc.security.NodeCredentials;
-import io.twoshape.rpc.transport.LinkConditions;
 import io.twoshape.rpc.transport.NettyNetwork;
 import io.twoshape.server.disk.FileTrees;
 import io.twoshape.store.StoreNode;
@@ -81,7 +82,9 @@ final class WarmUpCluster {
     networks.forEach(
         (node, network) -> {
           network.updateNodes(map.nodes());
-          network.setLinkConditions(link);
+          if (!link.equals(LinkConditions.NONE)) {
+            network.installShapers(new LinkEmulator(link));
+          }
           startNode(node, new RelayingNetwork(node.id(), loop, network), map, tables);
           network.startAccepting();
         });

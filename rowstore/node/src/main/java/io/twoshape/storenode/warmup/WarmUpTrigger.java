@@ -2,7 +2,7 @@ package io.twoshape.storenode.warmup;
 
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.runtime.EventLoop;
-import io.twoshape.rpc.transport.LinkConditions;
+import io.twoshape.rpc.emulation.LinkConditions;
 import io.twoshape.server.disk.FileTrees;
 import io.twoshape.store.storage.ChunkCompressor;
 import java.nio.file.Path;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.Status;
-import io.twoshape.rpc.transport.LinkConditions;
+import io.twoshape.rpc.emulation.LinkConditions;
 import io.twoshape.server.disk.FileTrees;
 import io.twoshape.server.disk.UncheckedIo;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package io.twoshape.testkit.fault;
 
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
-import io.twoshape.rpc.transport.LinkConditions;
+import io.twoshape.rpc.emulation.LinkConditions;
 import io.twoshape.server.config.NodeEntry;
 import io.twoshape.server.launcher.LocalCluster;
 import io.twoshape.testkit.measure.RunRecorder;

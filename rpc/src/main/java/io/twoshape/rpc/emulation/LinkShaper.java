@@ -1,20 +1,24 @@
-package io.twoshape.rpc.transport;
+package io.twoshape.rpc.emulation;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.runtime.EventLoop;
-import io.twoshape.core.runtime.Protocol;
+import io.twoshape.rpc.transport.Remote;
+import io.twoshape.rpc.transport.TrafficShaper;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Applies {@link LinkConditions} at one node. Between nodes the sender adds the delay; for a
- * client, the node adds it in both directions. Handshakes and heartbeats bypass the emulation.
+ * Applies {@link LinkConditions} on one loop. Between nodes the sender adds the delay; for a
+ * client, the node adds it in both directions.
  */
-final class LinkEmulator {
+final class LinkShaper implements TrafficShaper {
   private static final int DELAYED_MESSAGE_COUNT_MAX = 1 << 17;
 
-  private final LocalIdentity self;
+  private final EventLoop loop;
+  private final int nodeId;
+  private final @Nullable Site localSite;
   private final DelayQueue linkDelay;
   private final DelayQueue replicationDelay;
   private final BandwidthLimiter replicationLimiter;
@@ -23,15 +27,22 @@ final class LinkEmulator {
   private final Set<Integer> blockedSourceIds = new HashSet<>();
   private boolean enabled;
 
-  LinkEmulator(EventLoop loop, LocalIdentity self) {
-    this.self = self;
+  LinkShaper(EventLoop loop, int nodeId, @Nullable Site localSite) {
+    this.loop = loop;
+    this.nodeId = nodeId;
+    this.localSite = localSite;
     linkDelay = new DelayQueue(loop);
     replicationDelay = new DelayQueue(loop);
     replicationLimiter = new BandwidthLimiter(loop);
     bulkLimiter = new BandwidthLimiter(loop);
   }
 
-  void setConditions(LinkConditions conditions) {
+  /** Applies {@code conditions} on the loop. Any thread may call it. */
+  void submitConditions(LinkConditions conditions) {
+    loop.execute(() -> applyConditions(conditions));
+  }
+
+  private void applyConditions(LinkConditions conditions) {
     // It stays enabled, so that no message overtakes those queued under earlier conditions.
     enabled |= !conditions.equals(LinkConditions.NONE);
     long oneWayNanos = TimeUnit.MICROSECONDS.toNanos(conditions.roundTripMicros()) / 2;
@@ -44,17 +55,21 @@ final class LinkEmulator {
     blockedTargetIds.clear();
     blockedSourceIds.clear();
     for (LinkConditions.Cut cut : conditions.cuts()) {
-      if (cut.fromNodeIds().contains(self.nodeId())) {
+      if (cut.fromNodeIds().contains(nodeId)) {
         blockedTargetIds.addAll(cut.toNodeIds());
       }
-      if (cut.toNodeIds().contains(self.nodeId())) {
+      if (cut.toNodeIds().contains(nodeId)) {
         blockedSourceIds.addAll(cut.fromNodeIds());
       }
     }
   }
 
-  boolean isCutTo(Remote remote) {
-    return containsRemote(blockedTargetIds, remote);
+  @Override
+  public Action classifyOutput(Remote remote) {
+    if (containsRemote(blockedTargetIds, remote)) {
+      return Action.DROP;
+    }
+    return isAcrossLink(remote) ? Action.DELAY : Action.PASS;
   }
 
   private static boolean containsRemote(Set<Integer> ids, Remote remote) {
@@ -64,13 +79,19 @@ final class LinkEmulator {
         && ids.contains(remote.isNode() ? remote.peer().id() : LinkConditions.getClientsId(site));
   }
 
-  boolean isAcrossLink(Remote remote) {
-    return enabled && remote.site() != null && remote.site() != self.site();
+  private boolean isAcrossLink(Remote remote) {
+    return enabled && remote.site() != null && remote.site() != localSite;
   }
 
   /** Runs {@code write} when {@code byteCount} bytes would have crossed the link. */
-  void delayOutbound(Protocol.TrafficClass trafficClass, int byteCount, Runnable write) {
-    switch (trafficClass) {
+  @Override
+  public void delayOutput(Remote remote, int byteCount, Runnable write) {
+    if (!isAcrossLink(remote)) {
+      // The batch was accepted just before a cut within the site.
+      write.run();
+      return;
+    }
+    switch (remote.trafficClass()) {
       case INTERACTIVE, RELAY, PROBE -> linkDelay.add(write);
       case BULK -> bulkLimiter.add(byteCount, () -> linkDelay.add(write));
       case REPLICATION ->
@@ -84,14 +105,17 @@ final class LinkEmulator {
     }
   }
 
-  /** Returns whether input from {@code remote} is neither delayed nor dropped. */
-  boolean isInboundImmediate(Remote remote) {
-    return !containsRemote(blockedSourceIds, remote) && (remote.isNode() || !isAcrossLink(remote));
+  @Override
+  public Action classifyInput(Remote remote) {
+    if (containsRemote(blockedSourceIds, remote)) {
+      return Action.DROP;
+    }
+    return !remote.isNode() && isAcrossLink(remote) ? Action.DELAY : Action.PASS;
   }
 
-  /** Runs {@code delivery} later or never. */
-  void delayInbound(Remote remote, Runnable delivery) {
-    if (!containsRemote(blockedSourceIds, remote) && linkDelay.size() < DELAYED_MESSAGE_COUNT_MAX) {
+  @Override
+  public void delayInput(Runnable delivery) {
+    if (linkDelay.size() < DELAYED_MESSAGE_COUNT_MAX) {
       linkDelay.add(delivery);
     }
   }

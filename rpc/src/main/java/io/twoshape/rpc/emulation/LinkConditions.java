@@ -1,4 +1,4 @@
-package io.twoshape.rpc.transport;
+package io.twoshape.rpc.emulation;
 
 import io.twoshape.core.cluster.Site;
 import java.util.List;

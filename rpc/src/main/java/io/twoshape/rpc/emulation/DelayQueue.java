@@ -1,4 +1,4 @@
-package io.twoshape.rpc.transport;
+package io.twoshape.rpc.emulation;
 
 import io.twoshape.core.runtime.EventLoop;
 import java.time.Duration;
