@@ -62,18 +62,39 @@ final class Connection extends ByteToMessageDecoder {
     void onClosed(Connection connection, Remote remote);
   }
 
+  /**
+   * Only {@link #transitionTo} changes the state. The legal transitions are:
+   *
+   * <pre>
+   * HANDSHAKING to OPEN   the peer is authenticated
+   * OPEN to MOVING        the channel leaves its thread
+   * MOVING to OPEN        the target thread has registered the channel
+   * any to CLOSED         this side closes the channel
+   * </pre>
+   */
+  private enum State {
+    HANDSHAKING,
+    OPEN,
+    MOVING,
+    CLOSED
+  }
+
   private final Channel channel;
   private final Handshake handshake;
   private final LivenessMonitor liveness = new LivenessMonitor();
   private ConnectionGroup group;
   private @Nullable Remote remote;
   private @Nullable FrameWriter writer;
+
+  /** The listener that holds this connection as authenticated. */
+  private @Nullable Listener closeListener;
+
   private int payloadBytesMax = HANDSHAKE_FRAME_BYTES_MAX;
   private int handshakeTickCount;
-  private boolean closed;
+  private State state = State.HANDSHAKING;
 
   /**
-   * Whether input waits for the listener's quota, or for another thread to register the channel.
+   * Whether input waits for the listener's quota, or for the verification of the peer.
    */
   private boolean inputSuspended;
 
@@ -98,11 +119,35 @@ final class Connection extends ByteToMessageDecoder {
     channel.closeFuture().addListener(future -> group.loop.execute(this::onClosed));
   }
 
+  private void transitionTo(State next) {
+    boolean legal =
+        switch (next) {
+          case HANDSHAKING -> false;
+          case OPEN -> state == State.HANDSHAKING || state == State.MOVING;
+          case MOVING -> state == State.OPEN;
+          case CLOSED -> true;
+        };
+    if (!legal) {
+      throw new IllegalStateException("illegal transition from state " + state + " to " + next);
+    }
+    state = next;
+    if (next == State.OPEN) {
+      Remote authenticated = Objects.requireNonNull(remote);
+      writer = new FrameWriter(group, channel, authenticated, liveness);
+      closeListener = group.listener;
+      group.listener.onAuthenticated(this, authenticated);
+    } else if (next == State.MOVING) {
+      // Both belong to the thread that the channel leaves.
+      writer = null;
+      closeListener = null;
+    }
+  }
+
   private void onClosed() {
     updateBudget();
     group.removeConnection(this);
-    if (remote != null && writer != null) {
-      group.listener.onClosed(this, remote);
+    if (closeListener != null) {
+      closeListener.onClosed(this, Objects.requireNonNull(remote));
     }
   }
 
@@ -119,8 +164,7 @@ final class Connection extends ByteToMessageDecoder {
 
   /** Moves a connection that has just been authenticated to {@code target} and its thread. */
   void moveTo(ConnectionGroup target) {
-    inputSuspended = true;
-    writer = null;
+    transitionTo(State.MOVING);
     channel.config().setAutoRead(false);
     channel
         .deregister()
@@ -145,13 +189,10 @@ final class Connection extends ByteToMessageDecoder {
 
   private void finishMove() {
     group.addConnection(this);
-    openOutput(Objects.requireNonNull(remote));
-    resumeInput();
-  }
-
-  private void openOutput(Remote authenticated) {
-    writer = new FrameWriter(group, channel, authenticated, liveness);
-    group.listener.onAuthenticated(this, authenticated);
+    if (state == State.MOVING) {
+      transitionTo(State.OPEN);
+      resumeInput();
+    }
   }
 
   void send(Frame frame) {
@@ -182,7 +223,7 @@ final class Connection extends ByteToMessageDecoder {
   void onTick() {
     updateBudget();
     LivenessMonitor.Action action = liveness.onTick();
-    if (remote == null) {
+    if (state == State.HANDSHAKING) {
       if (++handshakeTickCount > HANDSHAKE_TICK_COUNT_MAX) {
         close();
       }
@@ -195,7 +236,7 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   void close() {
-    closed = true;
+    transitionTo(State.CLOSED);
     if (writer != null) {
       writer.flush();
     }
@@ -211,6 +252,9 @@ final class Connection extends ByteToMessageDecoder {
     liveness.onBytesReceived();
     if (group.ownedByClient || (remote != null && !remote.isNode())) {
       group.loop.countClientRead();
+    }
+    if (state == State.MOVING) {
+      return;
     }
     if (!inputSuspended && group.listener.acceptsInput()) {
       handleFrames(input);
@@ -250,8 +294,8 @@ final class Connection extends ByteToMessageDecoder {
 
   private void handleFrames(ByteBuf input) {
     try {
-      for (int frameCount = 0; !closed && input.isReadable(); frameCount++) {
-        if (inputSuspended) {
+      for (int frameCount = 0; state != State.CLOSED && input.isReadable(); frameCount++) {
+        if (state == State.MOVING || inputSuspended) {
           return;
         }
         if (frameCount >= TURN_FRAME_COUNT && !group.listener.acceptsInput()) {
@@ -276,7 +320,7 @@ final class Connection extends ByteToMessageDecoder {
   private void onFrame(Frame frame) {
     if (frame.protocolId() == TransportMessage.PROTOCOL_ID) {
       onTransportMessage(frame.decode(TransportMessage.CODEC));
-    } else if (remote == null) {
+    } else if (state == State.HANDSHAKING) {
       throw new RefusalException(ErrorCode.UNAUTHENTICATED, "a message preceded the handshake");
     } else {
       liveness.onDataReceived();
@@ -287,11 +331,11 @@ final class Connection extends ByteToMessageDecoder {
   private void onTransportMessage(TransportMessage message) {
     if (message instanceof TransportMessage.Reject reject) {
       closeWithReason(reject.code(), reject.message());
-    } else if (remote == null) {
+    } else if (state == State.HANDSHAKING) {
       remote = handshake.onMessage(message, this::sendTransportMessage);
       if (remote != null) {
         payloadBytesMax = remote.isNode() ? Network.MESSAGE_BYTES_MAX : Limits.REQUEST_BYTES_MAX;
-        openOutput(remote);
+        transitionTo(State.OPEN);
       }
     }
   }
@@ -309,7 +353,7 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   private void closeWithReason(ErrorCode code, String message) {
-    if (!closed) {
+    if (state != State.CLOSED) {
       // The reason may come from an unauthenticated peer, and is logged.
       String reason = message.replaceAll("\\p{Cc}", " ");
       group.listener.onRejected(
@@ -327,7 +371,7 @@ final class Connection extends ByteToMessageDecoder {
           "TLS failed ("
               + cause.getClass().getSimpleName()
               + "); check that the node uses TLS, the CA certificate and the host name");
-    } else if (!closed) {
+    } else if (state != State.CLOSED) {
       if (!(error instanceof IOException)) {
         LOG.warn("Closing the connection with {}", channel.remoteAddress(), error);
       }

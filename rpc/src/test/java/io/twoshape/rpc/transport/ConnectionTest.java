@@ -31,7 +31,7 @@ class ConnectionTest extends NetworkFixture {
   // Loopback loses no segment, so the test reads the socket's option instead of awaiting its
   // effect.
   @Test
-  void kernelAbortsUnacknowledgedOutputAtTheSilenceTimeout() {
+  void kernelAbortsUnacknowledgedOutputAtTheHeartbeatTimeout() {
     assumeTrue(Epoll.isAvailable());
     LocalIdentity self =
         new LocalIdentity(
