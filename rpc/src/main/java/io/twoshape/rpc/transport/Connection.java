@@ -93,9 +93,7 @@ final class Connection extends ByteToMessageDecoder {
   private int handshakeTickCount;
   private State state = State.HANDSHAKING;
 
-  /**
-   * Whether input waits for the listener's quota, or for the verification of the peer.
-   */
+  /** Whether input waits for the listener's quota, or for the verification of the peer. */
   private boolean inputSuspended;
 
   Connection(ConnectionGroup group, Channel channel, Handshake handshake) {
