@@ -159,6 +159,19 @@
         <plugin>
           <artifactId>maven-dependency-plugin</artifactId>
           <version>3.11.0</version>
+          <executions>
+            <!-- NodeClassPath reads this list. The server and each driver bind it to a phase. -->
+            <execution>
+              <id>list-dependencies</id>
+              <goals>
+                <goal>list</goal>
+              </goals>
+              <configuration>
+                <includeScope>runtime</includeScope>
+                <outputFile>${project.build.outputDirectory}/META-INF/twoshape-dependencies.txt</outputFile>
+              </configuration>
+            </execution>
+          </executions>
         </plugin>
         <plugin>
           <artifactId>maven-failsafe-plugin</artifactId>
@@ -181,6 +194,27 @@
   </build>
 
   <profiles>
+    <profile>
+      <id>driver</id>
+      <activation>
+        <file>
+          <exists>src/main/resources/META-INF/services/io.twoshape.server.driver.DriverProvider</exists>
+        </file>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>list-dependencies</id>
+                <phase>generate-resources</phase>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Static analysis. -Dquick builds without it. -->
     <profile>
       <id>error-prone</id>

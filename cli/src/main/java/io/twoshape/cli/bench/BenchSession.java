@@ -8,6 +8,7 @@ import io.twoshape.server.launcher.LocalCluster;
 import io.twoshape.server.launcher.LocalClusterOptions;
 import io.twoshape.server.monitoring.DashboardUrl;
 import io.twoshape.testkit.fault.LinkControl;
+import io.twoshape.testkit.fault.NodeFaults;
 import io.twoshape.testkit.report.BenchReport;
 import io.twoshape.testkit.report.GeneratorReport;
 import io.twoshape.testkit.report.ReportBuilder;
@@ -112,7 +113,11 @@ final class BenchSession implements AutoCloseable {
       LocalCluster cluster = LocalCluster.attach(getClusterDirectory());
       cluster.stop();
       if (temporary) {
-        cluster.getDirectory().getConfig().nodes().forEach(node -> cluster.wipeDisk(node.id()));
+        cluster
+            .getDirectory()
+            .getConfig()
+            .nodes()
+            .forEach(node -> new NodeFaults(cluster).wipeDisk(node.id()));
       }
     }
   }

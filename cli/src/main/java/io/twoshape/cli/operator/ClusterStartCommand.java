@@ -119,10 +119,12 @@ final class ClusterStartCommand implements Runnable {
         "--nodes-per-site",
         nodesPerSite,
         config.listBootstrapIds(NodeInfo.Role.STORE, Site.A).size());
-    requireUnchanged(
-        "--schema",
-        schemaFile == null ? null : SchemaFile.load(schemaFile),
-        SchemaFile.load(cluster.getDirectory().getSchemaFile()));
+    if (schemaFile != null) {
+      requireUnchanged(
+          "--schema",
+          SchemaFile.load(schemaFile),
+          SchemaFile.load(cluster.getDirectory().getSchemaFile()));
+    }
     NodeSettings newSettings = applySettings(config.settings());
     if (linkRoundTrip != null) {
       cluster.setLinkConditions(createLinkConditions()).forEach(System.err::println);

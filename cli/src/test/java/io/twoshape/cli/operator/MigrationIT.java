@@ -216,13 +216,13 @@ class MigrationIT {
     assertThat(exitStatuses).containsExactlyInAnyOrder(0, 1);
     assertThat(cluster.getStatus().phase()).isEqualTo(Phase.BACKFILL);
 
-    cluster.getStoreIds(Site.B).forEach(cluster.nodes()::freezeNode);
+    cluster.getStoreIds(Site.B).forEach(cluster.getFaults()::freezeNode);
     Process cutover = startCommand("migrate advance --to site-cutover --timeout 15s");
     cluster.waitUntil(status -> !status.goal().isEmpty());
     List<Integer> controlIds =
         cluster.getDirectory().getConfig().listBootstrapIds(NodeInfo.Role.CONTROL, Site.A);
     controlIds.forEach(cluster.nodes()::killNode);
-    cluster.getStoreIds(Site.B).forEach(cluster.nodes()::resumeNode);
+    cluster.getStoreIds(Site.B).forEach(cluster.getFaults()::resumeNode);
     assertThat(cutover.errorReader(StandardCharsets.UTF_8).readAllAsString())
         .contains("unknown outcome", "migrate cancel --request");
     assertThat(cutover.waitFor()).isEqualTo(1);

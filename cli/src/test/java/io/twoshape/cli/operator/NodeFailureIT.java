@@ -102,11 +102,11 @@ class NodeFailureIT {
   void commandsReachTheSuccessorOfAFrozenControlLeader() {
     OperatorClient operator = new OperatorClient(cluster.getDirectory());
     int frozenId = operator.getLeaderId();
-    cluster.nodes().freezeNode(frozenId);
+    cluster.getFaults().freezeNode(frozenId);
     operator.execute(new Command.Throttle(7), TestCluster.TIMEOUT, _ -> {});
     assertThat(operator.getLeaderId()).isNotEqualTo(frozenId);
     cluster.runCommand(0, "migrate throttle 9");
-    cluster.nodes().resumeNode(frozenId);
+    cluster.getFaults().resumeNode(frozenId);
     cluster.nodes().awaitReady(TestCluster.TIMEOUT);
     assertThat(operator.getStatus().work().rowsPerSecondMax()).isEqualTo(9);
   }
@@ -114,13 +114,13 @@ class NodeFailureIT {
   @Test
   void emptyAndOldDisksCatchUpAndThenFormAQuorum() {
     List<Integer> storeIds = cluster.getStoreIds(Site.A);
-    cluster.nodes().saveDisk(storeIds.get(0));
+    cluster.getFaults().saveDisk(storeIds.get(0));
     rows.insertRows(50);
     rows.runUnderLoad(
         () -> {
-          cluster.nodes().restoreDisk(storeIds.get(0));
+          cluster.getFaults().restoreDisk(storeIds.get(0));
           cluster.nodes().startStoppedNodes();
-          cluster.nodes().wipeDisk(storeIds.get(1));
+          cluster.getFaults().wipeDisk(storeIds.get(1));
           cluster.nodes().startStoppedNodes();
           cluster.nodes().killNode(storeIds.get(2));
         });
@@ -131,7 +131,7 @@ class NodeFailureIT {
   void trustDiskResumesAShardWithOneDeadAndOneRestartedReplica() {
     List<Integer> storeIds = cluster.getStoreIds(Site.A);
     cluster.nodes().killNode(storeIds.get(0));
-    cluster.nodes().restartNode(storeIds.get(1));
+    cluster.getFaults().restartNode(storeIds.get(1));
     cluster.waitUntil(status -> status.problems().toString().contains("trust-disk"));
     cluster
         .createCaller(storeIds.get(1), Peer.Role.APP)

@@ -11,6 +11,7 @@ import io.twoshape.server.config.NodeSettings;
 import io.twoshape.server.launcher.LocalCluster;
 import io.twoshape.server.launcher.LocalClusterOptions;
 import io.twoshape.server.operator.OperatorClient;
+import io.twoshape.testkit.fault.NodeFaults;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -52,6 +53,10 @@ public record TestCluster(LocalCluster nodes) implements AutoCloseable {
 
   public ClusterDirectory getDirectory() {
     return nodes.getDirectory();
+  }
+
+  public NodeFaults getFaults() {
+    return new NodeFaults(nodes);
   }
 
   public Status getStatus() {

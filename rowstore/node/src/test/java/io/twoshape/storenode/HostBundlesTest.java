@@ -57,6 +57,16 @@ final class HostBundlesTest {
   }
 
   @Test
+  void bundleIsDeletedWithTheLastNodeOfItsHost() {
+    cluster.removeNode(2);
+    assertThat(cluster.getBundleDirectory("a1.test")).exists();
+
+    cluster.removeNode(1);
+    assertThat(cluster.getBundleDirectory("a1.test")).doesNotExist();
+    assertThat(cluster.getBundleDirectory("a2.test")).exists();
+  }
+
+  @Test
   void documentedUnitCanBeEnabled() {
     assertThat(Path.of("../../docs/deployment.md"))
         .content()

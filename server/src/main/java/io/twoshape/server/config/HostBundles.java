@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Writes, for each host, a cluster directory without another host's key or data directories. */
 final class HostBundles {
@@ -15,18 +17,29 @@ final class HostBundles {
 
   static void writeBundles(ClusterDirectory cluster) {
     ClusterConfig config = cluster.getConfig();
+    Map<String, List<NodeEntry>> nodesByHost =
+        config.nodes().stream().collect(Collectors.groupingBy(NodeEntry::host));
+    nodesByHost.forEach((host, nodes) -> writeBundle(cluster, host, nodes));
+    config.removedNodes().stream()
+        .map(NodeEntry::host)
+        .filter(host -> !nodesByHost.containsKey(host))
+        .map(cluster::getBundleDirectory)
+        .forEach(FileTrees::deleteTree);
+  }
+
+  private static void writeBundle(ClusterDirectory cluster, String host, List<NodeEntry> nodes) {
     Path root = cluster.getPath();
-    for (NodeEntry node : config.nodes()) {
-      Path bundle = FileTrees.createPrivateDirectory(cluster.getBundleDirectory(node.host()));
-      List<Path> files = new ArrayList<>(cluster.getCredentials().listHostFiles(node.host()));
-      files.add(root.resolve(ClusterDirectory.CONFIG_FILE));
-      files.add(root.resolve(ClusterDirectory.SEEDS_FILE));
-      files.add(cluster.getSchemaFile());
+    Path bundle = FileTrees.createPrivateDirectory(cluster.getBundleDirectory(host));
+    List<Path> files = new ArrayList<>(cluster.getCredentials().listHostFiles(host));
+    files.add(root.resolve(ClusterDirectory.CONFIG_FILE));
+    files.add(root.resolve(ClusterDirectory.SEEDS_FILE));
+    files.add(cluster.getSchemaFile());
+    for (NodeEntry node : nodes) {
       files.add(DataDirectory.Marker.BOOTSTRAP.resolveFile(root.resolve(node.dataDirectory())));
-      for (Path file : files) {
-        if (file.startsWith(root) && Files.exists(file)) {
-          UncheckedIo.run(() -> linkFile(bundle.resolve(root.relativize(file)), file));
-        }
+    }
+    for (Path file : files) {
+      if (file.startsWith(root) && Files.exists(file)) {
+        UncheckedIo.run(() -> linkFile(bundle.resolve(root.relativize(file)), file));
       }
     }
   }

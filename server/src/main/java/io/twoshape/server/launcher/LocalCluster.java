@@ -5,7 +5,6 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.plan.SchemaFile;
 import io.twoshape.rpc.emulation.LinkConditions;
 import io.twoshape.server.ClusterException;
-import io.twoshape.server.Posix;
 import io.twoshape.server.config.AddressChange;
 import io.twoshape.server.config.ClusterConfig;
 import io.twoshape.server.config.ClusterDirectory;
@@ -13,7 +12,6 @@ import io.twoshape.server.config.ClusterInitializer;
 import io.twoshape.server.config.NodeEntry;
 import io.twoshape.server.config.Topology;
 import io.twoshape.server.disk.FileTrees;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,17 +22,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Both sites as processes on this machine, with the faults that tests and drills inject. It is
- * thread-safe.
- */
+/** A cluster's nodes as processes on this machine. It is thread-safe. */
 public final class LocalCluster implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LocalCluster.class);
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
 
   private final ClusterDirectory directory;
   private final NodeProcesses processes;
-  private final Set<Integer> frozenNodeIds = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> deferredNodeIds = ConcurrentHashMap.newKeySet();
 
   private LocalCluster(ClusterDirectory directory, boolean exitWithParent) {
     this.directory = directory;
@@ -125,59 +120,28 @@ public final class LocalCluster implements AutoCloseable {
   /** Sends SIGKILL and waits for the exit. */
   public void killNode(int nodeId) {
     processes.killNodes(List.of(nodeId));
-    frozenNodeIds.remove(nodeId);
+    deferredNodeIds.remove(nodeId);
   }
 
-  public void restartNode(int nodeId) {
-    killNode(nodeId);
-    startNode(nodeId);
+  /**
+   * Makes {@link #setLinkConditions} skip a node that cannot answer, until {@link
+   * #deliverLinkConditions}.
+   *
+   * @return false if it is skipped already
+   */
+  public boolean deferLinkConditions(int nodeId) {
+    return deferredNodeIds.add(nodeId);
   }
 
-  public void freezeNode(int nodeId) {
-    processes.sendSignal(nodeId, Posix.SIGSTOP);
-    frozenNodeIds.add(nodeId);
-  }
-
-  public void resumeNode(int nodeId) {
-    processes.sendSignal(nodeId, Posix.SIGCONT);
-    frozenNodeIds.remove(nodeId);
+  public void deliverLinkConditions(int nodeId) {
+    deferredNodeIds.remove(nodeId);
     new LinkConditionsSender(directory)
         .sendToNodes(List.of(directory.getConfig().getNode(nodeId)))
         .forEach(LOG::warn);
   }
 
-  /** Kills the node and deletes its data. */
-  public void wipeDisk(int nodeId) {
-    killNode(nodeId);
-    FileTrees.deleteTree(directory.resolveDataDirectory(nodeId));
-  }
-
-  /** Copies the node's data for {@link #restoreDisk}, freezing the node meanwhile. */
-  public void saveDisk(int nodeId) {
-    FileTrees.deleteTree(getSavedDisk(nodeId));
-    boolean wasFrozen = frozenNodeIds.contains(nodeId);
-    freezeNode(nodeId);
-    try {
-      FileTrees.copyTree(directory.resolveDataDirectory(nodeId), getSavedDisk(nodeId));
-    } finally {
-      if (!wasFrozen) {
-        resumeNode(nodeId);
-      }
-    }
-  }
-
-  /** Kills the node and replaces its data with the last saved copy. */
-  public void restoreDisk(int nodeId) {
-    if (!Files.exists(getSavedDisk(nodeId))) {
-      throw new ClusterException("node " + nodeId + " has no saved disk");
-    }
-    wipeDisk(nodeId);
-    FileTrees.copyTree(getSavedDisk(nodeId), directory.resolveDataDirectory(nodeId));
-  }
-
   /**
-   * Sets the conditions on every node. A stopped or frozen node gets them when it starts or
-   * resumes.
+   * Sets the conditions on every node. A stopped node gets them when it starts.
    *
    * @return a message for each other node that did not confirm them
    */
@@ -189,7 +153,7 @@ public final class LocalCluster implements AutoCloseable {
     directory.writeLinkConditions(conditions);
     return new LinkConditionsSender(directory)
         .sendToNodes(
-            config.nodes().stream().filter(node -> !frozenNodeIds.contains(node.id())).toList());
+            config.nodes().stream().filter(node -> !deferredNodeIds.contains(node.id())).toList());
   }
 
   /**
@@ -212,16 +176,12 @@ public final class LocalCluster implements AutoCloseable {
 
   public void stop() {
     processes.stopAllNodes();
-    frozenNodeIds.clear();
+    deferredNodeIds.clear();
   }
 
   @Override
   public void close() {
     stop();
-  }
-
-  private Path getSavedDisk(int nodeId) {
-    return directory.getPath().resolve("saved-disk-" + nodeId);
   }
 
   private static ClusterDirectory createDirectory(Path path, LocalClusterOptions options) {

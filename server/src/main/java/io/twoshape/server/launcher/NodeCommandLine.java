@@ -61,7 +61,7 @@ final class NodeCommandLine {
     command.addAll(
         List.of(
             "-cp",
-            System.getProperty("java.class.path"),
+            NodeClassPath.buildClassPath(provider),
             NodeMain.class.getName(),
             directory.getPath().toString(),
             Integer.toString(nodeId),

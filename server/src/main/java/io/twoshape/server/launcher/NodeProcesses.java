@@ -126,8 +126,4 @@ public final class NodeProcesses {
             .map(NodeEntry::id)
             .toList());
   }
-
-  void sendSignal(int nodeId, int signal) {
-    findProcess(nodeId).ifPresent(process -> Posix.sendSignal(process, signal));
-  }
 }

@@ -42,8 +42,8 @@ export function renderSite({ status, shards }, site) {
 
 function createCell(cell) {
   const detail =
-    cell.state === "no-leader"
-      ? "no leader"
+    cell.state === "no-leader" || cell.replica_count === 0
+      ? cell.state.replace("-", " ")
       : `${cell.state}, led by node ${cell.leader_id}, ` +
         `${cell.healthy_replica_count} of ${cell.replica_count} replicas healthy`;
   return createElement("i", { class: cell.state, title: `Shard ${cell.shard}: ${detail}` });

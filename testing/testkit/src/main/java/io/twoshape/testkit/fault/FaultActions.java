@@ -17,6 +17,7 @@ final class FaultActions {
   static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(30);
 
   private final LocalCluster cluster;
+  private final NodeFaults faults;
   private final OperatorClient operator;
   private final LinkControl link;
 
@@ -24,17 +25,18 @@ final class FaultActions {
     this.cluster = cluster;
     this.operator = operator;
     this.link = link;
+    faults = new NodeFaults(cluster);
   }
 
   /** Returns as soon as the fault is in effect, with the task that undoes it. */
   Runnable injectFault(Fault.Kind kind, int nodeId, Scenario.Link slowLink) {
     return switch (kind) {
       case KILL, RESTART -> killNode(nodeId, cluster::killNode);
-      case WIPE -> killNode(nodeId, cluster::wipeDisk);
-      case RESTORE_DISK -> killNode(nodeId, cluster::restoreDisk);
+      case WIPE -> killNode(nodeId, faults::wipeDisk);
+      case RESTORE_DISK -> killNode(nodeId, faults::restoreDisk);
       case FREEZE -> {
-        cluster.freezeNode(nodeId);
-        yield () -> cluster.resumeNode(nodeId);
+        faults.freezeNode(nodeId);
+        yield () -> faults.resumeNode(nodeId);
       }
       case ADD_NODE -> addNodeLike(getNode(nodeId));
       case DRAIN_NODE -> {
@@ -73,7 +75,7 @@ final class FaultActions {
         cluster.awaitListening(node.id());
       } finally {
         runCommand(new Command.RemoveNode(node.id()));
-        cluster.wipeDisk(node.id());
+        faults.wipeDisk(node.id());
         directory.removeNode(node.id());
       }
     };

@@ -4,6 +4,7 @@ import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.server.ClusterException;
 import io.twoshape.server.operator.OperatorClient;
+import io.twoshape.testkit.fault.NodeFaults;
 import io.twoshape.testkit.measure.LoadMeasurements;
 import io.twoshape.testkit.measure.RunClock;
 import io.twoshape.testkit.measure.RunListener;
@@ -82,7 +83,7 @@ final class CoordinatorRun {
           .getDirectory()
           .getConfig()
           .nodes()
-          .forEach(node -> context.cluster().saveDisk(node.id()));
+          .forEach(node -> new NodeFaults(context.cluster()).saveDisk(node.id()));
       context.cluster().awaitReady(Duration.ofMinutes(3));
     }
   }
