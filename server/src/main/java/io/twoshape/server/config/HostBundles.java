@@ -17,14 +17,15 @@ final class HostBundles {
 
   static void writeBundles(ClusterDirectory cluster) {
     ClusterConfig config = cluster.getConfig();
-    Map<String, List<NodeEntry>> nodesByHost =
-        config.nodes().stream().collect(Collectors.groupingBy(NodeEntry::host));
+    Map<String, List<NodeEntry>> nodesByHost = groupByHost(config.nodes());
     nodesByHost.forEach((host, nodes) -> writeBundle(cluster, host, nodes));
-    config.removedNodes().stream()
-        .map(NodeEntry::host)
-        .filter(host -> !nodesByHost.containsKey(host))
-        .map(cluster::getBundleDirectory)
-        .forEach(FileTrees::deleteTree);
+    groupByHost(config.removedNodes())
+        .forEach(
+            (host, nodes) -> {
+              if (!nodesByHost.containsKey(host)) {
+                deleteBundle(cluster, host, nodes);
+              }
+            });
   }
 
   private static void writeBundle(ClusterDirectory cluster, String host, List<NodeEntry> nodes) {
@@ -42,6 +43,20 @@ final class HostBundles {
         UncheckedIo.run(() -> linkFile(bundle.resolve(root.relativize(file)), file));
       }
     }
+  }
+
+  /** Keeps a bundle in which one of {@code nodes} has run, since it holds that node's data. */
+  private static void deleteBundle(ClusterDirectory cluster, String host, List<NodeEntry> nodes) {
+    Topology.checkHost(host);
+    Path bundle = cluster.getBundleDirectory(host);
+    if (nodes.stream()
+        .noneMatch(node -> DataDirectory.hasIdentity(bundle.resolve(node.dataDirectory())))) {
+      FileTrees.deleteTree(bundle);
+    }
+  }
+
+  private static Map<String, List<NodeEntry>> groupByHost(List<NodeEntry> nodes) {
+    return nodes.stream().collect(Collectors.groupingBy(NodeEntry::host));
   }
 
   /** Copies of cluster.json would take space quadratic in the node count. */

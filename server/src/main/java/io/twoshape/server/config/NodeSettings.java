@@ -23,8 +23,8 @@ import java.util.Map;
  * @param cutoverLagMaxMs the replication lag above which a cutover does not start
  * @param drainTimeoutMs how long a cutover may pause writes before it is aborted
  * @param switchIntervalMs how long writes stay open between two cutovers, at least
- * @param electionTimeoutMs how long a follower waits for a silent leader
- * @param deadNodeTimeoutMs how long a store node is silent before its replicas are rebuilt
+ * @param electionTimeoutMs how long a follower waits for its leader's heartbeat
+ * @param deadNodeTimeoutMs how long a store node sends no heartbeat before its replicas are rebuilt
  * @param transferKibPerSecond the rate at which one node sends snapshots and site copies; 0 for no
  *     limit
  * @param linkEmulation whether the operator token may delay and cut links, for drills; a local

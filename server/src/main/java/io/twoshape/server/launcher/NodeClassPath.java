@@ -15,7 +15,6 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -33,7 +32,6 @@ final class NodeClassPath {
       "META-INF/services/" + Translator.class.getName();
   private static final Pattern LISTED_ARTIFACT = Pattern.compile(":([^:\\s]+):jar:");
   private static final Pattern POM_ARTIFACT = Pattern.compile("</parent>\\s*<artifactId>([^<]+)");
-  private static final Pattern JAR_ARTIFACT = Pattern.compile("(.+)-\\d.*\\.jar");
 
   private NodeClassPath() {}
 
@@ -43,15 +41,18 @@ final class NodeClassPath {
     entries.add(findEntry(provider.getClass()));
     entries.addAll(readResources(TRANSLATORS_RESOURCE).keySet());
     Map<Path, String> dependencyLists = readResources(DEPENDENCIES_RESOURCE);
-    Set<String> artifactIds =
-        entries.stream()
-            .flatMap(
-                entry -> streamMatches(LISTED_ARTIFACT, dependencyLists.getOrDefault(entry, "")))
-            .collect(Collectors.toSet());
+    Pattern dependencyName =
+        Pattern.compile(
+            entries.stream()
+                .flatMap(
+                    entry ->
+                        streamMatches(LISTED_ARTIFACT, dependencyLists.getOrDefault(entry, "")))
+                .map(Pattern::quote)
+                .collect(Collectors.joining("|", "(", ")(-\\d.*\\.jar)?")));
     Pattern.compile(File.pathSeparator)
         .splitAsStream(System.getProperty("java.class.path"))
         .map(entry -> Path.of(entry).toAbsolutePath())
-        .filter(entry -> findArtifactId(entry).filter(artifactIds::contains).isPresent())
+        .filter(entry -> dependencyName.matcher(readArtifactName(entry)).matches())
         .forEach(entries::add);
     return Stream.concat(
             entries.stream().map(Path::toString),
@@ -60,12 +61,14 @@ final class NodeClassPath {
         .collect(Collectors.joining(File.pathSeparator));
   }
 
-  /** Identifies a jar by its name, and a module's target/classes by the module's pom. */
-  private static Optional<String> findArtifactId(Path entry) {
+  /** Returns a jar's file name, or the artifact id of a module's target/classes. */
+  private static String readArtifactName(Path entry) {
     Path pom = entry.resolve("../../pom.xml");
     return entry.endsWith("target/classes") && Files.exists(pom)
-        ? streamMatches(POM_ARTIFACT, UncheckedIo.call(() -> Files.readString(pom))).findFirst()
-        : streamMatches(JAR_ARTIFACT, String.valueOf(entry.getFileName())).findFirst();
+        ? streamMatches(POM_ARTIFACT, UncheckedIo.call(() -> Files.readString(pom)))
+            .findFirst()
+            .orElse("")
+        : String.valueOf(entry.getFileName());
   }
 
   private static Path findEntry(Class<?> type) {

@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 
 /**
  * Gives the commands of a whole migration, each under a share of the requests. Use it on the
- * rehearsal's loop.
+ * warm-up's loop.
  */
 final class WarmUpOperator {
   /** Each is a cutover back and a cutover forward, after the first cutover. */

@@ -16,8 +16,8 @@ import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 
 /**
- * Random reads and writes, in bursts, in the shapes that the phase allows. Use it on the
- * rehearsal's loop.
+ * Random reads and writes, in bursts, in the shapes that the phase allows. Use it on the warm-up's
+ * loop.
  */
 final class WarmUpWorkload {
   private static final int BURST_REQUEST_COUNT_MAX = 200;
