@@ -63,7 +63,7 @@ final class ControlQuorums {
   Gate createGate() {
     String name = "control-quorum";
     for (Site site : Site.values()) {
-      if (!hasQuorum(site)) {
+      if (!listNodeIds(site).isEmpty() && !hasQuorum(site)) {
         return new Gate(
             name,
             false,

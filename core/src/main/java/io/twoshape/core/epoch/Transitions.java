@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The migration state machine, as a pure function. Gates decide when to call it. */
@@ -171,8 +172,11 @@ public final class Transitions {
   }
 
   private static List<Table> substituteTable(Epoch current, Table changed) {
-    return current.tables().stream()
-        .map(table -> table.id() == changed.id() ? changed : table)
+    // A driver that reads tables from a catalog adds each with its first migration.
+    return Stream.concat(
+            current.tables().stream().filter(table -> table.id() != changed.id()),
+            Stream.of(changed))
+        .sorted(Comparator.comparingInt(Table::id))
         .toList();
   }
 

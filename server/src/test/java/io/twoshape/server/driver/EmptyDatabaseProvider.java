@@ -2,6 +2,7 @@ package io.twoshape.server.driver;
 
 import io.twoshape.core.driver.DatabaseDriver;
 import io.twoshape.plan.input.YamlNode;
+import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.DatabaseConfig;
 import io.twoshape.server.config.NodeSettings;
 import io.twoshape.server.node.NodeRuntime;
@@ -40,5 +41,10 @@ public final class EmptyDatabaseProvider implements DriverProvider {
   public DatabaseDriver createDriver(NodeRuntime runtime) {
     return new EmptyDatabaseDriver(
         runtime.loop(), runtime.config().readDriverConfig(Servers.class).urls().size());
+  }
+
+  @Override
+  public RowSource openRowSource(ClusterDirectory directory) {
+    throw new UnsupportedOperationException("a node opens no row source");
   }
 }
