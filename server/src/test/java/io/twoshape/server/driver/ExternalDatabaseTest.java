@@ -33,8 +33,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The server with a database that has no store nodes. This module cannot reach the row store. */
 final class ExternalDatabaseTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  @SuppressWarnings("InlineFormatString")
   private static final String PLAN =
       "{name: add, table: items, from: v1, to: v2, %s operations: [add_column: {column: size, type: integer}]}";
+
   private static final String TOPOLOGY =
       """
       database: empty
