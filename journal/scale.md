@@ -199,3 +199,35 @@ select the serial collector, so the run says nothing about G1.
   before its rehearsal, and writes took up to 1.6 s. The likely cause is a leader with a cold JVM. Leader transfers do not wait for the warm-up.
 - **One added node never started,** and `bench` did not notice. Its port was in use. `PortAllocator` assumes that ephemeral ports start at 32768, and on these machines they start at 16384.
   The node's message blamed its disk, which 12457da corrects.
+
+## Fourth series: 249e83e
+
+Three runs each of `dovetail` and `cold-target` ran side by side, each with its own capped link. None had a violation or a failed request. Times are in ms.
+
+| Figure | Target | Seeds 1, 2, 3 |
+| --- | --- | --- |
+| `dovetail`: worst pause of 21 cutovers | 250 | 193, **260, 292** |
+| Median pause; median control window | | 142, 175, 213; 103, 151, 158 |
+| Write p99 before; in the worst window | 2x | 81, 89, 75; **293, 717, 799** |
+| Migration time, s | 75 | **130, 123, 130** |
+| `cold-target`: slowest write; control window | 250 | **260**, 229, 189; 136, 265, 193 |
+
+- The first cutover was the slowest in two `dovetail` runs. All shards were open 115 and 181 ms after the seal's proposal, so over 100 ms of each pause lay outside the seal.
+- In every `dovetail` run, the worst window was at the migration's start. It was not profiled.
+- The first `cold-target` run waited 54 s for its gates, and the others 11 and 12 s. Three of its shards were being verified again after the restart, which also refilled part of the page cache.
+- At their first start, two of the six clusters logged that standbys had lost their data, and recreated them. No row had been written. The cause is unknown.
+
+### Two unfinished runs
+
+Both were stopped when the time for their machines ended. Generators report only at the end, so neither has a pause, a latency or a history check, and neither shows that a promise holds.
+Writing partial reports during a run would have preserved the pauses.
+
+**1,000 machines,** with 198 shards, 400 generators, 50 million rows and the full offered load. Starting the machines and copying the build took 13 of their 18 minutes. Only the coordinator's log was kept.
+
+- The commands for expand, dual-shape and backfill returned in 636, 176 and 177 ms. Backfill and copy took 85 s, and the first cutover ended 102 s after expand began.
+- Five cutovers completed, before any injected fault. Their commands took 2.3 to 11.7 s, gates included. The two longest waited for the `mirror` gate.
+- The sixth had waited about 8 s when the run was stopped, because shard 58 was not streaming to site A. No node was down. The cause is unknown.
+- During the copy, `status` listed 8 to 14 broken links between the sites, and none afterwards. They were probably only queueing behind the cap.
+
+**One shard of 31 million rows,** at `memory_mib: 2048` and the default priority, on 3-core machines with a link of 300 Mbit/s. Backfill and copy took 469 s without intervention, and the run was stopped during verification.
+Resident memory peaked at 1,624 MiB. A primary replica's data peaked at 20.5 GiB, and fell to 11.6 GiB.
