@@ -26,6 +26,7 @@
     <module>testing/checker</module>
     <module>testing/plan-tests</module>
     <module>testing/driver-contract</module>
+    <module>postgres</module>
     <module>testing/testkit</module>
     <module>testing/simulator</module>
     <module>testing/benchmarks</module>

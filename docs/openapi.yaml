@@ -127,6 +127,18 @@ paths:
             application/json:
               schema: {type: object, properties: {leader_id: {type: integer}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/epoch-record:
+    get:
+      operationId: getEpochRecord
+      tags: [operator]
+      summary: Get the whole epoch, with its columns and plans
+      responses:
+        "200":
+          description: The record that the commands use. Its fields may change between releases.
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:
       operationId: getStatus

@@ -8,6 +8,7 @@ import io.twoshape.cli.operator.MigrateCommand;
 import io.twoshape.cli.operator.NodeCommand;
 import io.twoshape.cli.operator.TableCommand;
 import io.twoshape.cli.plan.PlanCommand;
+import io.twoshape.cli.route.RouteCommand;
 import io.twoshape.cli.rows.ExportCommand;
 import io.twoshape.cli.rows.ImportCommand;
 import io.twoshape.cli.simulate.SimulateCommand;
@@ -39,6 +40,7 @@ public final class TwoshapeCommand {
           TableCommand.class,
           MigrateCommand.class,
           PlanCommand.class,
+          RouteCommand.class,
           ImportCommand.class,
           ExportCommand.class,
           DemoCommand.class,

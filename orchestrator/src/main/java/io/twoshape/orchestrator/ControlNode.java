@@ -21,6 +21,7 @@ import io.twoshape.raft.RaftGroup;
 import io.twoshape.raft.RaftHost;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -43,6 +44,8 @@ public final class ControlNode {
   public record BootstrapConfig(
       ClusterMembership membership, List<Table> tables, boolean bootstrap) {}
 
+  private record RunningInspection(Command command, List<Consumer<PlanInspection>> actions) {}
+
   private final BootstrapConfig bootstrapConfig;
   private final ControlSettings settings;
   private final EventLoop loop;
@@ -53,7 +56,7 @@ public final class ControlNode {
 
   private final Queue<Runnable> commandsBehindInspection = new ArrayDeque<>();
   private @Nullable Orchestrator orchestrator;
-  private boolean inspectingPlan;
+  private @Nullable RunningInspection runningInspection;
   private long publishedEpoch;
   private @Nullable ClusterMembership publishedMembership;
 
@@ -139,31 +142,40 @@ public final class ControlNode {
    */
   private void runAfterInspection(
       String requestId, Command command, Consumer<PlanInspection> action) {
-    if (inspectingPlan) {
+    if (runningInspection != null
+        && runningInspection.command().equals(command)
+        && commandsBehindInspection.isEmpty()) {
+      // An inspection can outlast its caller's timeout, and the retry must not start another.
+      runningInspection.actions().add(action);
+    } else if (runningInspection != null) {
       // A cancel must not overtake the start that arrived before it.
       commandsBehindInspection.add(() -> runAfterInspection(requestId, command, action));
     } else if (orchestrator != null
         && command instanceof Command.PlanChange change
         && !orchestrator.hasRequest(requestId)) {
-      inspectingPlan = true;
-      Epoch epoch = getEpoch();
-      loop.offload(
-          EventLoop.Pool.BACKGROUND,
-          () -> PlanInspection.inspectPlan(change, epoch, driver),
-          inspection -> {
-            inspectingPlan = false;
-            if (getEpoch().number() == epoch.number()) {
-              action.accept(inspection);
-            } else {
-              runAfterInspection(requestId, command, action);
-            }
-            while (!inspectingPlan && !commandsBehindInspection.isEmpty()) {
-              commandsBehindInspection.remove().run();
-            }
-          });
+      runningInspection = new RunningInspection(command, new ArrayList<>(List.of(action)));
+      inspectPlan(change, runningInspection.actions());
     } else {
       action.accept(PlanInspection.NONE);
     }
+  }
+
+  private void inspectPlan(Command.PlanChange change, List<Consumer<PlanInspection>> actions) {
+    Epoch epoch = getEpoch();
+    loop.offload(
+        EventLoop.Pool.BACKGROUND,
+        () -> PlanInspection.inspectPlan(change, epoch, driver),
+        inspection -> {
+          if (getEpoch().number() != epoch.number()) {
+            inspectPlan(change, actions);
+            return;
+          }
+          runningInspection = null;
+          actions.forEach(action -> action.accept(inspection));
+          while (runningInspection == null && !commandsBehindInspection.isEmpty()) {
+            commandsBehindInspection.remove().run();
+          }
+        });
   }
 
   private void dispatchCommand(

@@ -180,7 +180,8 @@ public record Plan(
     return RowTranslation.translate(operations, Direction.DOWN, row);
   }
 
-  static Plan restore(Table table, Migration migration) {
+  /** Returns the plan of {@code migration}, bound to {@code table}. */
+  public static Plan restore(Table table, Migration migration) {
     ToIntFunction<YamlNode> storedVersion =
         translator ->
             migration

@@ -9,18 +9,22 @@ import io.twoshape.rpc.emulation.LinkConditions;
 import io.twoshape.server.config.ClusterConfig;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.ConfigurationException;
+import io.twoshape.server.config.DatabaseConfig;
 import io.twoshape.server.config.NodeEntry;
 import io.twoshape.server.config.NodeSettings;
 import io.twoshape.server.config.Topology;
+import io.twoshape.server.driver.DriverProvider;
 import io.twoshape.server.launcher.LocalCluster;
 import io.twoshape.server.launcher.LocalClusterOptions;
 import io.twoshape.server.monitoring.DashboardUrl;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.ServiceLoader;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -34,6 +38,19 @@ import picocli.CommandLine.Option;
         "Run both sites as local processes, and return when they are ready. An existing DIR restarts with its data.")
 final class ClusterStartCommand implements Runnable {
   @Mixin DirectoryOption directory;
+
+  @Option(
+      names = "--database",
+      paramLabel = "URL",
+      description =
+          "Migrate this PostgreSQL database, not the built-in store. Repeat it for each shard.")
+  List<String> databaseUrls = new ArrayList<>();
+
+  @Option(
+      names = "--target-database",
+      paramLabel = "URL",
+      description = "The empty database at site b, for each --database.")
+  List<String> targetUrls = new ArrayList<>();
 
   @Option(
       names = "--shards",
@@ -93,17 +110,51 @@ final class ClusterStartCommand implements Runnable {
   private LocalCluster createCluster(Path path) {
     int replicaCount = Objects.requireNonNullElse(replicationFactor, 3);
     LocalClusterOptions options =
-        new LocalClusterOptions(
-            Objects.requireNonNullElse(shardCount, Topology.DEFAULT_SHARD_COUNT),
-            Objects.requireNonNullElse(nodesPerSite, replicaCount),
-            replicaCount,
-            replicaCount,
-            Objects.requireNonNullElseGet(schemaFile, ClusterCommand::getDefaultSchema),
-            createLinkConditions(),
-            applySettings(NodeSettings.DEFAULT),
-            false);
+        !(databaseUrls.isEmpty() && targetUrls.isEmpty())
+            ? createExternalOptions()
+            : new LocalClusterOptions(
+                Objects.requireNonNullElse(shardCount, Topology.DEFAULT_SHARD_COUNT),
+                Objects.requireNonNullElse(nodesPerSite, replicaCount),
+                replicaCount,
+                replicaCount,
+                Objects.requireNonNullElseGet(schemaFile, ClusterCommand::getDefaultSchema),
+                createLinkConditions(),
+                applySettings(NodeSettings.DEFAULT),
+                false);
     System.err.println("Starting a new cluster in " + path + "...");
     return LocalCluster.start(path, options);
+  }
+
+  /** A cutover needs control nodes at both sites, and must survive the loss of one. */
+  private LocalClusterOptions createExternalOptions() {
+    DatabaseConfig database = configureDatabase();
+    NodeSettings chosen =
+        applySettings(DriverProvider.loadProvider(database.name()).getDefaultSettings());
+    return targetUrls.isEmpty()
+        ? LocalClusterOptions.createSingleNode(database, chosen, false)
+        : new LocalClusterOptions(
+            database, List.of(Site.values()), 0, 3, LinkConditions.NONE, chosen, false);
+  }
+
+  private DatabaseConfig configureDatabase() {
+    if (databaseUrls.isEmpty()) {
+      throw CommandException.forBadInput("--target-database requires --database");
+    }
+    if (shardCount != null
+        || nodesPerSite != null
+        || replicationFactor != null
+        || schemaFile != null
+        || linkRoundTrip != null) {
+      throw CommandException.forBadInput(
+          "--database can be combined only with --target-database and --set");
+    }
+    return ServiceLoader.load(DriverProvider.class).stream()
+        .flatMap(provider -> provider.get().configureUrls(databaseUrls, targetUrls).stream())
+        .findFirst()
+        .orElseThrow(
+            () ->
+                CommandException.forBadInput(
+                    "--database must have the form postgresql://USER@HOST[:PORT]/DATABASE"));
   }
 
   private LocalCluster restartCluster(Path path) {
@@ -112,6 +163,10 @@ final class ClusterStartCommand implements Runnable {
     if (!config.local()) {
       throw CommandException.forFailure(
           path + " was created by 'cluster init'; start its nodes with 'node run' or 'node start'");
+    }
+    if (!(databaseUrls.isEmpty() && targetUrls.isEmpty())) {
+      requireUnchanged(
+          "--database or --target-database", configureDatabase().driverConfig(), config.driver());
     }
     requireUnchanged("--shards", shardCount, config.shardCount());
     requireUnchanged("--replication-factor", replicationFactor, config.replicationFactor());

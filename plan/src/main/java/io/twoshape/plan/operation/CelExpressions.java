@@ -42,6 +42,7 @@ final class CelExpressions {
   private final List<String> inputNames;
   private final List<String> outputNames;
   private final List<CelRuntime.Program> programs = new ArrayList<>();
+  private final List<CelExpr> trees = new ArrayList<>();
   private boolean usesNamedTimeZone;
 
   CelExpressions(
@@ -54,6 +55,7 @@ final class CelExpressions {
     for (String name : outputNames) {
       try {
         CelAbstractSyntaxTree tree = compileExpression(compiler, name);
+        trees.add(tree.getExpr());
         programs.add(CelPrograms.createProgram(tree, version));
         usesNamedTimeZone |=
             CelNavigableAst.fromAst(tree)
@@ -64,6 +66,10 @@ final class CelExpressions {
         throw createError(name, e.getMessage());
       }
     }
+  }
+
+  List<CelExpr> getTrees() {
+    return trees;
   }
 
   boolean usesNamedTimeZone() {

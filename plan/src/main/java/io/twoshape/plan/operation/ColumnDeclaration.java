@@ -7,9 +7,15 @@ import io.twoshape.plan.input.YamlNode;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** A column as a schema or plan file declares it, before it has an id. */
-public record ColumnDeclaration(YamlNode position, String name, ColumnType type, boolean nullable) {
+/**
+ * A column as a schema or plan file declares it, before it has an id.
+ *
+ * @param sqlType a type of a SQL database, whose values the plan treats as text
+ */
+public record ColumnDeclaration(
+    YamlNode position, String name, ColumnType type, boolean nullable, @Nullable YamlNode sqlType) {
   private static final Pattern NAME = Pattern.compile("[A-Za-z][A-Za-z0-9_]{0,62}");
 
   /** Parses the keys {@code name}, {@code type} and {@code nullable}. */
@@ -18,6 +24,15 @@ public record ColumnDeclaration(YamlNode position, String name, ColumnType type,
   }
 
   static ColumnDeclaration parse(YamlNode node, String nameKey) {
+    YamlNode sqlType = node.find("sql_type").orElse(null);
+    if (sqlType != null) {
+      if (node.find("type").isPresent()) {
+        throw sqlType.createError("a column has either 'type' or 'sql_type'");
+      }
+      ColumnDeclaration text = createText(node.get(nameKey));
+      return new ColumnDeclaration(
+          text.position, text.name, text.type, node.getBoolean("nullable", true), sqlType);
+    }
     return create(
         node.get(nameKey),
         node.get("type").asEnum(ColumnType.class),
@@ -35,7 +50,7 @@ public record ColumnDeclaration(YamlNode position, String name, ColumnType type,
               + name.asText()
               + "' must start with a letter and have at most 63 ASCII letters, digits and underscores");
     }
-    return new ColumnDeclaration(name, name.asText(), type, nullable);
+    return new ColumnDeclaration(name, name.asText(), type, nullable, null);
   }
 
   /** Adds the name to {@code usedNames}. Case is ignored, as it is in CSV headers. */

@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** {@code drop_column}: rows that are inserted in the target shape get the default value. */
-final class DropColumn extends PlanOperation {
+public final class DropColumn extends PlanOperation {
   private final @Nullable Object defaultValue;
   private final boolean discardsUnparsedText;
 
@@ -30,6 +30,10 @@ final class DropColumn extends PlanOperation {
   @Override
   public boolean discardsUnparsedText() {
     return discardsUnparsedText;
+  }
+
+  public @Nullable Object getDefaultValue() {
+    return defaultValue;
   }
 
   @Override

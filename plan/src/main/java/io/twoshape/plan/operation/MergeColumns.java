@@ -7,7 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** {@code merge_columns}: joins text columns with a separator. */
-final class MergeColumns extends PlanOperation {
+public final class MergeColumns extends PlanOperation {
   private final Separator separator;
 
   MergeColumns(YamlNode node) {
@@ -20,6 +20,10 @@ final class MergeColumns extends PlanOperation {
         node.get("columns").asList(),
         List.of(ColumnDeclaration.create(node.get("into"), ColumnType.TEXT, nullable)));
     separator = new Separator(node.get("separator"), node.get("columns"));
+  }
+
+  public String getSeparator() {
+    return separator.getLiteral();
   }
 
   @Override

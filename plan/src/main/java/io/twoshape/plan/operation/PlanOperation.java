@@ -17,7 +17,15 @@ import org.jspecify.annotations.Nullable;
  * Replaces some columns of the source shape by some columns of the target shape. Values are passed
  * by position, and an absent column is passed as null. Instances are immutable.
  */
-public abstract class PlanOperation {
+public abstract sealed class PlanOperation
+    permits AddColumn,
+        DropColumn,
+        MergeColumns,
+        RenameColumn,
+        SplitAtSeparator,
+        SplitColumn,
+        SqlTransform,
+        Transform {
   private final YamlNode position;
   private final List<YamlNode> sources;
   private final List<ColumnDeclaration> targets;
@@ -52,9 +60,13 @@ public abstract class PlanOperation {
       case "split_column" -> SplitColumn.parseSettings(node, translatorResolver);
       case "merge_columns" -> new MergeColumns(node.allowKeys("columns", "into", "separator"));
       case "rename_column" -> new RenameColumn(node.allowKeys("from", "to"));
-      case "add_column" -> new AddColumn(node.allowKeys("column", "type", "nullable", "default"));
+      case "add_column" ->
+          new AddColumn(node.allowKeys("column", "type", "sql_type", "nullable", "default"));
       case "drop_column" -> new DropColumn(node.allowKeys("column", "default", "discard_unparsed"));
-      default -> new Transform(node.allowKeys("columns", "into", "up", "down"), celVersion);
+      default ->
+          node.find("sql_up").isPresent()
+              ? new SqlTransform(node.allowKeys("columns", "into", "sql_up", "sql_down"))
+              : new Transform(node.allowKeys("columns", "into", "up", "down"), celVersion);
     };
   }
 

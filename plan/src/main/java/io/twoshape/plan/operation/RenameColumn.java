@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** {@code rename_column}: both shapes name the same stored cell. */
-final class RenameColumn extends PlanOperation {
+public final class RenameColumn extends PlanOperation {
   RenameColumn(YamlNode node) {
     this(node, ColumnDeclaration.createText(node.get("to")));
   }

@@ -25,6 +25,10 @@ final class Separator {
     }
   }
 
+  String getLiteral() {
+    return literal;
+  }
+
   /** The last part takes the remaining text. Parts beyond the text are {@code missingPart}. */
   @Nullable Object[] split(@Nullable Object text, @Nullable String missingPart) {
     @Nullable Object[] parts = new Object[partCount];

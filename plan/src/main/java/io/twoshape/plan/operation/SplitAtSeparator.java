@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** {@code split_column} with a separator. It is lossless, so it needs no unparsed column. */
-final class SplitAtSeparator extends PlanOperation {
+public final class SplitAtSeparator extends PlanOperation {
   private final Separator separator;
 
   SplitAtSeparator(YamlNode node) {
@@ -15,6 +15,10 @@ final class SplitAtSeparator extends PlanOperation {
         List.of(node.get("column")),
         node.get("into").asList().stream().map(ColumnDeclaration::createText).toList());
     separator = new Separator(node.get("separator"), node.get("into"));
+  }
+
+  public String getSeparator() {
+    return separator.getLiteral();
   }
 
   @Override

@@ -29,7 +29,8 @@ public final class SplitColumn extends PlanOperation {
 
   static PlanOperation parseSettings(
       YamlNode node, Function<YamlNode, Translator> translatorResolver) {
-    node.allowKeys("column", "into", "unparsed", "translator", "separator");
+    node.allowKeys("column", "into", "unparsed", "translator", "separator", "deferred_refinement");
+    node.find("deferred_refinement").ifPresent(refinement -> refinement.allowKeys("sql_join"));
     if (node.find("separator").isPresent() == node.find("translator").isPresent()) {
       throw node.createError("split_column requires either 'translator' or 'separator'");
     }
@@ -70,6 +71,11 @@ public final class SplitColumn extends PlanOperation {
   @Override
   public Optional<Translator> getTranslator() {
     return Optional.of(translator);
+  }
+
+  /** Returns the SQL that joins the fields, if the plan lets a database split text later. */
+  public Optional<YamlNode> findSqlJoin() {
+    return getPosition().find("deferred_refinement").map(refinement -> refinement.get("sql_join"));
   }
 
   @Override

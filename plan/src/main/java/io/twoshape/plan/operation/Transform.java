@@ -1,5 +1,6 @@
 package io.twoshape.plan.operation;
 
+import dev.cel.common.ast.CelExpr;
 import io.twoshape.core.schema.Column;
 import io.twoshape.plan.input.YamlNode;
 import java.util.List;
@@ -7,7 +8,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** {@code transform}: one CEL expression for each column of either shape. */
-final class Transform extends PlanOperation {
+public final class Transform extends PlanOperation {
   private final CelExpressions up;
   private final CelExpressions down;
   private final int version;
@@ -35,6 +36,11 @@ final class Transform extends PlanOperation {
             getInputNames(Direction.DOWN),
             getOutputNames(Direction.DOWN),
             version);
+  }
+
+  /** Returns the syntax tree of each output's expression. */
+  public List<CelExpr> getTrees(Direction direction) {
+    return (direction == Direction.UP ? up : down).getTrees();
   }
 
   @Override

@@ -9,9 +9,13 @@ import io.twoshape.core.driver.ShardHealth;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Transition;
+import io.twoshape.core.row.ErrorCode;
+import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
 import io.twoshape.core.schema.Table;
+import io.twoshape.plan.Plan;
+import io.twoshape.plan.operation.SqlTransform;
 import io.twoshape.store.control.ReplicaRecovery;
 import io.twoshape.store.control.ReplicaSet;
 import io.twoshape.storedriver.placement.PlacementPlanner;
@@ -70,6 +74,15 @@ public final class StoreDriver implements DatabaseDriver {
 
   @Override
   public Optional<Table> inspectPlan(String fileName, String planText, Epoch epoch) {
+    if (Plan.parse(fileName, planText).operations().stream()
+        .anyMatch(
+            operation ->
+                operation instanceof SqlTransform
+                    || operation.getTargets().stream()
+                        .anyMatch(target -> target.sqlType() != null))) {
+      throw new RefusalException(
+          ErrorCode.BAD_REQUEST, "only PostgreSQL supports 'sql_up', 'sql_down' and 'sql_type'");
+    }
     return Optional.empty();
   }
 

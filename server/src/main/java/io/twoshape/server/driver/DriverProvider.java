@@ -14,6 +14,7 @@ import io.twoshape.server.node.NodeService;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.ServiceLoader;
 
 /** One kind of database. {@link ServiceLoader} finds the implementations, which keep no state. */
@@ -102,5 +103,10 @@ public interface DriverProvider {
   /** Starts a JIT warm-up in the background, and runs {@code onEnded} off the loop after it. */
   default void startWarmUp(NodeRuntime runtime, NodeService service, Runnable onEnded) {
     onEnded.run();
+  }
+
+  /** Returns the database with one shard per URL, if this driver handles such URLs. */
+  default Optional<DatabaseConfig> configureUrls(List<String> urls, List<String> targetUrls) {
+    return Optional.empty();
   }
 }

@@ -1,6 +1,7 @@
 package io.twoshape.server.operator;
 
 import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.epoch.Epoch;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandRequest;
 import io.twoshape.orchestrator.api.CommandResult;
@@ -89,6 +90,11 @@ public final class OperatorClient {
 
   public EpochView getEpoch() {
     return callLeader("GET", "/v1/epoch", null, EpochView.class);
+  }
+
+  /** Returns the whole epoch, with its columns and plans. */
+  public Epoch getEpochRecord() {
+    return callLeader("GET", "/v1/epoch-record", null, Epoch.class);
   }
 
   public int getLeaderId() {

@@ -1,0 +1,56 @@
+package io.twoshape.plan.operation;
+
+import io.twoshape.core.row.ErrorCode;
+import io.twoshape.core.row.RefusalException;
+import io.twoshape.plan.input.YamlNode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** {@code transform} with one SQL expression for each column of either shape. */
+public final class SqlTransform extends PlanOperation {
+  private final List<YamlNode> up;
+  private final List<YamlNode> down;
+
+  SqlTransform(YamlNode node) {
+    super(
+        node,
+        node.get("columns").asList(),
+        node.get("into").asList().stream()
+            .map(
+                item ->
+                    ColumnDeclaration.parse(
+                        item.allowKeys("name", "type", "sql_type", "nullable"), "name"))
+            .toList());
+    if (getSources().isEmpty() || getTargets().isEmpty()) {
+      throw node.createError("transform requires at least one column in 'columns' and in 'into'");
+    }
+    up = parseExpressions(node.get("sql_up"), getOutputNames(Direction.UP));
+    down = parseExpressions(node.get("sql_down"), getOutputNames(Direction.DOWN));
+  }
+
+  /** Returns each output's expression. */
+  public List<YamlNode> getExpressions(Direction direction) {
+    return direction == Direction.UP ? up : down;
+  }
+
+  @Override
+  @Nullable Object[] translateUp(@Nullable Object[] sourceValues) {
+    throw createRefusal();
+  }
+
+  @Override
+  @Nullable Object[] translateDown(@Nullable Object[] targetValues) {
+    throw createRefusal();
+  }
+
+  private static RefusalException createRefusal() {
+    return new RefusalException(
+        ErrorCode.BAD_REQUEST, "only PostgreSQL evaluates 'sql_up' and 'sql_down'");
+  }
+
+  private static List<YamlNode> parseExpressions(YamlNode mapping, List<String> outputNames) {
+    return outputNames.stream()
+        .map(mapping.allowKeys(outputNames.toArray(String[]::new))::get)
+        .toList();
+  }
+}

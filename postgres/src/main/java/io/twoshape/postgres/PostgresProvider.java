@@ -1,0 +1,130 @@
+package io.twoshape.postgres;
+
+import com.google.common.collect.Iterables;
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.DatabaseDriver;
+import io.twoshape.plan.input.YamlNode;
+import io.twoshape.postgres.sql.DatabaseUrl;
+import io.twoshape.postgres.term.Shard;
+import io.twoshape.server.config.ClusterConfig;
+import io.twoshape.server.config.ClusterDirectory;
+import io.twoshape.server.config.ConfigurationException;
+import io.twoshape.server.config.DatabaseConfig;
+import io.twoshape.server.config.NodeSettings;
+import io.twoshape.server.config.TopologyFile;
+import io.twoshape.server.driver.DriverProvider;
+import io.twoshape.server.driver.RowSource;
+import io.twoshape.server.node.NodeRuntime;
+import io.twoshape.server.operator.OperatorClient;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** PostgreSQL: one database per shard at each site. */
+public final class PostgresProvider implements DriverProvider {
+  /** The driver's part of cluster.json: each site's URLs, by shard. {@code b} may be empty. */
+  record Databases(List<String> a, List<String> b) {}
+
+  private static final String NAME = "postgres";
+
+  /** A seal waits for routers and open transactions, and then ends sessions at about 1 ms each. */
+  private static final int DRAIN_TIMEOUT_MILLIS = 800;
+
+  /** Returns the shards of {@code config}, or throws {@link ConfigurationException}. */
+  public static List<Shard> listShards(ClusterConfig config) {
+    if (!config.database().equals(NAME)) {
+      throw new ConfigurationException(
+          "this cluster's database is " + config.database() + "; expected " + NAME);
+    }
+    Databases databases = config.readDriverConfig(Databases.class);
+    List<Shard> shards = new ArrayList<>();
+    for (int index = 0; index < databases.a().size(); index++) {
+      DatabaseUrl source = DatabaseUrl.parse(databases.a().get(index));
+      shards.add(
+          new Shard(
+              config.clusterId(),
+              index,
+              databases.b().isEmpty()
+                  ? Map.of(Site.A, source)
+                  : Map.of(Site.A, source, Site.B, DatabaseUrl.parse(databases.b().get(index)))));
+    }
+    return shards;
+  }
+
+  @Override
+  public String getName() {
+    return NAME;
+  }
+
+  @Override
+  public List<String> listSiteKeys() {
+    return List.of("databases");
+  }
+
+  @Override
+  public DatabaseConfig readTopology(YamlNode root, Path file, Path defaultSchema) {
+    YamlNode sites = root.get("sites");
+    return createConfig(
+        readUrls(sites.get("a")),
+        sites.find("b").map(PostgresProvider::readUrls).orElse(List.of()));
+  }
+
+  @Override
+  public Optional<DatabaseConfig> configureUrls(List<String> urls, List<String> targetUrls) {
+    return urls.getFirst().startsWith(NAME)
+        ? Optional.of(createConfig(urls, targetUrls))
+        : Optional.empty();
+  }
+
+  @Override
+  public NodeSettings getDefaultSettings() {
+    return NodeSettings.DEFAULT.withSetting("drain_timeout_ms", DRAIN_TIMEOUT_MILLIS);
+  }
+
+  @Override
+  public DatabaseDriver createDriver(NodeRuntime runtime) {
+    return new PostgresDriver(runtime.loop(), listShards(runtime.config()));
+  }
+
+  @Override
+  public RowSource openRowSource(ClusterDirectory directory) {
+    return new PostgresRowSource(
+        listShards(directory.getConfig()), new OperatorClient(directory).getEpochRecord());
+  }
+
+  private static List<String> readUrls(YamlNode site) {
+    // A cutover needs control nodes at both sites.
+    var _ = site.get("control");
+    List<YamlNode> urls = site.get("databases").asList();
+    urls.forEach(
+        url ->
+            TopologyFile.runAt(
+                url,
+                () -> {
+                  var _ = DatabaseUrl.parse(url.asText());
+                }));
+    return urls.stream().map(YamlNode::asText).toList();
+  }
+
+  private static DatabaseConfig createConfig(List<String> urls, List<String> targetUrls) {
+    if (!targetUrls.isEmpty() && targetUrls.size() != urls.size()) {
+      throw new ConfigurationException(
+          "site a has "
+              + urls.size()
+              + " databases and site b has "
+              + targetUrls.size()
+              + "; expected one per shard at each");
+    }
+    Set<String> addresses = new HashSet<>();
+    for (String url : Iterables.concat(urls, targetUrls)) {
+      if (!addresses.add(DatabaseUrl.parse(url).toString())) {
+        throw new ConfigurationException("database " + DatabaseUrl.parse(url) + " is named twice");
+      }
+    }
+    return DatabaseConfig.createExternal(NAME, urls.size(), new Databases(urls, targetUrls));
+  }
+}

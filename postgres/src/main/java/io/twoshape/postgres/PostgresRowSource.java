@@ -1,0 +1,87 @@
+package io.twoshape.postgres;
+
+import com.google.common.collect.Maps;
+import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.row.RowProblem;
+import io.twoshape.core.schema.Table;
+import io.twoshape.plan.Plan;
+import io.twoshape.postgres.shape.PlanTrial;
+import io.twoshape.postgres.shape.ShapeLayout;
+import io.twoshape.postgres.sql.DatabaseException;
+import io.twoshape.postgres.sql.SqlSession;
+import io.twoshape.postgres.term.Shard;
+import io.twoshape.postgres.work.ProblemRows;
+import io.twoshape.server.ClusterException;
+import io.twoshape.server.driver.PlanCheck;
+import io.twoshape.server.driver.RowSource;
+import io.twoshape.server.driver.RowSource.ProblemRow;
+import io.twoshape.server.driver.RowTransfer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Serves the commands that read a plan's rows, by connecting to the primaries of {@code epoch}. */
+record PostgresRowSource(List<Shard> shards, Epoch epoch) implements RowSource {
+  @Override
+  public List<Table> listTables() {
+    if (epoch.tables().isEmpty()) {
+      throw new ClusterException("no migration has been started");
+    }
+    return epoch.tables();
+  }
+
+  @Override
+  public PlanCheck checkPlan(Plan plan, PlanCheck.Options options) {
+    PlanInspector inspector = new PlanInspector(plan, epoch);
+    PlanInspector.Inspection inspection = inspector.inspectShards(shards, options.sampleSize());
+    PlanTrial.Sample sample = inspection.sample();
+    Map<PlanCheck.Outcome, Long> counts =
+        Map.of(
+            PlanCheck.Outcome.TRANSLATED,
+            sample.rowCount() - sample.lossyCount() - sample.failedCount(),
+            PlanCheck.Outcome.LOSSY,
+            sample.lossyCount(),
+            PlanCheck.Outcome.FAILED,
+            sample.failedCount());
+    return new PlanCheck(
+        inspector.attachPlan(inspection.table()),
+        inspection.blockers().stream().map(PostgresRowSource::splitBlocker).toList(),
+        Maps.transformValues(counts, count -> new PlanCheck.Rows(count, List.of())),
+        sample.rowCount() < options.sampleSize() / shards.size(),
+        List.of());
+  }
+
+  @Override
+  public void listProblemRows(Table table, RowProblem problem, Consumer<List<ProblemRow>> onPage) {
+    if (!table.hasTwoReadableShapes()) {
+      throw new ClusterException(
+          "table " + table.name() + " has only one shape; query it with SQL");
+    }
+    for (Shard shard : shards) {
+      try (SqlSession session =
+          new SqlSession(
+              shard.getUrl(epoch.primarySite()), "twoshape rows", Duration.ofMinutes(1))) {
+        ProblemRows.listRows(session, ShapeLayout.read(session, table), problem, onPage);
+      } catch (DatabaseException e) {
+        throw new ClusterException(shard.locateMessage(epoch.primarySite(), e.getMessage()), e);
+      }
+    }
+  }
+
+  @Override
+  public RowTransfer getTransfer() {
+    throw new ClusterException("on PostgreSQL, import and export rows with COPY or pg_dump");
+  }
+
+  @Override
+  public void close() {}
+
+  /** A blocker's remedy follows its last semicolon. */
+  private static PlanCheck.Blocker splitBlocker(String text) {
+    int index = text.lastIndexOf("; ");
+    return index < 0
+        ? new PlanCheck.Blocker(text, "correct that")
+        : new PlanCheck.Blocker(text.substring(0, index), text.substring(index + 2));
+  }
+}

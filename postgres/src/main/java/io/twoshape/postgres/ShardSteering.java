@@ -1,0 +1,163 @@
+package io.twoshape.postgres;
+
+import com.google.common.collect.Streams;
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.ShardStatus;
+import io.twoshape.core.driver.ShardStatus.Replication;
+import io.twoshape.core.epoch.Epoch;
+import io.twoshape.postgres.replication.HeartbeatWriter;
+import io.twoshape.postgres.replication.StreamSetup;
+import io.twoshape.postgres.steering.BlockerMonitor;
+import io.twoshape.postgres.steering.EpochInstaller;
+import io.twoshape.postgres.steering.UsageMonitor;
+import io.twoshape.postgres.steering.UsageTotals;
+import io.twoshape.postgres.term.Reconciler;
+import io.twoshape.postgres.term.Shard;
+import io.twoshape.postgres.term.ShardTerm;
+import io.twoshape.postgres.work.BulkWorker;
+import io.twoshape.postgres.work.QueueWorker;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** The threads that steer one shard during one term, and the status that they add up to. */
+final class ShardSteering {
+  private static final long PEER_LAG_MILLIS_MAX = 2000;
+
+  private final ShardTerm term;
+  private final Map<Site, EpochInstaller> installers = new EnumMap<>(Site.class);
+  private final Map<Site, HeartbeatWriter> heartbeats = new EnumMap<>(Site.class);
+  private final BulkWorker bulkWorker;
+  private final QueueWorker queueWorker;
+  private final StreamSetup streamSetup;
+  private final BlockerMonitor blockerMonitor;
+  private final List<Reconciler> reconcilers;
+
+  ShardSteering(ShardTerm term, UsageTotals usage) {
+    this.term = term;
+    bulkWorker = new BulkWorker(term, this::isStreaming);
+    queueWorker = new QueueWorker(term, bulkWorker::getProgress);
+    streamSetup =
+        new StreamSetup(term, () -> bulkWorker.getProgress().isScanned(term.orders().get()));
+    blockerMonitor = new BlockerMonitor(term);
+    for (Site site : term.shard().listSites()) {
+      installers.put(site, new EpochInstaller(term, site));
+      heartbeats.put(
+          site,
+          new HeartbeatWriter(
+              term,
+              site,
+              this::isStreaming,
+              number -> getHeartbeats(site.getOther()).confirmHeartbeat(number)));
+    }
+    UsageMonitor usageMonitor =
+        new UsageMonitor(term, usages -> usage.addSample(term.shard().index(), usages));
+    reconcilers =
+        Streams.<Reconciler>concat(
+                installers.values().stream(),
+                Stream.of(streamSetup, bulkWorker, queueWorker, blockerMonitor, usageMonitor),
+                heartbeats.values().stream())
+            .toList();
+  }
+
+  Shard getShard() {
+    return term.shard();
+  }
+
+  void start() {
+    reconcilers.forEach(Reconciler::start);
+  }
+
+  void stop() {
+    reconcilers.forEach(Reconciler::stop);
+  }
+
+  /** The other threads poll, so that they add no work to a write pause. */
+  void wakeInstallers() {
+    installers.values().forEach(Reconciler::wakeUp);
+  }
+
+  Optional<EpochInstaller.Report> findReport(Site site) {
+    return Optional.ofNullable(installers.get(site)).flatMap(EpochInstaller::findReport);
+  }
+
+  Optional<ShardStatus> findStatus(Site site) {
+    Epoch epoch = term.orders().get().epoch();
+    StreamSetup.StreamState stream = streamSetup.getStream();
+    // An epoch that ends replication is active once no slot or trigger is left.
+    boolean cleaningUp =
+        !epoch.replicating()
+            && !epoch.tables().isEmpty()
+            && stream.state() != Replication.State.OFF;
+    return findReport(site)
+        .map(
+            report -> {
+              long lagMillis = getHeartbeats(site).getLagMillis();
+              Replication.State state =
+                  site != epoch.primarySite()
+                      ? Replication.State.STANDBY
+                      : epoch.replicating() ? stream.state() : Replication.State.OFF;
+              return new ShardStatus(
+                  site,
+                  term.shard().index(),
+                  0,
+                  term.term(),
+                  cleaningUp ? Math.min(report.epoch(), epoch.number() - 1) : report.epoch(),
+                  0,
+                  new Replication(
+                      state, lagMillis, lagMillis <= PEER_LAG_MILLIS_MAX, stream.copiedBytes()),
+                  bulkWorker.getStatus());
+            });
+  }
+
+  /** A detached site may be switched off, which is no problem. */
+  Stream<String> listProblems() {
+    Epoch epoch = term.orders().get().epoch();
+    return reconcilers.stream()
+        .filter(
+            reconciler ->
+                epoch.replicating()
+                    || !reconciler.equals(installers.get(epoch.primarySite().getOther())))
+        .flatMap(reconciler -> reconciler.findProblem().stream())
+        .distinct();
+  }
+
+  List<String> listConversionBlockers() {
+    Epoch epoch = term.orders().get().epoch();
+    return queueWorker
+        .findBlocker(epoch)
+        .map(text -> term.shard().locateMessage(epoch.primarySite(), text))
+        .stream()
+        .toList();
+  }
+
+  List<String> listCopyBlockers() {
+    return bulkWorker.getProgress().copyVerified()
+        ? List.of()
+        : List.of(
+            "the current copy of shard "
+                + term.shard().index()
+                + " has not been verified; run 'migrate verify' unless one is running");
+  }
+
+  List<String> listCatalogBlockers(Function<BlockerMonitor.Blockers, List<String>> selector) {
+    return blockerMonitor
+        .findBlockers()
+        .map(selector)
+        .orElse(
+            List.of(
+                "the catalog of shard " + term.shard().index() + " has not been read recently"));
+  }
+
+  private boolean isStreaming() {
+    return streamSetup.getStream().state() == Replication.State.STREAMING;
+  }
+
+  private HeartbeatWriter getHeartbeats(Site site) {
+    return Objects.requireNonNull(heartbeats.get(site));
+  }
+}

@@ -1,0 +1,46 @@
+package io.twoshape.postgres.catalog;
+
+import io.twoshape.core.schema.ColumnType;
+import io.twoshape.postgres.sql.Sql;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A stored column.
+ *
+ * @param type as in a cast, with its modifiers
+ * @param defaultValue an expression; NULL if the column has no default
+ */
+public record CatalogColumn(String name, String type, boolean nullable, String defaultValue) {
+  /** Returns the plan type that has exactly this column's values. */
+  public Optional<ColumnType> findPlanType() {
+    return Optional.ofNullable(
+        switch (type.replaceFirst("\\(\\d+\\)$", "")) {
+          case "text", "character varying" -> ColumnType.TEXT;
+          case "smallint", "integer", "bigint" -> ColumnType.INTEGER;
+          case "double precision" -> ColumnType.DOUBLE;
+          case "boolean" -> ColumnType.BOOLEAN;
+          case "bytea" -> ColumnType.BYTES;
+          default -> null;
+        });
+  }
+
+  public static String formatType(ColumnType type) {
+    return switch (type) {
+      case TEXT -> "text";
+      case INTEGER -> "bigint";
+      case DOUBLE -> "double precision";
+      case BOOLEAN -> "boolean";
+      case BYTES -> "bytea";
+    };
+  }
+
+  public String quoteName() {
+    return Sql.quoteName(name);
+  }
+
+  /** Returns the comma-separated names of {@code columns}, each qualified by {@code alias}. */
+  public static String formatReferences(String alias, List<CatalogColumn> columns) {
+    return Sql.formatList(columns, column -> alias + "." + column.quoteName());
+  }
+}

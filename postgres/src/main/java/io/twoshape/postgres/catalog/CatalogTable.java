@@ -1,0 +1,132 @@
+package io.twoshape.postgres.catalog;
+
+import com.google.common.collect.Maps;
+import io.twoshape.plan.input.Suggestions;
+import io.twoshape.postgres.sql.DatabaseException;
+import io.twoshape.postgres.sql.Sql;
+import io.twoshape.postgres.sql.SqlSession;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * A table as the catalog describes it.
+ *
+ * @param columns in their stored order
+ * @param key the primary key; empty if there is none, or its order is not a built-in one
+ */
+public record CatalogTable(
+    String schema,
+    String name,
+    boolean partitioned,
+    List<CatalogColumn> columns,
+    List<CatalogColumn> key) {
+  private static final String TABLES =
+      Sql.withUserRelations("SELECT name FROM user_relations WHERE relkind IN ('r', 'p') AND ");
+
+  /** Returns every table that stores rows. */
+  public static List<CatalogTable> listTables(SqlSession session) {
+    return session.queryTexts(TABLES + "relkind = 'r' ORDER BY 1").stream()
+        .map(name -> readTable(session, name))
+        .toList();
+  }
+
+  /**
+   * Returns the table that a plan calls {@code planName}, with or without its schema. A contract
+   * has moved it to {@code shapeSchema}, unless it has had none or its owner has moved it back.
+   */
+  public static CatalogTable resolveTable(SqlSession session, String planName, String shapeSchema) {
+    List<String> names =
+        session.queryTexts(
+            TABLES + "nspname = ? AND relname = ?",
+            shapeSchema,
+            planName.substring(planName.indexOf('.') + 1));
+    if (names.isEmpty()) {
+      names =
+          session.queryTexts(
+              TABLES + "? IN (relname::text, nspname || '.' || relname) ORDER BY 1", planName);
+    }
+    if (names.size() != 1) {
+      throw new DatabaseException(
+          names.isEmpty()
+              ? Suggestions.describeUnknown(
+                  "table",
+                  planName,
+                  session.queryTexts(
+                      Sql.withUserRelations(
+                          "SELECT relname FROM user_relations WHERE relkind IN ('r', 'p') ORDER BY 1")))
+              : "table " + planName + " could be any of " + names + "; add the schema to its name");
+    }
+    return readTable(session, names.getFirst());
+  }
+
+  public String quoteName() {
+    return Sql.quoteName(schema) + "." + Sql.quoteName(name);
+  }
+
+  /** Returns the FROM item for this table's rows, under the alias t. */
+  public String formatSource() {
+    return (partitioned ? "" : "ONLY ") + quoteName() + " AS t";
+  }
+
+  public Optional<CatalogColumn> findColumn(String columnName) {
+    return columns.stream().filter(column -> column.name().equals(columnName)).findFirst();
+  }
+
+  public CatalogColumn getColumn(String columnName) {
+    return findColumn(columnName)
+        .orElseThrow(
+            () -> new DatabaseException("table " + quoteName() + " has no column " + columnName));
+  }
+
+  /** Returns the key of the row {@code alias} as jsonb, whose text no session setting changes. */
+  public String formatJsonKey(String alias) {
+    return "jsonb_build_object("
+        + Sql.formatList(
+            key, column -> Sql.quoteText(column.name()) + ", " + alias + "." + column.quoteName())
+        + ")";
+  }
+
+  /** Returns the condition that row t has the key {@code json}, from {@link #formatJsonKey}. */
+  public String formatKeyMatch(String json) {
+    return "(%s) = (SELECT * FROM jsonb_to_record(%s) AS parsed (%s))"
+        .formatted(
+            CatalogColumn.formatReferences("t", key),
+            json,
+            Sql.formatList(key, column -> column.quoteName() + " " + column.type()));
+  }
+
+  private static CatalogTable readTable(SqlSession session, String qualifiedName) {
+    List<CatalogColumn> columns =
+        session.queryRows(
+            """
+            SELECT attname, format_type(atttypid, atttypmod), NOT attnotnull, coalesce(pg_get_expr(adbin, adrelid), typdefault, 'NULL')
+            FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+            WHERE attrelid = ?::regclass AND attnum > 0 AND NOT attisdropped ORDER BY attnum
+            """,
+            row ->
+                new CatalogColumn(
+                    row.getString(1), row.getString(2), row.getBoolean(3), row.getString(4)),
+            qualifiedName);
+    Map<String, CatalogColumn> columnsByName = Maps.uniqueIndex(columns, CatalogColumn::name);
+    return session
+        .queryRows(
+            """
+            SELECT nspname, relname, relkind = 'p', ARRAY(
+              SELECT attname::text FROM pg_index, unnest(indkey) WITH ORDINALITY AS part (number, index), pg_attribute
+              WHERE indrelid = pg_class.oid AND indisprimary AND index <= indnkeyatts AND attrelid = indrelid AND attnum = number
+                AND NOT EXISTS (SELECT FROM pg_opclass WHERE oid = ANY (indclass) AND opcnamespace <> 'pg_catalog'::regnamespace)
+              ORDER BY index)
+            FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace WHERE pg_class.oid = ?::regclass
+            """,
+            row ->
+                new CatalogTable(
+                    row.getString(1),
+                    row.getString(2),
+                    row.getBoolean(3),
+                    columns,
+                    SqlSession.readTexts(row, 4).stream().map(columnsByName::get).toList()),
+            qualifiedName)
+        .getFirst();
+  }
+}

@@ -1,0 +1,158 @@
+package io.twoshape.postgres.shape;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Streams;
+import io.twoshape.core.schema.Migration;
+import io.twoshape.core.schema.Table;
+import io.twoshape.plan.Plan;
+import io.twoshape.plan.operation.AddColumn;
+import io.twoshape.plan.operation.ColumnDeclaration;
+import io.twoshape.plan.operation.Direction;
+import io.twoshape.plan.operation.PlanOperation;
+import io.twoshape.postgres.catalog.CatalogColumn;
+import io.twoshape.postgres.catalog.CatalogTable;
+import io.twoshape.postgres.sql.Sql;
+import io.twoshape.postgres.sql.SqlSession;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/**
+ * Where a migrating table keeps its two shapes. The source shape is the table. The target shape is
+ * a view of the same name in a schema of its own, over added columns with reserved names.
+ */
+public record ShapeLayout(Table table, Migration migration, Plan plan, CatalogTable stored) {
+  public static final String COLUMN_PREFIX = "twoshape_";
+
+  static final int NAME_LENGTH_MAX = 63;
+
+  /** Reads the layout of {@code table}, whose migration must not have been contracted. */
+  public static ShapeLayout read(SqlSession session, Table table) {
+    Migration migration = Objects.requireNonNull(table.migration());
+    return new ShapeLayout(
+        table,
+        migration,
+        Plan.restore(table, migration),
+        CatalogTable.resolveTable(
+            session, table.name(), formatShapeSchema(table.name(), table.shape().name())));
+  }
+
+  /** Returns the schema that an application puts first in its search_path to use a shape. */
+  public static String formatShapeSchema(String tableName, String shapeName) {
+    return (tableName + "_" + shapeName).replaceAll("[.-]", "_").toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns the schema of a table's generated functions. */
+  public static String formatFunctionSchema(Table table) {
+    return "twoshape_table_" + table.id();
+  }
+
+  public String getViewSchema() {
+    return formatShapeSchema(table.name(), migration.target().name());
+  }
+
+  public String quoteViewName() {
+    return Sql.quoteName(getViewSchema()) + "." + Sql.quoteName(stored.name());
+  }
+
+  public List<Translation> listTranslations() {
+    List<Translation> translations = new ArrayList<>();
+    for (PlanOperation operation : plan.operations()) {
+      if (!operation.sharesCell()
+          && !operation.getSources().isEmpty()
+          && !operation.getTargets().isEmpty()) {
+        // A later attempt may add targets, but keeps the earlier ones and their ids.
+        int firstId =
+            operation.getTargets().stream().mapToInt(this::getColumnId).min().orElseThrow();
+        translations.add(
+            new Translation(
+                translations.size(),
+                operation,
+                listSources(operation),
+                listTargets(operation),
+                new CatalogColumn(COLUMN_PREFIX + "origin_" + firstId, "bigint", true, "NULL")));
+      }
+    }
+    return translations;
+  }
+
+  /** Returns the condition that this attempt has not converted row t. */
+  public String formatUnconvertedCondition() {
+    return listTranslations().stream()
+        .map(
+            translation ->
+                " OR abs(t.%s) IS DISTINCT FROM %s"
+                    .formatted(translation.origin().quoteName(), migration.attempt()))
+        .collect(Collectors.joining("", "(false", ")"));
+  }
+
+  /** Returns the condition that an entry of twoshape.queue names an unconverted row. */
+  public String formatUnconvertedEntryCondition() {
+    return "CASE WHEN queue.attempt = %s THEN EXISTS (SELECT FROM %s WHERE %s AND %s) ELSE false END"
+        .formatted(
+            migration.attempt(),
+            stored.formatSource(),
+            stored.formatKeyMatch("queue.key"),
+            formatUnconvertedCondition());
+  }
+
+  /** Returns the source columns that contract drops. */
+  List<CatalogColumn> listReplacedColumns() {
+    return plan.operations().stream()
+        .filter(operation -> !operation.sharesCell())
+        .flatMap(operation -> listSources(operation).stream())
+        .toList();
+  }
+
+  List<CatalogColumn> listSources(PlanOperation operation) {
+    return operation.getInputNames(Direction.UP).stream().map(stored::getColumn).toList();
+  }
+
+  List<CatalogColumn> listTargets(PlanOperation operation) {
+    if (operation.sharesCell()) {
+      return listSources(operation);
+    }
+    String defaultValue =
+        Sql.quoteValue(operation instanceof AddColumn add ? add.getDefaultValue() : null);
+    return operation.getTargets().stream()
+        .map(
+            target ->
+                new CatalogColumn(
+                    Ascii.truncate(
+                        COLUMN_PREFIX + getColumnId(target) + "_" + target.name(),
+                        NAME_LENGTH_MAX,
+                        ""),
+                    target.sqlType() == null
+                        ? CatalogColumn.formatType(target.type())
+                        : target.sqlType().asText(),
+                    target.nullable(),
+                    defaultValue))
+        .toList();
+  }
+
+  /**
+   * Returns the target shape's column names by stored name. They are in stored order, so that
+   * contract does not change the result type of a prepared statement.
+   */
+  Map<String, String> mapTargetNames() {
+    Map<String, String> names = new LinkedHashMap<>();
+    stored.columns().forEach(column -> names.put(column.name(), column.name()));
+    listReplacedColumns().forEach(column -> names.remove(column.name()));
+    listTranslations().forEach(translation -> names.remove(translation.origin().name()));
+    for (PlanOperation operation : plan.operations()) {
+      Streams.forEachPair(
+          listTargets(operation).stream(),
+          operation.getOutputNames(Direction.UP).stream(),
+          (column, name) -> names.put(column.name(), name));
+    }
+    return names;
+  }
+
+  private int getColumnId(ColumnDeclaration target) {
+    return Objects.requireNonNull(migration.target().findColumn(target.name())).id();
+  }
+}

@@ -1,0 +1,73 @@
+package io.twoshape.postgres.sql;
+
+import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
+import com.google.common.collect.Streams;
+import java.io.File;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Finds and runs PostgreSQL's programs. */
+public final class PostgresPrograms {
+  private PostgresPrograms() {}
+
+  /** Returns the program from PATH, or else from the newest installation in a usual directory. */
+  public static Path findProgram(String name) {
+    Stream<String> usualDirectories =
+        IntStream.iterate(30, version -> version >= 15, version -> version - 1)
+            .boxed()
+            .flatMap(
+                version ->
+                    Stream.of(
+                            "/usr/lib/postgresql/%s/bin",
+                            "/usr/pgsql-%s/bin", "/opt/homebrew/opt/postgresql@%s/bin")
+                        .map(pattern -> pattern.formatted(version)));
+    return Streams.concat(
+            Splitter.on(File.pathSeparatorChar)
+                .omitEmptyStrings()
+                .splitToStream(Strings.nullToEmpty(System.getenv("PATH"))),
+            usualDirectories,
+            Stream.of("/usr/sbin"))
+        .map(directory -> Path.of(directory, name))
+        .filter(Files::isExecutable)
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new DatabaseException(
+                    name + " is not on PATH; install it (Debian, Ubuntu: apt install postgresql)"));
+  }
+
+  /** Returns the standard output, or throws {@link DatabaseException} with the standard error. */
+  public static String runProgram(ProcessBuilder builder, Duration timeout)
+      throws InterruptedException {
+    try (ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor()) {
+      Process process = builder.start();
+      try {
+        Future<String> output =
+            readers.submit(process.inputReader(StandardCharsets.UTF_8)::readAllAsString);
+        Future<String> errors = readers.submit(process.errorReader()::readAllAsString);
+        if (!process.waitFor(timeout)) {
+          throw new DatabaseException(
+              builder.command().getFirst() + " did not end within " + timeout.toSeconds() + " s");
+        }
+        if (process.exitValue() != 0) {
+          throw new DatabaseException(errors.get().strip().replace("\n", "; "));
+        }
+        return output.get();
+      } finally {
+        process.destroyForcibly();
+      }
+    } catch (IOException | ExecutionException e) {
+      throw new DatabaseException(String.valueOf(e.getMessage()));
+    }
+  }
+}

@@ -1,0 +1,204 @@
+package io.twoshape.postgres.sql;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+import org.postgresql.ds.PGSimpleDataSource;
+import org.postgresql.jdbc.PreferQueryMode;
+
+/**
+ * One thread's connection, in autocommit mode. It connects on first use, and again after it has
+ * been lost or closed. Several statements in one call are one round trip and one transaction.
+ */
+public final class SqlSession implements AutoCloseable {
+  /** Reads the current row. */
+  public interface RowMapper<T> {
+    T mapRow(ResultSet row) throws SQLException;
+  }
+
+  private interface ConnectionCall<T> {
+    T call(Connection connection) throws SQLException;
+  }
+
+  /**
+   * Makes names qualified and values print alike, whatever the server's and the role's defaults.
+   */
+  private static final String SETTINGS =
+      """
+      SET search_path = pg_catalog, pg_temp; SET TimeZone = 'UTC'; SET IntervalStyle = postgres;
+      SET extra_float_digits = 1; SET bytea_output = hex; SET lc_monetary = 'C';
+      SET standard_conforming_strings = on; SET row_security = off; SET jit = off;
+      SET default_transaction_isolation = 'read committed'; SET default_transaction_read_only = off;
+      SET synchronous_commit = on; SET idle_in_transaction_session_timeout = '10s';
+      SET client_min_messages = error; SET lock_timeout = 0; SET statement_timeout =
+      """;
+
+  private final DatabaseUrl url;
+  private final PGSimpleDataSource source = new PGSimpleDataSource();
+  private final String settings;
+  private final Set<String> knownFacts = new HashSet<>();
+  private @Nullable Connection connection;
+
+  /** A {@code timeout} of zero lets a statement take any time. */
+  public SqlSession(DatabaseUrl url, String applicationName, Duration timeout) {
+    this(url, applicationName, timeout, SETTINGS + timeout.toMillis());
+  }
+
+  private SqlSession(DatabaseUrl url, String applicationName, Duration timeout, String settings) {
+    this.url = url;
+    this.settings = settings;
+    source.setServerNames(new String[] {url.host()});
+    source.setPortNumbers(new int[] {url.port()});
+    source.setDatabaseName(url.database());
+    source.setApplicationName(applicationName);
+    source.setAssumeMinServerVersion("15");
+    source.setConnectTimeout(2);
+    source.setTcpKeepAlive(true);
+    source.setSocketTimeout(timeout.isZero() ? 0 : Math.toIntExact(timeout.toSeconds() + 1));
+  }
+
+  /** Returns a session for PgBouncer's admin console. */
+  public static SqlSession createForPooler(DatabaseUrl url, Duration timeout) {
+    SqlSession session = new SqlSession(url, "twoshape", timeout, "SHOW VERSION");
+    session.source.setPreferQueryMode(PreferQueryMode.SIMPLE);
+    // The console refuses pgJDBC's initial SET. With these two, pgJDBC skips it and sends nothing
+    // else.
+    session.source.setReplication("false");
+    session.source.setAssumeMinServerVersion("9.0");
+    return session;
+  }
+
+  public DatabaseUrl getUrl() {
+    return url;
+  }
+
+  public void execute(String sql, @Nullable Object... parameters) {
+    var _ = queryRows(sql, _ -> true, parameters);
+  }
+
+  /** Returns the rows of the last statement. A {@link List} parameter is sent as text[]. */
+  public <T> List<T> queryRows(String sql, RowMapper<T> mapper, @Nullable Object... parameters) {
+    return callConnection(
+        open -> {
+          try (PreparedStatement statement = open.prepareStatement(sql)) {
+            for (int index = 0; index < parameters.length; index++) {
+              statement.setObject(
+                  index + 1,
+                  parameters[index] instanceof List<?> list
+                      ? list.toArray(new String[0])
+                      : parameters[index]);
+            }
+            List<T> rows = new ArrayList<>();
+            for (boolean hasRows = statement.execute();
+                hasRows || statement.getUpdateCount() >= 0; ) {
+              ResultSet result = statement.getResultSet();
+              hasRows = statement.getMoreResults(Statement.KEEP_CURRENT_RESULT);
+              while (!hasRows
+                  && statement.getUpdateCount() < 0
+                  && result != null
+                  && result.next()) {
+                rows.add(mapper.mapRow(result));
+              }
+            }
+            return rows;
+          }
+        });
+  }
+
+  public List<String> queryTexts(String sql, @Nullable Object... parameters) {
+    return queryRows(sql, row -> row.getString(1), parameters);
+  }
+
+  public long queryLong(String sql, @Nullable Object... parameters) {
+    return queryRows(sql, row -> row.getLong(1), parameters).getFirst();
+  }
+
+  public boolean queryBoolean(String sql, @Nullable Object... parameters) {
+    return queryRows(sql, row -> row.getBoolean(1), parameters).getFirst();
+  }
+
+  /** As {@link #queryBoolean}, but once true it is not asked again until a statement fails. */
+  public boolean queryLastingFact(String sql) {
+    if (!knownFacts.contains(sql) && queryBoolean(sql)) {
+      knownFacts.add(sql);
+    }
+    return knownFacts.contains(sql);
+  }
+
+  /** Returns the result of {@code action}, and undoes everything that it did in this session. */
+  public <T> T callAndRollBack(Supplier<T> action) {
+    execute("BEGIN");
+    try {
+      return action.get();
+    } finally {
+      try {
+        execute("ROLLBACK");
+      } catch (DatabaseException e) {
+        close();
+      }
+    }
+  }
+
+  /** Returns when a notification arrives, or after {@code timeout}. */
+  public void awaitNotification(Duration timeout) {
+    var _ =
+        callConnection(
+            open -> open.unwrap(PGConnection.class).getNotifications((int) timeout.toMillis()));
+  }
+
+  /** Returns a text[] column without nulls. */
+  public static List<String> readTexts(ResultSet row, int column) throws SQLException {
+    return List.of((String[]) row.getArray(column).getArray());
+  }
+
+  @Override
+  public void close() {
+    Connection open = connection;
+    connection = null;
+    knownFacts.clear();
+    try {
+      if (open != null) {
+        open.abort(Runnable::run);
+      }
+    } catch (SQLException e) {
+      throw new DatabaseException(e);
+    }
+  }
+
+  private <T> T callConnection(ConnectionCall<T> action) {
+    try {
+      if (connection == null || connection.isClosed()) {
+        connection = openConnection();
+      }
+      return action.call(connection);
+    } catch (SQLException e) {
+      knownFacts.clear();
+      throw new DatabaseException(e);
+    }
+  }
+
+  private Connection openConnection() throws SQLException {
+    for (Map.Entry<String, String> parameter : url.parameters().entrySet()) {
+      source.setProperty(parameter.getKey(), parameter.getValue());
+    }
+    Connection opened = source.getConnection(url.user(), url.findPassword().orElse(null));
+    try (Statement statement = opened.createStatement()) {
+      statement.execute(settings);
+    } catch (SQLException e) {
+      opened.close();
+      throw e;
+    }
+    return opened;
+  }
+}

@@ -1,0 +1,155 @@
+package io.twoshape.postgres.steering;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Epoch;
+import io.twoshape.postgres.catalog.DriverSchema;
+import io.twoshape.postgres.shape.ShapeScripts;
+import io.twoshape.postgres.sql.DatabaseException;
+import io.twoshape.postgres.sql.SqlSession;
+import io.twoshape.postgres.term.Orders;
+import io.twoshape.postgres.term.Reconciler;
+import io.twoshape.postgres.term.ShardTerm;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings one database to the current epoch: installs or seals it, or confirms it at the standby.
+ */
+public final class EpochInstaller extends Reconciler {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final Duration REPORT_AGE_MAX = Duration.ofSeconds(3);
+
+  /** Each step waits for the previous epoch, except one rollback or abort. */
+  private static final int EPOCH_GAP_MAX = 2;
+
+  /** The last epoch that the database has durably, and the request that this answers. */
+  public record Report(long epoch, long refreshId, Duration roundTrip, long nanos) {}
+
+  private final Site site;
+  private volatile @Nullable Report report;
+  private boolean termStarted;
+  private boolean retired;
+  private Epoch installed = Epoch.INITIAL;
+
+  public EpochInstaller(ShardTerm term, Site site) {
+    super(term, Duration.ofSeconds(5));
+    this.site = site;
+  }
+
+  /** Returns empty unless the database has answered recently. */
+  public Optional<Report> findReport() {
+    return Optional.ofNullable(report)
+        .filter(last -> System.nanoTime() - last.nanos() < REPORT_AGE_MAX.toNanos());
+  }
+
+  @Override
+  protected Duration runStep(Orders orders) {
+    Epoch epoch = orders.epoch();
+    boolean primary = epoch.primarySite() == site;
+    if (!primary && !epoch.replicating()) {
+      retireStandby(epoch);
+      return POLL_INTERVAL;
+    }
+    retired = false;
+    long startNanos = System.nanoTime();
+    // Inside a write pause, each round trip counts.
+    boolean inCutover =
+        termStarted
+            && epoch.number() == installed.number() + 1
+            && (epoch.sealed() || installed.sealed());
+    if (!inCutover && !pollDatabase(orders)) {
+      return POLL_INTERVAL;
+    }
+    if (installed.number() == epoch.number()) {
+      return POLL_INTERVAL;
+    }
+    if (primary) {
+      steerPrimary(epoch, inCutover);
+    } else if (!getSession(site)
+        .queryBoolean("SELECT twoshape.confirm_epoch(?, ?)", term.term(), epoch.number())) {
+      return epoch.sealed() ? Duration.ofMillis(1) : POLL_INTERVAL;
+    }
+    installed = epoch;
+    publishReport(orders, startNanos);
+    return POLL_INTERVAL;
+  }
+
+  /** Returns whether the database has the driver's schema, and this term. */
+  private boolean pollDatabase(Orders orders) {
+    Epoch epoch = orders.epoch();
+    SqlSession session = getSession(site);
+    long startNanos = System.nanoTime();
+    Optional<DriverSchema.ControlRow> control =
+        DriverSchema.readControlRow(session, term.shard().formatIdentity(site));
+    // The first migration is the first change to the database.
+    long storedEpoch = control.map(DriverSchema.ControlRow::epoch).orElse(1L);
+    if (epoch.tables().isEmpty()) {
+      installed = epoch;
+    } else if (storedEpoch < installed.number()) {
+      installed = Epoch.INITIAL;
+    }
+    publishReport(orders, startNanos);
+    boolean primary = epoch.primarySite() == site;
+    if (primary && epoch.number() - storedEpoch > EPOCH_GAP_MAX) {
+      throw new DatabaseException(
+          "the database is at epoch %s of %s, so it is an old copy or has lost commits in a failover"
+              .formatted(storedEpoch, epoch.number()));
+    }
+    if (control.isEmpty()) {
+      if (!primary || epoch.tables().isEmpty()) {
+        return false;
+      }
+      session.execute(
+          DriverSchema.formatCreation(
+              term.shard().formatIdentity(site), term.term(), storedEpoch, true));
+    } else if (control.get().term() != term.term()) {
+      term.terminateEarlierSessions(session);
+      session.execute("SELECT twoshape.check_command(?, ?)", term.term(), storedEpoch);
+    }
+    termStarted = true;
+    return true;
+  }
+
+  private void steerPrimary(Epoch epoch, boolean inCutover) {
+    SqlSession session = getSession(site);
+    if (epoch.sealed()) {
+      session.execute("CALL twoshape.seal_database(?, ?)", term.term(), epoch.number());
+      return;
+    }
+    ShapeScripts.Script script =
+        inCutover ? ShapeScripts.Script.EMPTY : ShapeScripts.planEpoch(session, epoch);
+    session.execute(
+        "SELECT twoshape.install_epoch(?, ?, ?, ?, ?)",
+        term.term(),
+        epoch.number(),
+        epoch.primarySince(),
+        script.preparation(),
+        script.changes());
+  }
+
+  /** An outdated copy stays sealed. Its session ends, so that its owner can drop the database. */
+  private void retireStandby(Epoch epoch) {
+    report = null;
+    installed = Epoch.INITIAL;
+    if (retired || epoch.tables().isEmpty()) {
+      return;
+    }
+    try (SqlSession session = getSession(site)) {
+      if (DriverSchema.readControlRow(session, term.shard().formatIdentity(site)).isPresent()) {
+        session.execute(
+            term.formatCommand(epoch) + "SELECT twoshape.stop_replication(?)",
+            term.shard().formatSlotName(site));
+      }
+    }
+    retired = true;
+  }
+
+  private void publishReport(Orders orders, long startNanos) {
+    long nanos = System.nanoTime();
+    report =
+        new Report(
+            installed.number(), orders.refreshId(), Duration.ofNanos(nanos - startNanos), nanos);
+    term.onChange().run();
+  }
+}

@@ -1,0 +1,81 @@
+package io.twoshape.postgres.steering;
+
+import io.twoshape.core.driver.ShapeUsage;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BinaryOperator;
+
+/** Sums the samples of every shard's {@link UsageMonitor}. It is thread-safe. */
+public final class UsageTotals {
+  private static final long SAMPLE_GAP_NANOS_MAX = Duration.ofSeconds(3).toNanos();
+
+  private record Entry(ShapeUsage usage, long nanos) {}
+
+  private final LinkedHashMap<ShapeUsage.Key, Entry> entries = new LinkedHashMap<>();
+  private final long[] sampleNanos;
+  private long coveredSinceNanos = System.nanoTime();
+
+  public UsageTotals(int shardCount) {
+    sampleNanos = new long[shardCount];
+    Arrays.fill(sampleNanos, coveredSinceNanos);
+  }
+
+  public synchronized void addSample(int shard, List<ShapeUsage> usages) {
+    long nanos = System.nanoTime();
+    if (nanos - sampleNanos[shard] > SAMPLE_GAP_NANOS_MAX) {
+      coveredSinceNanos = nanos;
+    }
+    sampleNanos[shard] = nanos;
+    addUsages(usages);
+  }
+
+  public synchronized void addUsages(List<ShapeUsage> usages) {
+    for (ShapeUsage usage : usages) {
+      Entry earlier = entries.get(usage.createKey());
+      ShapeUsage sum =
+          earlier == null
+              ? usage
+              : new ShapeUsage(
+                  usage.clientName(),
+                  usage.table(),
+                  usage.shape(),
+                  usage.idleMillis(),
+                  usage.readCount() + earlier.usage().readCount(),
+                  usage.writeCount() + earlier.usage().writeCount(),
+                  0);
+      entries.putLast(usage.createKey(), new Entry(sum, System.nanoTime()));
+      if (entries.size() > ShapeUsage.ENTRY_COUNT_MAX) {
+        entries.pollFirstEntry();
+      }
+    }
+  }
+
+  public synchronized List<ShapeUsage> listUsages() {
+    long nanos = System.nanoTime();
+    return entries.values().stream()
+        .map(
+            entry ->
+                entry.usage().addIdleTime(TimeUnit.NANOSECONDS.toMillis(nanos - entry.nanos())))
+        .toList();
+  }
+
+  /** Time counts only while every shard is being sampled. */
+  public synchronized Duration getIdleTime(String table, String shape) {
+    Duration covered =
+        Duration.ofNanos(
+            Math.max(
+                0,
+                Arrays.stream(sampleNanos)
+                    .map(nanos -> nanos - coveredSinceNanos)
+                    .min()
+                    .orElseThrow()));
+    return listUsages().stream()
+        .filter(usage -> usage.table().equals(table) && usage.shape().equals(shape))
+        .map(usage -> Duration.ofMillis(usage.idleMillis()))
+        .reduce(covered, BinaryOperator.minBy(Comparator.<Duration>naturalOrder()));
+  }
+}

@@ -1,0 +1,47 @@
+package io.twoshape.postgres.term;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.postgres.sql.DatabaseException;
+import io.twoshape.postgres.sql.DatabaseUrl;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One shard's databases.
+ *
+ * @param urls has no site B in a topology that only changes schemas
+ */
+public record Shard(String clusterId, int index, Map<Site, DatabaseUrl> urls) {
+  public List<Site> listSites() {
+    return urls.keySet().stream().sorted().toList();
+  }
+
+  public DatabaseUrl getUrl(Site site) {
+    DatabaseUrl url = urls.get(site);
+    if (url == null) {
+      throw new DatabaseException("the topology names no database at site " + site);
+    }
+    return url;
+  }
+
+  /** Returns what a database records, so that no other cluster, shard or site can steer it. */
+  public String formatIdentity(Site site) {
+    return "shard " + index + " at site " + site + " of cluster " + clusterId;
+  }
+
+  /** Slot names are unique in a server, which may hold several of the databases. */
+  public String formatSlotName(Site site) {
+    return "twoshape_" + clusterId + "_" + index + "_" + site;
+  }
+
+  /** Returns {@code message} with the database that it is about. */
+  public String locateMessage(Site site, String message) {
+    return "shard "
+        + index
+        + " at site "
+        + site
+        + (urls.containsKey(site) ? " (" + getUrl(site) + ")" : "")
+        + ": "
+        + message;
+  }
+}

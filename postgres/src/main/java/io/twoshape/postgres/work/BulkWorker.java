@@ -1,0 +1,253 @@
+package io.twoshape.postgres.work;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.FailedRows;
+import io.twoshape.core.driver.ShardStatus;
+import io.twoshape.core.driver.WorkOrder;
+import io.twoshape.core.driver.WorkPriority;
+import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.epoch.Transitions;
+import io.twoshape.postgres.catalog.DriverSchema;
+import io.twoshape.postgres.shape.ShapeLayout;
+import io.twoshape.postgres.shape.ShapeScripts;
+import io.twoshape.postgres.sql.DatabaseException;
+import io.twoshape.postgres.sql.SqlSession;
+import io.twoshape.postgres.term.Orders;
+import io.twoshape.postgres.term.Reconciler;
+import io.twoshape.postgres.term.ShardTerm;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a shard's scans, one round per step: conversion, verification, and the purge's checks. */
+public final class BulkWorker extends Reconciler {
+  private static final Duration IDLE_INTERVAL = Duration.ofMillis(200);
+  private static final int WORKER_COUNT_MAX = 4;
+
+  /** A conversion holds its row locks for about 10 ms. */
+  private static final int CONVERSION_ROW_COUNT = 400;
+
+  private static final int VERIFICATION_ROW_COUNT = 4000;
+
+  /** A verification that any of these changes interrupt starts again. */
+  private record RunKey(long workId, long primarySince, String copyId) {}
+
+  private final BooleanSupplier isStreaming;
+  private volatile Progress progress = Progress.UNKNOWN;
+  private volatile long rewriteId;
+  private volatile ShardStatus.Verification verification = ShardStatus.Verification.NONE;
+  private volatile ShardStatus.Loss fencedLoss = ShardStatus.Loss.NONE;
+  private @Nullable RunKey runKey;
+  private @Nullable VerificationRun run;
+  private @Nullable ShapeLayout layout;
+  private long layoutEpoch;
+
+  public BulkWorker(ShardTerm term, BooleanSupplier isStreaming) {
+    super(term, Duration.ofMinutes(5));
+    this.isStreaming = isStreaming;
+  }
+
+  public Progress getProgress() {
+    return progress;
+  }
+
+  public ShardStatus.Work getStatus() {
+    WorkOrder order = term.orders().get().work();
+    // The progress is written before a verification is reported, so it is read after.
+    ShardStatus.Verification lastVerification = verification;
+    Progress last = progress;
+    return new ShardStatus.Work(
+        last.rowCount(),
+        Math.max(last.rowCount(), last.scannedCount()),
+        last.byteCount(),
+        new ShardStatus.Rewrite(
+            rewriteId,
+            true,
+            last.scannedCount(),
+            last.scannedCount() - last.lostRaceCount(),
+            last.lostRaceCount(),
+            ""),
+        lastVerification,
+        order.lossFenceId() != 0 && fencedLoss.fenceId() == order.lossFenceId()
+            ? fencedLoss
+            : new ShardStatus.Loss(last.verificationId(), last.lossyCount(), 0),
+        "");
+  }
+
+  @Override
+  protected Duration runStep(Orders orders) throws InterruptedException {
+    Epoch epoch = orders.epoch();
+    WorkOrder order = orders.work();
+    if (epoch.sealed() || epoch.tables().isEmpty() || order.epoch() != epoch.number()) {
+      return IDLE_INTERVAL;
+    }
+    SqlSession session = getSession(epoch.primarySite());
+    DriverSchema.ControlRow control =
+        DriverSchema.readControlRow(session, term.shard().formatIdentity(epoch.primarySite()))
+            .orElse(null);
+    if (control == null || control.epoch() != epoch.number() || control.term() != term.term()) {
+      return Duration.ofMillis(20);
+    }
+    progress = Progress.read(session);
+    if (layoutEpoch != epoch.number()) {
+      layout =
+          orders.findMigratingTable().map(table -> ShapeLayout.read(session, table)).orElse(null);
+      layoutEpoch = epoch.number();
+    }
+    if (control.lossFenceId() != order.lossFenceId()) {
+      session.execute(
+          term.formatCommand(epoch)
+              + "SELECT twoshape.run_script(?); UPDATE twoshape.control SET loss_fence_id = ?",
+          layout == null ? "" : ShapeScripts.planLossFence(layout, order.lossFenceId() != 0),
+          order.lossFenceId());
+    }
+    if (order.paused()) {
+      return IDLE_INTERVAL;
+    }
+    long startNanos = System.nanoTime();
+    if (layout != null && !progress.isScanned(orders)) {
+      return computeDelay(order, startNanos, convertRound(orders, layout));
+    }
+    if (order.rewriteId() != rewriteId) {
+      if (Transitions.isPurging(epoch)) {
+        purgeState(epoch);
+      }
+      rewriteId = order.rewriteId();
+    }
+    boolean verifying =
+        order.verificationId() != 0
+            && !(verification.id() == order.verificationId() && verification.done());
+    if (verifying && (!epoch.replicating() || isStreaming.getAsBoolean())) {
+      verifyRound(
+          orders, new RunKey(order.verificationId(), epoch.primarySince(), control.copyId()));
+    } else if (!verifying
+        && order.lossFenceId() != 0
+        && order.lossFenceId() != fencedLoss.fenceId()) {
+      countLossRound(orders, new RunKey(order.lossFenceId(), epoch.primarySince(), ""));
+    } else {
+      return IDLE_INTERVAL;
+    }
+    return computeDelay(order, startNanos, 0);
+  }
+
+  /** Returns the number of rows converted. */
+  private long convertRound(Orders orders, ShapeLayout current) throws InterruptedException {
+    Site site = orders.epoch().primarySite();
+    String fence = term.formatFence(orders.epoch());
+    if (progress.attempt() != current.migration().attempt()) {
+      getSession(site)
+          .execute(
+              fence
+                  + "UPDATE twoshape.progress SET attempt = ?, last_key = '{}', is_scanned = ?, scanned_count = 0, lost_race_count = 0",
+              current.migration().attempt(),
+              current.listTranslations().isEmpty());
+      return 0;
+    }
+    RowConverter converter = new RowConverter(current, fence);
+    double rateMax = orders.work().rowsPerSecondMax();
+    RangeWorkers.Round<RowConverter.Counts> round =
+        createWorkers(
+                orders,
+                rateMax == 0
+                    ? CONVERSION_ROW_COUNT
+                    : Math.clamp((long) rateMax / 10, 1, CONVERSION_ROW_COUNT))
+            .runRound(
+                getSession(site),
+                current.stored(),
+                progress.lastKey(),
+                (index, range) -> converter.convertRange(getSession(site, index), range));
+    long rowCount = round.results().stream().mapToLong(RowConverter.Counts::rowCount).sum();
+    getSession(site)
+        .execute(
+            fence
+                + "UPDATE twoshape.progress SET last_key = ?, is_scanned = ?, scanned_count = scanned_count + ?, lost_race_count = lost_race_count + ?",
+            round.end(),
+            round.end().isEmpty(),
+            rowCount,
+            round.results().stream().mapToLong(RowConverter.Counts::lostRaceCount).sum());
+    return rowCount;
+  }
+
+  private void verifyRound(Orders orders, RunKey key) throws InterruptedException {
+    Epoch epoch = orders.epoch();
+    VerificationRun current = continueRun(orders, key, epoch.replicating());
+    Findings findings = current.getFindings();
+    if (current.isDone()) {
+      SqlSession session = getSession(epoch.primarySite());
+      session.execute(
+          term.formatFence(epoch)
+              + "UPDATE twoshape.progress SET verification_id = ?, lossy_count = ?, verified_copy_id = nullif(?, '')::uuid",
+          key.workId(),
+          findings.lossyCount(),
+          findings.mismatch().isEmpty() ? key.copyId() : "");
+      progress = Progress.read(session);
+      closeSessions();
+    }
+    verification =
+        new ShardStatus.Verification(
+            key.workId(),
+            current.isDone(),
+            findings.checkedCount(),
+            findings.unparsedCount(),
+            findings.mismatch(),
+            FailedRows.NONE,
+            List.of(),
+            !epoch.replicating());
+  }
+
+  /** Writes do not maintain the count, so it is taken again once the fence keeps it from rising. */
+  private void countLossRound(Orders orders, RunKey key) throws InterruptedException {
+    VerificationRun current = continueRun(orders, key, false);
+    if (!current.getFindings().mismatch().isEmpty()) {
+      throw new DatabaseException(
+          current.getFindings().mismatch() + "; repair it and run 'migrate verify'");
+    }
+    if (current.isDone()) {
+      long lossyCount = current.getFindings().lossyCount();
+      getSession(orders.epoch().primarySite())
+          .execute(
+              term.formatFence(orders.epoch()) + "UPDATE twoshape.progress SET lossy_count = ?",
+              lossyCount);
+      fencedLoss = new ShardStatus.Loss(progress.verificationId(), lossyCount, key.workId());
+    }
+  }
+
+  private VerificationRun continueRun(Orders orders, RunKey key, boolean comparesCopy)
+      throws InterruptedException {
+    if (run == null || !key.equals(runKey)) {
+      run =
+          new VerificationRun(orders.epoch().primarySite(), this::getSession, layout, comparesCopy);
+      runKey = key;
+    }
+    if (!run.isDone()) {
+      run.runRound(createWorkers(orders, VERIFICATION_ROW_COUNT));
+    }
+    return run;
+  }
+
+  /** Validating a constraint scans its table in one statement, but blocks no client. */
+  private void purgeState(Epoch epoch) {
+    try (SqlSession session = term.createSession(epoch.primarySite(), Duration.ZERO)) {
+      session.execute(
+          term.formatFence(epoch) + "SET LOCAL lock_timeout = '50ms'; TRUNCATE twoshape.queue");
+      session
+          .queryTexts(
+              "SELECT format('ALTER TABLE %s VALIDATE CONSTRAINT %I', conrelid::regclass, conname) FROM pg_constraint WHERE starts_with(conname, ?) AND NOT convalidated",
+              ShapeScripts.CONSTRAINT_PREFIX)
+          .forEach(session::execute);
+    }
+  }
+
+  private static RangeWorkers createWorkers(Orders orders, int rangeRowCount) {
+    return new RangeWorkers(
+        orders.work().priority() == WorkPriority.SPEED ? WORKER_COUNT_MAX : 1, rangeRowCount);
+  }
+
+  private static Duration computeDelay(WorkOrder order, long startNanos, long rowCount) {
+    return order.rowsPerSecondMax() == 0
+        ? Duration.ZERO
+        : Duration.ofNanos(
+            (long) (1e9 * rowCount / order.rowsPerSecondMax()) - (System.nanoTime() - startNanos));
+  }
+}

@@ -1,0 +1,155 @@
+package io.twoshape.postgres.work;
+
+import com.google.common.collect.Sets;
+import io.twoshape.core.cluster.Site;
+import io.twoshape.postgres.catalog.CatalogColumn;
+import io.twoshape.postgres.catalog.CatalogTable;
+import io.twoshape.postgres.replication.HeartbeatWriter;
+import io.twoshape.postgres.sql.SqlSession;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares rows between the sites while clients write them. A row that differs is only a suspect.
+ * It is a mismatch if it still differs after the standby has caught up with an unchanged primary.
+ *
+ * @param locker a second session at the primary
+ */
+record CopyVerifier(Site primarySite, SqlSession primary, SqlSession locker, SqlSession standby) {
+  private static final Duration LAG_TIMEOUT = Duration.ofSeconds(10);
+
+  /** After these rounds, a row is written faster than it replicates, so it is locked. */
+  private static final int UNLOCKED_ROUND_COUNT = 3;
+
+  /** The rows with one key. Only a table without a key has several, and uses their hash as one. */
+  private record Version(String content, String xmin) {}
+
+  /** The rows of one table that {@code clauses} select. */
+  private record Selection(CatalogTable table, String clauses, Object... parameters) {}
+
+  Findings compareRange(KeyRange range) throws InterruptedException {
+    return compareRows(new Selection(range.table(), range.formatClauses(), range.listParameters()));
+  }
+
+  /** Compares one of the parts of a table without a key. Each part scans the whole table. */
+  Findings comparePart(CatalogTable table, int partIndex, int partCount)
+      throws InterruptedException {
+    return compareRows(
+        new Selection(
+            table,
+            "FROM %s WHERE abs(mod(%s, %s)) = %s"
+                .formatted(table.formatSource(), formatHash(table), partCount, partIndex)));
+  }
+
+  private Findings compareRows(Selection rows) throws InterruptedException {
+    CatalogTable table = rows.table();
+    String digest =
+        "SELECT unnest(ARRAY[count(*), sum(" + formatHash(table) + ")]) " + rows.clauses();
+    List<String> expected = primary.queryTexts(digest, rows.parameters());
+    Optional<String> key =
+        expected.equals(standby.queryTexts(digest, rows.parameters()))
+            ? Optional.empty()
+            : findMismatch(rows);
+    return new Findings(
+        Long.parseLong(expected.getFirst()),
+        0,
+        0,
+        key.map(
+                text ->
+                    (table.key().isEmpty() ? "a row" : "row " + text)
+                        + " of table "
+                        + table.quoteName()
+                        + " differs between the sites")
+            .orElse(""));
+  }
+
+  private Optional<String> findMismatch(Selection rows) throws InterruptedException {
+    Map<String, Version> originals = readVersions(primary, rows);
+    Map<String, Version> copies = readVersions(standby, rows);
+    List<String> suspects = new ArrayList<>();
+    for (String key : Sets.union(originals.keySet(), copies.keySet())) {
+      if (!haveEqualContent(originals.get(key), copies.get(key))) {
+        suspects.add(key);
+      }
+    }
+    for (int round = 0; !suspects.isEmpty(); round++) {
+      boolean locking = round >= UNLOCKED_ROUND_COUNT;
+      // One row at a time, so that no lock can be part of a deadlock.
+      List<String> keys = List.copyOf(locking ? suspects.subList(0, 1) : suspects);
+      Selection selection = selectKeys(rows.table(), keys);
+      if (locking) {
+        // The server releases the lock if this thread freezes or the standby lags.
+        locker.execute(
+            "BEGIN; SET LOCAL idle_in_transaction_session_timeout = '500ms'; SELECT "
+                + selection.clauses()
+                + " FOR SHARE OF t",
+            selection.parameters());
+      }
+      Map<String, Version> before = readVersions(primary, selection);
+      HeartbeatWriter.awaitReplication(primarySite, primary, standby, LAG_TIMEOUT);
+      Map<String, Version> newCopies = readVersions(standby, selection);
+      Map<String, Version> after = readVersions(primary, selection);
+      locker.close();
+      for (String key : keys) {
+        Version copy = newCopies.get(key);
+        Version original = before.get(key);
+        if (haveEqualContent(copy, original) || haveEqualContent(copy, after.get(key))) {
+          suspects.remove(key);
+        } else if (original != null
+            ? original.equals(after.get(key))
+            : Objects.equals(copy, copies.get(key))) {
+          // An absent row has no version. Its copy is wrong if that was already there earlier.
+          return Optional.of(key);
+        }
+        copies.compute(key, (_, _) -> copy);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static Selection selectKeys(CatalogTable table, List<String> keys) {
+    return new Selection(
+        table,
+        "FROM "
+            + table.formatSource()
+            + (table.key().isEmpty()
+                ? " WHERE " + formatHash(table) + " IN (SELECT unnest(?::bigint[]))"
+                : ", unnest(?::jsonb[]) AS suspect (key) WHERE "
+                    + table.formatKeyMatch("suspect.key")),
+        keys);
+  }
+
+  private static Map<String, Version> readVersions(SqlSession session, Selection rows) {
+    CatalogTable table = rows.table();
+    return session
+        .queryRows(
+            "SELECT %s::text, sum(%s), sum(t.xmin::text::bigint) %s GROUP BY 1"
+                .formatted(
+                    table.key().isEmpty() ? formatHash(table) : table.formatJsonKey("t"),
+                    formatHash(table),
+                    rows.clauses()),
+            row -> Map.entry(row.getString(1), new Version(row.getString(2), row.getString(3))),
+            rows.parameters())
+        .stream()
+        .collect(
+            Collectors.toMap(
+                Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first, HashMap::new));
+  }
+
+  private static boolean haveEqualContent(@Nullable Version left, @Nullable Version right) {
+    return left == null ? right == null : right != null && left.content().equals(right.content());
+  }
+
+  private static String formatHash(CatalogTable table) {
+    return "hashtextextended(ROW("
+        + CatalogColumn.formatReferences("t", table.columns())
+        + ")::text, 0)";
+  }
+}

@@ -1,0 +1,77 @@
+package io.twoshape.postgres.work;
+
+import io.twoshape.core.row.RowProblem;
+import io.twoshape.plan.operation.Direction;
+import io.twoshape.postgres.shape.ShapeLayout;
+import io.twoshape.postgres.shape.Translation;
+import io.twoshape.postgres.shape.TranslationFunctions;
+import io.twoshape.postgres.sql.Sql;
+import io.twoshape.postgres.sql.SqlSession;
+import io.twoshape.server.driver.RowSource;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** Lists the rows that need an operator's attention. */
+public final class ProblemRows {
+  private static final int RANGE_ROW_COUNT = 10_000;
+
+  private ProblemRows() {}
+
+  public static void listRows(
+      SqlSession session,
+      ShapeLayout layout,
+      RowProblem problem,
+      Consumer<List<RowSource.ProblemRow>> onPage) {
+    String reason =
+        layout.listTranslations().stream()
+            .map(
+                translation ->
+                    " WHEN "
+                        + formatCondition(layout, translation, problem)
+                        + " THEN "
+                        + Sql.quoteText(describeProblem(translation, problem)))
+            .collect(Collectors.joining("", "CASE WHEN false THEN NULL", " END"));
+    List<String> start = List.of();
+    do {
+      KeyRange range = KeyRange.findNext(session, layout.stored(), start, RANGE_ROW_COUNT);
+      onPage.accept(
+          session.queryRows(
+              "SELECT %s, %s %s AND %2$s IS NOT NULL"
+                  .formatted(layout.stored().formatJsonKey("t"), reason, range.formatClauses()),
+              row -> new RowSource.ProblemRow(row.getString(1), null, row.getString(2)),
+              range.listParameters()));
+      start = range.end();
+    } while (!start.isEmpty());
+  }
+
+  private static String formatCondition(
+      ShapeLayout layout, Translation translation, RowProblem problem) {
+    TranslationFunctions functions =
+        new TranslationFunctions(ShapeLayout.formatFunctionSchema(layout.table()), translation);
+    String state =
+        "CASE WHEN t.%1$s < 0 OR t.%1$s = %2$s THEN %3$s ELSE %4$s END"
+            .formatted(
+                translation.origin().quoteName(),
+                layout.migration().attempt(),
+                functions.formatInspection("t"),
+                functions.formatTrial("t"));
+    return switch (problem) {
+      case FAILED -> state + " = 'invalid'";
+      case LOSSY -> state + " = 'lossy'";
+      case UNPARSED ->
+          translation.isDeferred()
+              ? "t." + translation.targets().getLast().quoteName() + " IS NOT NULL"
+              : "false";
+    };
+  }
+
+  private static String describeProblem(Translation translation, RowProblem problem) {
+    return translation.operation().getInputNames(Direction.UP)
+        + switch (problem) {
+          case FAILED -> " cannot be translated, or disagrees with the new shape";
+          case LOSSY -> " cannot be recovered from the new shape";
+          case UNPARSED -> " is unparsed";
+        };
+  }
+}

@@ -1,0 +1,145 @@
+package io.twoshape.postgres.work;
+
+import io.twoshape.core.driver.FailedRows;
+import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.schema.Table;
+import io.twoshape.postgres.shape.ShapeLayout;
+import io.twoshape.postgres.shape.Translation;
+import io.twoshape.postgres.sql.SqlSession;
+import io.twoshape.postgres.term.Orders;
+import io.twoshape.postgres.term.Reconciler;
+import io.twoshape.postgres.term.ShardTerm;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the rows of twoshape.queue, and finds out when the target shape may open. */
+public final class QueueWorker extends Reconciler {
+  private static final Duration IDLE_INTERVAL = Duration.ofMillis(200);
+  private static final Duration REFINEMENT_INTERVAL = Duration.ofMillis(10);
+
+  /** Autovacuum comes only once a minute, and every poll would read the deleted entries. */
+  private static final int VACUUM_ENTRY_COUNT = 5000;
+
+  /** {@code blocker} is empty once every reader sees every row converted. */
+  private record Readiness(long epoch, String blocker) {}
+
+  private final Supplier<Progress> progress;
+  private volatile Readiness readiness = new Readiness(0, "");
+  private @Nullable ShapeLayout layout;
+  private int removedCount;
+
+  /** A transaction id that is later than every conversion; empty if there is none yet. */
+  private String horizon = "";
+
+  public QueueWorker(ShardTerm term, Supplier<Progress> progress) {
+    super(term, Duration.ofMinutes(1));
+    this.progress = progress;
+  }
+
+  /** Returns why the target shape cannot open after {@code epoch}. */
+  public Optional<String> findBlocker(Epoch epoch) {
+    Readiness last = readiness;
+    return Optional.of(
+            last.epoch() == epoch.number() ? last.blocker() : "the conversion has not reported yet")
+        .filter(text -> !text.isEmpty());
+  }
+
+  @Override
+  protected Duration runStep(Orders orders) {
+    Epoch epoch = orders.epoch();
+    Table table = orders.findMigratingTable().orElse(null);
+    if (table == null) {
+      closeSessions();
+      return IDLE_INTERVAL;
+    }
+    // The scan queues the rows that it skips, so its state is read before the queue.
+    Progress scan = progress.get();
+    if (epoch.sealed() || scan.attempt() != Objects.requireNonNull(table.migration()).attempt()) {
+      return REFINEMENT_INTERVAL;
+    }
+    SqlSession session = getSession(epoch.primarySite());
+    if (layout == null || !layout.table().equals(table)) {
+      layout = ShapeLayout.read(session, table);
+      horizon = "";
+    }
+    long startNanos = System.nanoTime();
+    int entryCount =
+        orders.work().paused() || layout.listTranslations().isEmpty()
+            ? 0
+            : new RowConverter(layout, term.formatFence(epoch)).convertQueuedRows(session);
+    removedCount += entryCount;
+    if (removedCount > VACUUM_ENTRY_COUNT) {
+      removedCount = 0;
+      session.execute("VACUUM (SKIP_LOCKED) twoshape.queue");
+    }
+    if (epoch.phase() == Phase.EXPAND) {
+      readiness =
+          new Readiness(
+              epoch.number(),
+              scan.scanned()
+                  ? checkReadiness(session, layout, epoch)
+                  : scan.scannedCount() + " rows have been converted so far");
+    }
+    if (entryCount > 1) {
+      return Duration.ZERO;
+    }
+    // A long list of failed rows makes each poll expensive.
+    return (layout.listTranslations().stream().anyMatch(Translation::isDeferred)
+            ? REFINEMENT_INTERVAL
+            : IDLE_INTERVAL)
+        .plusNanos(epoch.phase() == Phase.EXPAND ? 4 * (System.nanoTime() - startNanos) : 0);
+  }
+
+  private String checkReadiness(SqlSession session, ShapeLayout current, Epoch epoch) {
+    String unconverted = current.formatUnconvertedEntryCondition();
+    String obsolete =
+        "FROM twoshape.queue WHERE attempt < "
+            + current.migration().attempt()
+            + " OR failure IS NOT NULL AND NOT "
+            + unconverted;
+    if (session.queryBoolean("SELECT EXISTS (SELECT " + obsolete + ")")) {
+      session.execute(
+          term.formatFence(epoch)
+              + "DELETE FROM twoshape.queue WHERE id IN (SELECT id "
+              + obsolete
+              + " LIMIT 10000)");
+      horizon = "";
+    }
+    List<String> blockers =
+        session.queryRows(
+            "SELECT count(DISTINCT key), min(key::text), failure FROM twoshape.queue WHERE "
+                + unconverted
+                + " GROUP BY failure ORDER BY failure",
+            row ->
+                row.getString(3) == null
+                    ? row.getLong(1)
+                        + " rows are locked by open transactions, such as "
+                        + row.getString(2)
+                    : "the plan cannot translate "
+                        + new FailedRows(
+                                row.getLong(1), List.of(row.getString(2)), row.getString(3))
+                            .formatSummary());
+    if (!blockers.isEmpty()) {
+      horizon = "";
+      return blockers.getFirst();
+    }
+    if (horizon.isEmpty()) {
+      horizon = session.queryTexts("SELECT pg_current_xact_id()::xid").getFirst();
+    }
+    return session
+        .queryTexts(
+            "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND usename IS NOT NULL AND application_name !~ '^(twoshape|pg_)' AND age(backend_xmin) >= age(?::xid)",
+            horizon)
+        .stream()
+        .map(
+            pid ->
+                "the transaction of process " + pid + " has a snapshot from before the conversion")
+        .findFirst()
+        .orElse("");
+  }
+}

@@ -1,0 +1,22 @@
+-- What stops a database from being either end of a site move.
+SELECT blocker FROM (VALUES
+  (current_setting('wal_level') <> 'logical', 'the server cannot publish; set wal_level = logical, and restart the server'),
+  (current_setting('max_slot_wal_keep_size') = '-1', 'a dead standby site could fill the disk; set max_slot_wal_keep_size'),
+  (current_setting('synchronous_standby_names') LIKE '%*%', 'synchronous_standby_names would match the other site; replace its * by names'),
+  (current_setting('synchronous_standby_names') <> '' AND current_setting('synchronized_standby_slots') = '',
+   'a failover would break the stream; name the synchronous standbys'' slots in synchronized_standby_slots'),
+  (NOT (SELECT rolreplication OR rolsuper FROM pg_roles WHERE rolname = current_user), format('a privilege is missing; run ALTER ROLE %I REPLICATION', current_user))
+) AS checks (applies, blocker) WHERE applies
+UNION ALL
+SELECT format('a privilege is missing; run GRANT %s TO %I', role::regrole, current_user)
+FROM pg_database, unnest(ARRAY['pg_create_subscription', 'pg_signal_backend', 'pg_read_all_stats']::regrole[] || datdba::regrole) AS role
+WHERE datname = current_database() AND NOT pg_has_role(role, 'USAGE')
+UNION ALL
+SELECT format('role %I could connect to a sealed database; run REVOKE %I FROM %1$I', rolname, current_user)
+FROM pg_roles WHERE rolcanlogin AND NOT rolsuper AND rolname <> current_user AND pg_has_role(oid, current_user, 'USAGE')
+UNION ALL
+SELECT format('subscription %I would write to a sealed database; drop it', subname)
+FROM pg_subscription JOIN pg_database ON pg_database.oid = subdbid WHERE datname = current_database() AND subname <> 'twoshape'
+UNION ALL
+SELECT format('the logical replication slot %I would not move; drop it', slot_name)
+FROM pg_replication_slots WHERE database = current_database() AND slot_name !~ '^(twoshape_|pg_\d+_sync_)'

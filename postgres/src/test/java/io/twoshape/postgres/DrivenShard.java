@@ -1,0 +1,307 @@
+package io.twoshape.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.collect.Maps;
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.DatabaseDriver;
+import io.twoshape.core.driver.ShardStatus;
+import io.twoshape.core.driver.WorkOrder;
+import io.twoshape.core.driver.WorkPriority;
+import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.epoch.Transition;
+import io.twoshape.core.epoch.Transitions;
+import io.twoshape.plan.Plan;
+import io.twoshape.postgres.sql.DatabaseUrl;
+import io.twoshape.postgres.sql.SqlSession;
+import io.twoshape.postgres.term.Shard;
+import io.twoshape.rpc.loop.NettyEventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.awaitility.core.ConditionTimeoutException;
+
+/** One shard on two real servers, whose driver a test steers as the orchestrator would. */
+final class DrivenShard implements AutoCloseable {
+  private static final Duration TIMEOUT = Duration.ofSeconds(90);
+
+  final Shard shard;
+  private final NettyEventLoop loop = new NettyEventLoop("control", Throwable::printStackTrace);
+  private final Map<Site, TestServer> servers;
+  private final List<SqlSession> sessions = new ArrayList<>();
+  private PostgresDriver driver;
+  private Epoch epoch =
+      Transitions.applyTransition(Epoch.INITIAL, new Transition.CreateTables(List.of()));
+  private long term;
+  private long workId;
+  private boolean movesSite;
+  private boolean paused;
+
+  DrivenShard() throws Exception {
+    this(TestServer.getShared(Site.A), TestServer.getShared(Site.B));
+  }
+
+  DrivenShard(TestServer serverA, TestServer serverB) {
+    servers = Map.of(Site.A, serverA, Site.B, serverB);
+    Map<Site, DatabaseUrl> urls =
+        Map.copyOf(
+            Maps.transformValues(
+                servers, server -> server.createUrl(server.createDatabase(), "twoshape")));
+    shard = new Shard(urls.get(Site.A).database(), 0, urls);
+    driver = loop.call(() -> new PostgresDriver(loop, List.of(shard)));
+    startNextTerm();
+  }
+
+  /** Returns a session of {@code user} whose search_path is {@code path}. */
+  SqlSession connect(Site site, String user, String path) {
+    SqlSession session = servers.get(site).connect(shard.getUrl(site).database(), user);
+    sessions.add(session);
+    session.execute(
+        "SET search_path = "
+            + path
+            + "; RESET idle_in_transaction_session_timeout; RESET row_security");
+    return session;
+  }
+
+  /** Runs {@code script} as the owner at site A, and lets role app use its tables. */
+  void createTables(String script) {
+    try (SqlSession owner = connect(Site.A, "owner", "public")) {
+      owner.execute(
+          script
+              + "; GRANT ALL ON ALL TABLES IN SCHEMA public TO app; GRANT ALL ON ALL SEQUENCES IN SCHEMA public TO app");
+    }
+  }
+
+  /** Queries as the superuser, whom no seal refuses. */
+  List<String> queryAsAdmin(Site site, String sql) {
+    try (SqlSession admin = connect(site, "admin", "public")) {
+      return admin.queryTexts(sql);
+    }
+  }
+
+  TestServer getServer(Site site) {
+    return servers.get(site);
+  }
+
+  Epoch getEpoch() {
+    return epoch;
+  }
+
+  long getTerm() {
+    return term;
+  }
+
+  void endTerm() {
+    runOnLoop(driver::endTerm);
+  }
+
+  void startNextTerm() {
+    runOnLoop(
+        () -> {
+          driver.endTerm();
+          driver = new PostgresDriver(loop, List.of(shard));
+          driver.installEpoch(epoch);
+          driver.startTerm(++term, _ -> {});
+        });
+    assignWork(0, 0, 0);
+  }
+
+  PlanInspector.Inspection inspectPlan(String text) {
+    return new PlanInspector(Plan.parse("plan.yaml", text), epoch)
+        .inspectShards(List.of(shard), 1000);
+  }
+
+  void startMigration(String text) {
+    Plan plan = Plan.parse("plan.yaml", text);
+    PlanInspector.Inspection inspection = inspectPlan(text);
+    assertThat(inspection.blockers()).isEmpty();
+    movesSite = plan.targetSite() == epoch.primarySite().getOther();
+    applyTransition(
+        new Transition.Expand(plan.attach(inspection.table(), epoch.number() + 1), movesSite));
+  }
+
+  void amendPlan(String text) {
+    applyTransition(
+        new Transition.Amend(
+            Plan.parse("plan.yaml", text).amend(inspectPlan(text).table(), epoch.number() + 1)));
+  }
+
+  void advanceTo(Phase phase) {
+    while (epoch.phase() != phase) {
+      if (epoch.phase() == Phase.BACKFILL) {
+        assertThat(verifyRows().mismatch()).isEmpty();
+      }
+      takeStep(new Transition.Advance(movesSite));
+    }
+    finishPurge();
+  }
+
+  void rollBackTo(Phase phase) {
+    while (epoch.phase() != phase) {
+      takeStep(new Transition.Rollback(movesSite, false));
+    }
+  }
+
+  void finishPurge() {
+    if (Transitions.isPurging(epoch)) {
+      assignWork(++workId, 0, 0);
+      awaitStatus(epoch.primarySite(), status -> status.work().rewrite().id() == workId);
+      applyTransition(new Transition.FinishPurge());
+    }
+  }
+
+  void setPaused(boolean shouldPause) {
+    paused = shouldPause;
+    assignWork(0, 0, 0);
+  }
+
+  ShardStatus.Verification verifyRows() {
+    assignWork(0, ++workId, 0);
+    awaitStatus(
+        epoch.primarySite(),
+        status ->
+            status.work().verification().id() == workId && status.work().verification().done());
+    return getStatus(epoch.primarySite()).work().verification();
+  }
+
+  long fenceLoss() {
+    assignWork(0, 0, ++workId);
+    awaitStatus(epoch.primarySite(), status -> status.work().loss().fenceId() == workId);
+    return getStatus(epoch.primarySite()).work().loss().lossyCount();
+  }
+
+  /** Returns the reasons of the driver's closed gates before the next advance. */
+  String describeBlockers() {
+    return describeBlockers(new Transition.Advance(movesSite));
+  }
+
+  List<String> listProblems() {
+    return loop.call(() -> driver.listProblems(epoch));
+  }
+
+  ShardStatus getStatus(Site site) {
+    return loop.call(() -> driver.getStatus(site, 0));
+  }
+
+  void awaitGates(Transition transition) {
+    waitUntil(() -> describeBlockers(transition).isEmpty());
+    if (Transitions.applyTransition(epoch, transition).sealed()) {
+      awaitStatus(
+          epoch.primarySite().getOther(),
+          status -> status.epoch() == epoch.number() && status.replication().peerReachable());
+    }
+  }
+
+  /** Commits an epoch, and does not wait for the databases. */
+  void commitTransition(Transition transition) {
+    epoch = Transitions.applyTransition(epoch, transition);
+    runOnLoop(() -> driver.installEpoch(epoch));
+    assignWork(0, 0, 0);
+  }
+
+  void applyTransition(Transition transition) {
+    commitTransition(transition);
+    awaitEpoch(epoch.primarySite());
+  }
+
+  void awaitEpoch(Site site) {
+    awaitStatus(site, status -> status.epoch() == epoch.number());
+  }
+
+  void waitUntil(Callable<Boolean> condition) {
+    try {
+      await()
+          .atMost(TIMEOUT)
+          .pollInterval(Duration.ofMillis(2))
+          .pollInSameThread()
+          .until(condition);
+    } catch (ConditionTimeoutException e) {
+      throw new AssertionError(
+          "at "
+              + epoch.summarize()
+              + ": "
+              + listProblems()
+              + (Transitions.isMigrating(epoch) && !epoch.sealed() ? describeBlockers() : ""),
+          e);
+    }
+  }
+
+  @Override
+  public void close() {
+    endTerm();
+    loop.close();
+    sessions.forEach(SqlSession::close);
+    for (Site site : Site.values()) {
+      if (queryAsAdmin(site, "SELECT to_regnamespace('twoshape')").getFirst() != null) {
+        await()
+            .ignoreExceptions()
+            .until(
+                () ->
+                    !queryAsAdmin(
+                            site,
+                            "SELECT twoshape.stop_replication('"
+                                + shard.formatSlotName(site)
+                                + "')")
+                        .isEmpty());
+      }
+    }
+  }
+
+  private void takeStep(Transition transition) {
+    awaitGates(transition);
+    applyTransition(transition);
+    if (epoch.sealed()) {
+      awaitEpoch(epoch.primarySite().getOther());
+      applyTransition(new Transition.HandOver());
+    }
+  }
+
+  private String describeBlockers(Transition transition) {
+    return loop
+        .call(
+            () ->
+                driver.listGates(
+                    new DatabaseDriver.GateQuery(
+                        transition,
+                        epoch,
+                        Transitions.applyTransition(epoch, transition),
+                        false,
+                        false)))
+        .stream()
+        .filter(gate -> !gate.open())
+        .map(gate -> gate.reason())
+        .collect(Collectors.joining("\n"));
+  }
+
+  private void awaitStatus(Site site, Predicate<ShardStatus> condition) {
+    waitUntil(() -> Optional.ofNullable(getStatus(site)).filter(condition).isPresent());
+  }
+
+  private void assignWork(long rewriteId, long verificationId, long lossFenceId) {
+    runOnLoop(
+        () ->
+            driver.assignWork(
+                new WorkOrder(
+                    epoch.number(),
+                    1,
+                    rewriteId,
+                    verificationId,
+                    paused,
+                    0,
+                    WorkPriority.SPEED,
+                    lossFenceId,
+                    workId)));
+  }
+
+  private void runOnLoop(Runnable task) {
+    var _ = loop.call(Executors.callable(task));
+  }
+}

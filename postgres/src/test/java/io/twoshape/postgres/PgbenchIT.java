@@ -1,0 +1,148 @@
+package io.twoshape.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.postgres.routing.PoolRouter;
+import io.twoshape.postgres.sql.DatabaseUrl;
+import io.twoshape.postgres.sql.SqlSession;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Unmodified pgbench, through PgBouncer. */
+final class PgbenchIT {
+  private static final String PLAN =
+      """
+      name: widen-balance
+      table: pgbench_accounts
+      from: v1
+      to: v2
+      target_site: b
+      operations:
+        - transform:
+            columns: [abalance]
+            into: [{name: abalance, sql_type: bigint}]
+            sql_up: {abalance: abalance}
+            sql_down: {abalance: abalance}
+      """;
+
+  @Test
+  void balancesAddUpAfterAColumnChangeCutoversAndRollbacks() throws Exception {
+    TestServer.requireProgram("pgbouncer");
+    TestServer server = TestServer.getShared(Site.A);
+    try (DrivenShard shard = new DrivenShard()) {
+      server.runProgram("pgbench", "-i", "-U", "owner", shard.shard.getUrl(Site.A).database());
+      shard.createTables("ALTER TABLE pgbench_history REPLICA IDENTITY FULL");
+      int port = TestServer.findFreePort();
+      Path pools = Files.writeString(server.directory.resolve("pools.ini"), "");
+      Process pooler = startPooler(server, port, pools);
+      Path output = server.directory.resolve("pgbench.log");
+      try (PoolRouter _ =
+              new PoolRouter(
+                  List.of(shard.shard),
+                  new DatabaseUrl("127.0.0.1", port, "pgbouncer", "twoshape", Map.of()),
+                  pools);
+          SqlSession app =
+              new SqlSession(
+                  new DatabaseUrl("127.0.0.1", port, "shard0", "owner", Map.of()),
+                  "test",
+                  Duration.ofMinutes(1))) {
+        await().ignoreExceptions().until(() -> app.queryBoolean("SELECT true"));
+        Process pgbench =
+            server
+                .buildCommand(
+                    "pgbench",
+                    "-n",
+                    "-c8",
+                    "-R300",
+                    "-T600",
+                    "-U",
+                    "app",
+                    "-p",
+                    Integer.toString(port),
+                    "shard0")
+                .redirectErrorStream(true)
+                .redirectOutput(output.toFile())
+                .start();
+        try {
+          shard.startMigration(PLAN);
+          for (int round = 0; round < 3; round++) {
+            shard.advanceTo(Phase.SITE_CUTOVER);
+            awaitTransactions(shard);
+            shard.rollBackTo(Phase.READ_FLIP);
+            awaitTransactions(shard);
+          }
+          assertThat(shard.verifyRows().mismatch()).isEmpty();
+          // pgbench's own timer ends a run with this signal.
+          new ProcessBuilder("kill", "-ALRM", Long.toString(pgbench.pid())).start().waitFor();
+          assertThat(pgbench.waitFor(Duration.ofMinutes(1))).isTrue();
+        } finally {
+          pgbench.destroyForcibly();
+        }
+        assertThat(pgbench.exitValue()).as(Files.readString(output)).isZero();
+      } finally {
+        pooler.destroyForcibly();
+      }
+      assertThat(Files.readString(output))
+          .contains("actually processed: " + countTransactions(shard) + "\n");
+      assertThat(
+              shard.queryAsAdmin(
+                  Site.A,
+                  """
+              SELECT sum(abalance) FROM pgbench_accounts UNION SELECT sum(abalance) FROM pgbench_accounts_v2.pgbench_accounts
+              UNION SELECT sum(bbalance) FROM pgbench_branches UNION SELECT sum(tbalance) FROM pgbench_tellers UNION SELECT sum(delta) FROM pgbench_history
+              """))
+          .hasSize(1);
+    }
+  }
+
+  private static Process startPooler(TestServer server, int port, Path pools) throws IOException {
+    Files.write(
+        server.directory.resolve("users.txt"),
+        Stream.of("app", "owner", "twoshape")
+            .map(user -> "\"%s\" \"%s\"".formatted(user, TestServer.PASSWORD))
+            .toList());
+    Files.writeString(
+        server.directory.resolve("pgbouncer.ini"),
+        """
+        [pgbouncer]
+        listen_addr = 127.0.0.1
+        listen_port = %s
+        unix_socket_dir =
+        auth_type = scram-sha-256
+        auth_file = users.txt
+        admin_users = twoshape
+        pool_mode = transaction
+        server_login_retry = 0
+        [databases]
+        %%include %s
+        """
+            .formatted(port, pools));
+    Path log = server.directory.resolve("pgbouncer.log");
+    Process pooler =
+        server.buildCommand("pgbouncer", "pgbouncer.ini").redirectError(log.toFile()).start();
+    await().until(() -> Files.readString(log).contains("process up") || !pooler.isAlive());
+    return pooler;
+  }
+
+  private static void awaitTransactions(DrivenShard shard) {
+    long earlierCount = countTransactions(shard);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> countTransactions(shard) > earlierCount + 100);
+  }
+
+  private static long countTransactions(DrivenShard shard) {
+    try (SqlSession session = shard.connect(shard.getEpoch().primarySite(), "owner", "public")) {
+      return session.queryLong("SELECT count(*) FROM pgbench_history");
+    }
+  }
+}

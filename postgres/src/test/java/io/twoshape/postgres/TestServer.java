@@ -1,0 +1,212 @@
+package io.twoshape.postgres;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.twoshape.core.cluster.Site;
+import io.twoshape.postgres.sql.DatabaseException;
+import io.twoshape.postgres.sql.DatabaseUrl;
+import io.twoshape.postgres.sql.PostgresPrograms;
+import io.twoshape.postgres.sql.Sql;
+import io.twoshape.postgres.sql.SqlSession;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Assumptions;
+
+/** A temporary PostgreSQL server on loopback, with the roles admin, twoshape, owner and app. */
+public final class TestServer implements AutoCloseable {
+  public static final String PASSWORD = "secret 'of' the\\tests";
+
+  private static final Map<Site, TestServer> SHARED = new EnumMap<>(Site.class);
+  private static final AtomicInteger DATABASE_COUNT = new AtomicInteger();
+
+  final Path directory;
+  final int port;
+
+  /** Returns a server that lasts until the JVM ends. */
+  public static synchronized TestServer getShared(Site site) throws Exception {
+    if (!SHARED.containsKey(site)) {
+      TestServer server = create();
+      Runtime.getRuntime().addShutdownHook(new Thread(server::close));
+      SHARED.put(site, server);
+    }
+    return SHARED.get(site);
+  }
+
+  static TestServer create() throws Exception {
+    requireProgram("initdb");
+    TestServer server = new TestServer();
+    server.runProgram(
+        "initdb",
+        "-D",
+        "data",
+        "-U",
+        "admin",
+        "--no-sync",
+        "-E",
+        "UTF8",
+        "--locale=C",
+        "--auth=scram-sha-256",
+        "--pwfile=password");
+    server.appendSettings(
+        """
+        listen_addresses = '127.0.0.1'
+        unix_socket_directories = ''
+        wal_level = logical
+        max_slot_wal_keep_size = 1GB
+        max_connections = 300
+        max_replication_slots = 50
+        max_wal_senders = 50
+        max_worker_processes = 50
+        max_logical_replication_workers = 40
+        max_prepared_transactions = 2
+        wal_retrieve_retry_interval = 200ms
+        """);
+    server.start();
+    try (SqlSession admin = server.connect("postgres", "admin")) {
+      admin.execute(
+          """
+          CREATE ROLE owner LOGIN PASSWORD %1$s; CREATE ROLE app LOGIN PASSWORD %1$s;
+          CREATE ROLE twoshape LOGIN REPLICATION PASSWORD %1$s IN ROLE owner, pg_create_subscription, pg_signal_backend, pg_read_all_stats;
+          GRANT SET ON PARAMETER session_replication_role TO twoshape
+          """
+              .formatted(Sql.quoteText(PASSWORD)));
+    }
+    return server;
+  }
+
+  /**
+   * Skips the test without {@code name} and PostgreSQL 17, unless TWOSHAPE_REQUIRE_POSTGRES is set.
+   */
+  static void requireProgram(String name) throws InterruptedException {
+    try {
+      var _ = PostgresPrograms.findProgram(name);
+      String version =
+          PostgresPrograms.runProgram(
+              new ProcessBuilder(PostgresPrograms.findProgram("initdb").toString(), "--version"),
+              Duration.ofMinutes(1));
+      if (version.matches("(?s).*\\) 1[0-6]\\..*")) {
+        throw new DatabaseException("these tests need PostgreSQL 17 or later on PATH");
+      }
+    } catch (DatabaseException e) {
+      if (System.getenv("TWOSHAPE_REQUIRE_POSTGRES") != null) {
+        throw e;
+      }
+      System.err.println("Skipping a PostgreSQL test: " + e.getMessage());
+      Assumptions.abort(e.getMessage());
+    }
+  }
+
+  static int findFreePort() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return socket.getLocalPort();
+    }
+  }
+
+  private TestServer() throws IOException {
+    directory = Files.createTempDirectory("twoshape-postgres-");
+    port = findFreePort();
+    Files.writeString(directory.resolve("password"), PASSWORD);
+    if (System.getProperty("org.postgresql.pgpassfile") == null) {
+      Path file =
+          Files.writeString(
+              Files.createTempFile("pgpass", ""),
+              "127.0.0.1:*:*:*:" + PASSWORD.replace("\\", "\\\\"));
+      file.toFile().deleteOnExit();
+      System.setProperty("org.postgresql.pgpassfile", file.toString());
+    }
+    if (isRoot()) {
+      Files.setOwner(
+          directory,
+          directory
+              .getFileSystem()
+              .getUserPrincipalLookupService()
+              .lookupPrincipalByName("nobody"));
+    }
+  }
+
+  /** Returns the name of a new, empty database. */
+  public String createDatabase() {
+    String name = "shop" + DATABASE_COUNT.incrementAndGet();
+    try (SqlSession admin = connect("postgres", "admin")) {
+      admin.execute("CREATE DATABASE " + name + " OWNER owner");
+    }
+    return name;
+  }
+
+  public DatabaseUrl createUrl(String database, String user) {
+    return new DatabaseUrl("127.0.0.1", port, database, user, Map.of());
+  }
+
+  public SqlSession connect(String database, String user) {
+    return new SqlSession(createUrl(database, user), "test", Duration.ofMinutes(1));
+  }
+
+  void appendSettings(String settings) throws IOException {
+    Files.writeString(
+        directory.resolve("data/postgresql.conf"), settings + "\n", StandardOpenOption.APPEND);
+  }
+
+  void start() throws InterruptedException {
+    runProgram("pg_ctl", "start", "-D", "data", "-l", "log", "-o", "-p " + port);
+  }
+
+  /** Loses whatever the server has not written to its WAL. */
+  void crash() throws InterruptedException {
+    runProgram("pg_ctl", "stop", "-D", "data", "-m", "immediate");
+  }
+
+  /** PostgreSQL's servers refuse to run as root. */
+  ProcessBuilder buildCommand(String name, String... arguments) {
+    List<String> command =
+        new ArrayList<>(
+            isRoot()
+                ? List.of("setpriv", "--reuid=nobody", "--regid=65534", "--clear-groups")
+                : List.of());
+    command.add(PostgresPrograms.findProgram(name).toString());
+    command.addAll(List.of(arguments));
+    ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
+    builder
+        .environment()
+        .putAll(
+            Map.of(
+                "PGPASSWORD",
+                PASSWORD,
+                "PGHOST",
+                "127.0.0.1",
+                "PGPORT",
+                Integer.toString(port),
+                "HOME",
+                directory.toString()));
+    return builder;
+  }
+
+  private static boolean isRoot() {
+    return System.getProperty("user.name").equals("root");
+  }
+
+  void runProgram(String name, String... arguments) throws InterruptedException {
+    var _ = PostgresPrograms.runProgram(buildCommand(name, arguments), Duration.ofMinutes(3));
+  }
+
+  @Override
+  public void close() {
+    try {
+      if (Files.exists(directory.resolve("data/postmaster.pid"))) {
+        crash();
+      }
+      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    } catch (IOException | InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}
