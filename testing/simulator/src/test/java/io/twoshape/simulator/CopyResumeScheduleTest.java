@@ -119,6 +119,16 @@ class CopyResumeScheduleTest extends LargeShardCluster {
   }
 
   private void injectFault(Fault fault) {
+    if (fault == Fault.PRIMARY_LEADER_PAUSE || fault == Fault.PRIMARY_LEADER_RESTART) {
+      // These faults require writes to succeed, and a recovering replica counts as a second
+      // failure.
+      waitUntil(
+          () ->
+              getStoreNodes(Site.A).stream()
+                  .map(node -> node.findReplica(0))
+                  .allMatch(
+                      replica -> replica != null && !replica.group().getStatus().recovering()));
+    }
     switch (fault) {
       case SHORT_LINK_CUT -> cutLink(2000);
       case LONG_LINK_CUT -> cutLink(8000);
