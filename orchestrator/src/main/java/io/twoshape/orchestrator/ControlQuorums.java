@@ -63,7 +63,7 @@ final class ControlQuorums {
   Gate createGate() {
     String name = "control-quorum";
     for (Site site : Site.values()) {
-      if (!listNodeIds(site).isEmpty() && !hasQuorum(site)) {
+      if (!hasQuorum(site)) {
         return new Gate(
             name,
             false,

@@ -1,7 +1,6 @@
 package io.twoshape.orchestrator.log;
 
 import io.twoshape.core.cluster.ClusterMembership;
-import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.driver.WorkPriority;
@@ -68,16 +67,9 @@ public final class ControlState {
     return goal;
   }
 
-  /**
-   * Returns where the control voters belong. That is the primary site, unless a goal moves them or
-   * it has no control node.
-   */
+  /** Returns where the control voters belong. Only a goal can keep them from the primary site. */
   public Site getVoterSite() {
-    Site site =
-        goal == null || goal.voterSite() == null ? getEpoch().primarySite() : goal.voterSite();
-    return membership.getServingNodeIds(NodeInfo.Role.CONTROL, site).isEmpty()
-        ? site.getOther()
-        : site;
+    return goal == null || goal.voterSite() == null ? getEpoch().primarySite() : goal.voterSite();
   }
 
   public Change.@Nullable Scope getScope() {

@@ -322,7 +322,7 @@ final class Connection extends ByteToMessageDecoder {
       throw new RefusalException(ErrorCode.UNAUTHENTICATED, "a message preceded the handshake");
     } else {
       liveness.onDataReceived();
-      group.listener.onFrame(remote, frame);
+      group.listener.onFrame(Objects.requireNonNull(remote), frame);
     }
   }
 

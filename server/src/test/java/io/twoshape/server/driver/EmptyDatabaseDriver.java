@@ -35,6 +35,7 @@ final class EmptyDatabaseDriver implements DatabaseDriver, ShardDriver {
   private Consumer<ShardStatus> onStatus = _ -> {};
   private Epoch epoch = Epoch.INITIAL;
   private WorkOrder order = WorkOrder.NONE;
+  private long verificationId;
 
   EmptyDatabaseDriver(EventLoop loop, int shardCount) {
     this.loop = loop;
@@ -95,6 +96,7 @@ final class EmptyDatabaseDriver implements DatabaseDriver, ShardDriver {
   @Override
   public void assignWork(WorkOrder order) {
     this.order = order;
+    verificationId = Math.max(verificationId, order.verificationId());
   }
 
   @Override
@@ -118,15 +120,8 @@ final class EmptyDatabaseDriver implements DatabaseDriver, ShardDriver {
             0,
             new ShardStatus.Rewrite(order.rewriteId(), true, 0, 0, 0, ""),
             new ShardStatus.Verification(
-                order.verificationId(),
-                true,
-                0,
-                0,
-                "",
-                FailedRows.NONE,
-                List.of(),
-                !epoch.replicating()),
-            new ShardStatus.Loss(order.verificationId(), 0, order.lossFenceId()),
+                verificationId, true, 0, 0, "", FailedRows.NONE, List.of(), !epoch.replicating()),
+            new ShardStatus.Loss(verificationId, 0, order.lossFenceId()),
             ""));
   }
 

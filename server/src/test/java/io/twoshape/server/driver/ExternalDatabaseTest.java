@@ -34,9 +34,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class ExternalDatabaseTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
-  @SuppressWarnings("InlineFormatString")
   private static final String PLAN =
-      "{name: add, table: items, from: v1, to: v2, %s operations: [add_column: {column: size, type: integer}]}";
+      "{name: add, table: items, from: v1, to: v2, operations: [add_column: {column: size, type: integer}]}";
 
   private static final String TOPOLOGY =
       """
@@ -48,9 +47,8 @@ final class ExternalDatabaseTest {
 
   @TempDir Path path;
 
-  @ParameterizedTest
-  @CsvSource({"'', A", "'target_site: b,', B"})
-  void singleControlNodeRunsAMigration(String targetSite, Site expectedPrimary) throws Exception {
+  @Test
+  void singleControlNodeRunsAMigration() throws Exception {
     LocalClusterOptions options =
         LocalClusterOptions.createSingleNode(
             DatabaseConfig.createExternal(EmptyDatabaseProvider.NAME, 2, SERVERS),
@@ -58,12 +56,11 @@ final class ExternalDatabaseTest {
             true);
     try (LocalCluster cluster = LocalCluster.start(path, options)) {
       OperatorClient operator = new OperatorClient(cluster.getDirectory());
-      operator.execute(
-          new Command.Start("plan.yaml", PLAN.formatted(targetSite)), TIMEOUT, _ -> {});
+      operator.execute(new Command.Start("plan.yaml", PLAN), TIMEOUT, _ -> {});
       operator.execute(new Command.Advance(Phase.CONTRACT, false), TIMEOUT, _ -> {});
 
       assertThat(operator.getStatus().phase()).isEqualTo(Phase.CONTRACT);
-      assertThat(operator.getStatus().primarySite()).isEqualTo(expectedPrimary);
+      assertThat(operator.getStatus().primarySite()).isEqualTo(Site.A);
       assertThat(fetchBody(cluster.getDirectory(), "/metrics"))
           .contains("twoshape_control_leader 1");
       assertThat(fetchBody(cluster.getDirectory(), "/v1/dashboard"))
