@@ -35,7 +35,7 @@ class RunbookIT {
 
   @Test
   void theReadmesExampleSucceedsInTheUnpackedArchive() throws IOException {
-    assertThat(runShellBlocks("README.md", "## Migrate your own table"))
+    assertThat(runShellBlocks("README.md", "## Migrate the built-in store"))
         .containsSubsequence(
             "phase contract, primary site b", "\"full_name\":\"Mary Lee\"", "Stopped");
   }
