@@ -94,7 +94,7 @@ final class PostgresIT {
         .atMost(Duration.ofMinutes(1))
         .until(() -> assertDone("migrate clients").contains("all writers"));
     assertDone("migrate advance --to contract --force");
-    assertDone("migrate detach --yes");
+    assertDone("migrate detach");
     assertThat(assertDone("migrate status")).contains("contract");
     try (SqlSession app = serverB.connect(targets.getLast(), "app");
         Stream<Path> files = Files.walk(directory)) {

@@ -43,7 +43,7 @@ public interface NodeDriver {
   /** Returns null if the shard's leader at {@code site} has not reported recently. */
   @Nullable ReplicaSet getReplicaSet(Site site, int shard);
 
-  /** Returns the shard's recent request rate, or {@link #ControlMessage.RATE_UNKNOWN}. */
+  /** Returns the shard's recent request rate, or {@link ControlMessage#RATE_UNKNOWN}. */
   long getRequestsPerSecond(Site site, int shard);
 
   List<ReplicaRecovery> getRecoveries(int nodeId);
