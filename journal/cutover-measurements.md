@@ -41,3 +41,25 @@ before it, a shortened scenario paused 431-768 ms toward A.
 
 The first attempt at the wiped node allowed each sender 450 KiB/s. We forgot the inserts, which add rows at nearly that rate, and the node was still receiving rows after 17 minutes.
 At 1,200 KiB/s it was ready after 580 s.
+
+## After cheaper mirroring and pacing on the p90
+
+249e83e alternated with 0.1.0 plus the new measurement, three runs each. The 224-460 ms above did not recur.
+
+| `dovetail-local` | 0.1.0 | 249e83e |
+| --- | --- | --- |
+| Worst write pause | 131, 114, 124 ms | 124, 120, 121 ms |
+| Median pause | 94, 93, 94 ms | 75, 84, 82 ms |
+| Worst read pause | 301, 285, 526 ms | 177, 127, 133 ms |
+| Control windows, median | 52, 51, 56 ms | **58, 71, 77 ms** |
+| Write p99, worst window | 132, 196, 105 ms | 112, 159, 156 ms |
+| Migration time | 61, 64, 63 s | **81, 75, 74 s** |
+
+The worst pause gained nothing, and latency with both sites streaming got worse, for a cause that was not traced. In the slowest cutover of each run, all shards were sealed
+26, 53 and 42 ms after the proposal, the decision committed at 67, 54 and 47, and all were open at 123, 67 and 56. So in two of three, the protocol explains only half of the pause.
+
+In `postgres-match` the worst pause fell from 32, 196 and 25 ms to 21, 14 and 14. The migration took 33, 31 and 29 s, against 35, 26 and 26.
+
+One of 459 cutovers with a fault inside took 1,197 ms. Its target leader was frozen, and 565 ms passed between the decision and the first open shard, which is unexplained.
+
+Commands on 1,000 rows just after `cluster start` were up to 3.4 times slower than on 0.1.0, and a CSV export of 2 million rows 7-15% slower. Neither was profiled.
