@@ -119,15 +119,10 @@ class CopyResumeScheduleTest extends LargeShardCluster {
   }
 
   private void injectFault(Fault fault) {
-    if (fault == Fault.PRIMARY_LEADER_PAUSE || fault == Fault.PRIMARY_LEADER_RESTART) {
-      // These faults require writes to succeed, and a recovering replica counts as a second
-      // failure.
-      waitUntil(
-          () ->
-              getStoreNodes(Site.A).stream()
-                  .map(node -> node.findReplica(0))
-                  .allMatch(
-                      replica -> replica != null && !replica.group().getStatus().recovering()));
+    if ((fault == Fault.PRIMARY_LEADER_PAUSE || fault == Fault.PRIMARY_LEADER_RESTART)
+        && isPrimaryRecovering()) {
+      failLeaderWithoutQuorum(fault);
+      return;
     }
     switch (fault) {
       case SHORT_LINK_CUT -> cutLink(2000);
@@ -145,6 +140,29 @@ class CopyResumeScheduleTest extends LargeShardCluster {
                 .orElseThrow());
       }
     }
+  }
+
+  private boolean isPrimaryRecovering() {
+    return getStoreNodes(Site.A).stream()
+        .map(node -> node.findReplica(0))
+        .anyMatch(replica -> replica == null || replica.group().getStatus().recovering());
+  }
+
+  /** A recovering replica counts as failed, so writes can succeed only once the leader is back. */
+  private void failLeaderWithoutQuorum(Fault fault) {
+    SimNode leader = waitForLeader(Site.A, 0);
+    if (fault == Fault.PRIMARY_LEADER_PAUSE) {
+      leader.getProcess().pause();
+      runMillis(600);
+      leader.getProcess().resume();
+    } else {
+      leader.findReplica(0).group().requestCheckpoint();
+      runMillis(50);
+      leader.losePower();
+      runMillis(600);
+      cluster.restartNode(leader);
+    }
+    changeRowsAndRun(0);
   }
 
   private void cutLink(long millis) {
