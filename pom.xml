@@ -4,13 +4,14 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.twoshape</groupId>
   <artifactId>twoshape</artifactId>
-  <version>0.2.0</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <description>Changes a live database's schema and moves it to another site.</description>
 
   <modules>
     <module>core</module>
     <module>testing/simruntime</module>
+    <module>testing/expected-failure</module>
     <module>plan</module>
     <module>translators/postal-address</module>
     <module>raft</module>

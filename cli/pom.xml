@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.twoshape</groupId>
     <artifactId>twoshape</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>twoshape-cli</artifactId>
   <description>The twoshape command.</description>
@@ -80,6 +80,12 @@
       <artifactId>twoshape-postgres</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.twoshape</groupId>
+      <artifactId>twoshape-expected-failure</artifactId>
+      <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.twoshape</groupId>
     <artifactId>twoshape</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>twoshape-orchestrator</artifactId>
   <description>The control log, migration gates, cutover and replica placement.</description>
@@ -29,6 +29,12 @@
     <dependency>
       <groupId>io.twoshape</groupId>
       <artifactId>twoshape-store-driver</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.twoshape</groupId>
+      <artifactId>twoshape-expected-failure</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

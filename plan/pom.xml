@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.twoshape</groupId>
     <artifactId>twoshape</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>twoshape-plan</artifactId>
   <description>Schema and plan files, and row translation between shapes.</description>
@@ -38,6 +38,12 @@
       <groupId>dev.cel</groupId>
       <artifactId>cel</artifactId>
       <version>0.15.0</version>
+    </dependency>
+    <dependency>
+      <groupId>io.twoshape</groupId>
+      <artifactId>twoshape-expected-failure</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.twoshape</groupId>
     <artifactId>twoshape</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>twoshape-postgres</artifactId>
   <description>The PostgreSQL driver.</description>
@@ -35,6 +35,12 @@
     <dependency>
       <groupId>io.twoshape</groupId>
       <artifactId>twoshape-postal-address</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.twoshape</groupId>
+      <artifactId>twoshape-expected-failure</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

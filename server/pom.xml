@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.twoshape</groupId>
     <artifactId>twoshape</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>twoshape-server</artifactId>
   <description>Node processes: configuration, wiring, HTTP API and dashboard.</description>
@@ -42,6 +42,12 @@
     <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.twoshape</groupId>
+      <artifactId>twoshape-expected-failure</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
   <build>

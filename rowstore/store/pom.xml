@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.twoshape</groupId>
     <artifactId>twoshape</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>twoshape-store</artifactId>
@@ -48,6 +48,12 @@
       <groupId>io.twoshape</groupId>
       <artifactId>twoshape-lsm</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.twoshape</groupId>
+      <artifactId>twoshape-expected-failure</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>
