@@ -17,11 +17,14 @@ import java.util.List;
 public record PlanTrial(SqlSession session, ShapeLayout layout) {
   private static final String SCHEMA = "twoshape_trial";
 
-  /** These are not immutable in general, but they are for text. */
+  /**
+   * These are not immutable in general, but they are for text. An inlined stub would be a constant
+   * without a collation.
+   */
   private static final String TEXT_FUNCTIONS =
       """
-      CREATE FUNCTION twoshape_trial.concat(VARIADIC text[]) RETURNS text LANGUAGE sql IMMUTABLE RETURN '';
-      CREATE FUNCTION twoshape_trial.concat_ws(text, VARIADIC text[]) RETURNS text LANGUAGE sql IMMUTABLE RETURN '';
+      CREATE FUNCTION twoshape_trial.concat(VARIADIC text[]) RETURNS text LANGUAGE plpgsql IMMUTABLE AS $$BEGIN RETURN ''; END$$;
+      CREATE FUNCTION twoshape_trial.concat_ws(text, VARIADIC text[]) RETURNS text LANGUAGE plpgsql IMMUTABLE AS $$BEGIN RETURN ''; END$$;
       SET LOCAL search_path = twoshape_trial, pg_catalog;
       """;
 
