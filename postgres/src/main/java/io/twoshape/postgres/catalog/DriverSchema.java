@@ -9,7 +9,7 @@ import java.util.Optional;
 
 /** The schema twoshape, which holds the driver's state and commands in each database. */
 public final class DriverSchema {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   /** The replicated tables. */
   public static final List<String> PUBLISHED_TABLES =
@@ -36,14 +36,55 @@ public final class DriverSchema {
     return String.join(
         "\n",
         Sql.loadScript("state"),
-        "CREATE VIEW twoshape.user_relations AS " + Sql.loadScript("user-relations") + ";",
-        Sql.loadScript("commands"),
-        Sql.loadScript("functions"),
+        formatUpgrade(),
         "INSERT INTO twoshape.control VALUES (%s, %s, %s, %s, %s);"
             .formatted(FORMAT_VERSION, Sql.quoteText(identity), term, epoch, primary),
         primary
             ? "INSERT INTO twoshape.heartbeats VALUES ('a'), ('b'); INSERT INTO twoshape.progress DEFAULT VALUES;"
             : "");
+  }
+
+  /**
+   * Brings a schema of release 0.2.0 to the current format, in one transaction. Each site is
+   * upgraded by itself, and {@link #readControlRow} throws until then.
+   */
+  public static void upgradeSchema(SqlSession session, String expectedIdentity) {
+    if (!isCreated(session)
+        || session.queryLastingFact(
+            "SELECT EXISTS (SELECT FROM twoshape.control WHERE format_version > 1)")) {
+      return;
+    }
+    // Applications' triggers read the control row, so they queue behind this lock.
+    String block =
+        """
+        BEGIN
+          SET LOCAL lock_timeout = '900ms';
+          LOCK twoshape.control;
+          IF (SELECT count(*) > 1 FROM twoshape.control) THEN
+            RAISE 'a restore has added a row to twoshape.control; delete the one with the lower script_epoch';
+          END IF;
+          UPDATE twoshape.control SET format_version = %s WHERE format_version = 1 AND identity = %s;
+          IF FOUND THEN
+            EXECUTE %s;
+          END IF;
+        END
+        """
+            .formatted(
+                FORMAT_VERSION, Sql.quoteText(expectedIdentity), Sql.quoteText(formatUpgrade()));
+    session.execute("DO " + Sql.quoteText(block));
+  }
+
+  /** Every script but state-2 replaces what exists. */
+  private static String formatUpgrade() {
+    return String.join(
+        "\n",
+        Sql.loadScript("state-2"),
+        "CREATE OR REPLACE VIEW twoshape.user_relations AS "
+            + Sql.loadScript("user-relations")
+            + ";",
+        Sql.loadScript("commands"),
+        Sql.loadScript("functions"),
+        Sql.loadScript("privileges"));
   }
 
   /**
@@ -54,28 +95,33 @@ public final class DriverSchema {
     if (!isCreated(session)) {
       return Optional.empty();
     }
-    ControlRow control =
-        session
-            .queryRows(
-                "SELECT * FROM twoshape.control",
-                row -> {
-                  if (row.getInt("format_version") != FORMAT_VERSION) {
-                    throw new DatabaseException(
-                        "schema twoshape has format version "
-                            + row.getInt("format_version")
-                            + "; expected "
-                            + FORMAT_VERSION);
-                  }
-                  return new ControlRow(
-                      row.getString("identity"),
-                      row.getLong("term"),
-                      row.getLong("epoch"),
-                      row.getBoolean("is_serving"),
-                      row.getLong("script_epoch"),
-                      row.getLong("loss_fence_id"),
-                      Strings.nullToEmpty(row.getString("copy_id")));
-                })
-            .getFirst();
+    List<ControlRow> rows =
+        session.queryRows(
+            "SELECT * FROM twoshape.control",
+            row -> {
+              if (row.getInt("format_version") != FORMAT_VERSION) {
+                throw new DatabaseException(
+                    "schema twoshape has format version "
+                        + row.getInt("format_version")
+                        + "; expected "
+                        + FORMAT_VERSION
+                        + "; the control leader upgrades an older one");
+              }
+              return new ControlRow(
+                  row.getString("identity"),
+                  row.getLong("term"),
+                  row.getLong("epoch"),
+                  row.getBoolean("is_serving"),
+                  row.getLong("script_epoch"),
+                  row.getLong("loss_fence_id"),
+                  Strings.nullToEmpty(row.getString("copy_id")));
+            });
+    if (rows.size() != 1) {
+      throw new DatabaseException(
+          "twoshape.control has %s rows instead of 1; finish the database's restore"
+              .formatted(rows.size()));
+    }
+    ControlRow control = rows.getFirst();
     if (!control.identity().equals(expectedIdentity)) {
       throw new DatabaseException(
           "the database belongs to %s, not to %s; correct the topology or, if that cluster has no migration in progress and is gone, run DROP SCHEMA twoshape CASCADE"

@@ -2,7 +2,9 @@ package io.twoshape.postgres.steering;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.epoch.Phase;
 import io.twoshape.postgres.catalog.DriverSchema;
+import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.shape.ShapeScripts;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.SqlSession;
@@ -80,8 +82,10 @@ public final class EpochInstaller extends Reconciler {
     Epoch epoch = orders.epoch();
     SqlSession session = getSession(site);
     long startNanos = System.nanoTime();
-    Optional<DriverSchema.ControlRow> control =
-        DriverSchema.readControlRow(session, term.shard().formatIdentity(site));
+    if (!termStarted) {
+      term.terminateEarlierSessions(session);
+    }
+    Optional<DriverSchema.ControlRow> control = readUpgradedControlRow(session);
     // The first migration is the first change to the database.
     long storedEpoch = control.map(DriverSchema.ControlRow::epoch).orElse(1L);
     if (epoch.tables().isEmpty()) {
@@ -100,6 +104,7 @@ public final class EpochInstaller extends Reconciler {
       if (!primary || epoch.tables().isEmpty()) {
         return false;
       }
+      requireFirstMigration(orders);
       session.execute(
           DriverSchema.formatCreation(
               term.shard().formatIdentity(site), term.term(), storedEpoch, true));
@@ -109,6 +114,22 @@ public final class EpochInstaller extends Reconciler {
     }
     termStarted = true;
     return true;
+  }
+
+  private Optional<DriverSchema.ControlRow> readUpgradedControlRow(SqlSession session) {
+    DriverSchema.upgradeSchema(session, term.shard().formatIdentity(site));
+    return DriverSchema.readControlRow(session, term.shard().formatIdentity(site));
+  }
+
+  /**
+   * A database that was emptied for pg_restore must stay empty. That creates schemas before tables.
+   */
+  private void requireFirstMigration(Orders orders) {
+    if (termStarted || orders.epoch().phase().compareTo(Phase.EXPAND) > 0) {
+      throw new DatabaseException(
+          "the database has lost schema twoshape; restore it from a dump that includes that schema");
+    }
+    var _ = orders.findMigratingTable().map(table -> ShapeLayout.read(getSession(site), table));
   }
 
   private void steerPrimary(Epoch epoch, boolean inCutover) {
@@ -136,7 +157,7 @@ public final class EpochInstaller extends Reconciler {
       return;
     }
     try (SqlSession session = getSession(site)) {
-      if (DriverSchema.readControlRow(session, term.shard().formatIdentity(site)).isPresent()) {
+      if (readUpgradedControlRow(session).isPresent()) {
         session.execute(
             term.formatCommand(epoch) + "SELECT twoshape.stop_replication(?)",
             term.shard().formatSlotName(site));

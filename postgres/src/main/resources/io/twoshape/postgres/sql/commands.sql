@@ -1,10 +1,6 @@
 -- The commands that steer one database. Each is one statement, so a frozen caller holds no lock.
 
--- Unlike an update of a row, replacing a view waits for every writer and ignores snapshots.
-CREATE VIEW twoshape.fence AS SELECT true AS is_open;
-GRANT SELECT ON twoshape.fence TO PUBLIC;
-
-CREATE FUNCTION twoshape.check_fence() RETURNS trigger LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION twoshape.check_fence() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
   IF NOT (SELECT is_open FROM twoshape.fence) THEN
     RAISE 'this database is not the primary site' USING ERRCODE = 'read_only_sql_transaction';
@@ -12,7 +8,7 @@ BEGIN
   RETURN NULL;
 END $$;
 
-CREATE FUNCTION twoshape.set_fence(should_open boolean) RETURNS void LANGUAGE plpgsql
+CREATE OR REPLACE FUNCTION twoshape.set_fence(should_open boolean) RETURNS void LANGUAGE plpgsql
 SET lock_timeout = '50ms' AS $$
 BEGIN
   -- An abort must not wait for the lock that its seal could not get.
@@ -22,7 +18,7 @@ BEGIN
 END $$;
 
 -- Locks the control row. The update also makes the commit flush all earlier WAL.
-CREATE FUNCTION twoshape.check_command(command_term bigint, command_epoch bigint) RETURNS void
+CREATE OR REPLACE FUNCTION twoshape.check_command(command_term bigint, command_epoch bigint) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
   UPDATE twoshape.control SET term = command_term, epoch = command_epoch
@@ -33,7 +29,7 @@ BEGIN
 END $$;
 
 -- Keeps the term and the epoch unchanged until the caller commits.
-CREATE FUNCTION twoshape.check_batch(batch_term bigint, batch_epoch bigint) RETURNS void
+CREATE OR REPLACE FUNCTION twoshape.check_batch(batch_term bigint, batch_epoch bigint) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM FROM twoshape.control WHERE term = batch_term AND epoch = batch_epoch FOR SHARE;
@@ -42,13 +38,13 @@ BEGIN
   END IF;
 END $$;
 
-CREATE FUNCTION twoshape.run_script(script text) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION twoshape.run_script(script text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   EXECUTE script;
 END $$;
 
 -- It also fires in the standby's apply worker, so both sites change between the same two writes.
-CREATE FUNCTION twoshape.run_epoch_scripts() RETURNS trigger LANGUAGE plpgsql
+CREATE OR REPLACE FUNCTION twoshape.run_epoch_scripts() RETURNS trigger LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
 DECLARE
   pending twoshape.epochs;
@@ -60,15 +56,15 @@ BEGIN
   END LOOP;
   RETURN NULL;
 END $$;
-CREATE TRIGGER run_scripts AFTER INSERT ON twoshape.epochs
+CREATE OR REPLACE TRIGGER run_scripts AFTER INSERT ON twoshape.epochs
 FOR EACH ROW WHEN (NEW.script <> '') EXECUTE FUNCTION twoshape.run_epoch_scripts();
 ALTER TABLE twoshape.epochs ENABLE ALWAYS TRIGGER run_scripts;
 
-CREATE FUNCTION twoshape.set_serving(should_serve boolean) RETURNS void LANGUAGE sql AS $$
+CREATE OR REPLACE FUNCTION twoshape.set_serving(should_serve boolean) RETURNS void LANGUAGE sql AS $$
   UPDATE twoshape.control SET is_serving = should_serve RETURNING pg_notify('twoshape', '')
 $$;
 
-CREATE FUNCTION twoshape.revoke_connect() RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION twoshape.revoke_connect() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   roles text[] := ARRAY(
     SELECT DISTINCT CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END
@@ -83,7 +79,7 @@ BEGIN
 END $$;
 
 -- Ends every application session, and gives a busy one 20 ms. CONNECT must have been revoked.
-CREATE FUNCTION twoshape.terminate_sessions() RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION twoshape.terminate_sessions() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   start_time timestamptz := clock_timestamp();
   database_id oid := (SELECT oid FROM pg_database WHERE datname = current_database());
@@ -113,7 +109,7 @@ BEGIN
   END LOOP;
 END $$;
 
-CREATE FUNCTION twoshape.hash_catalog() RETURNS text LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION twoshape.hash_catalog() RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
   RETURN (SELECT sum(hashtextextended(concat_ws(' ', name, relkind, relpersistence, attname, format_type(atttypid, atttypmod)), 0))
           FROM twoshape.user_relations JOIN pg_attribute ON attrelid = oid
@@ -121,7 +117,7 @@ BEGIN
          || ' ' || EXISTS (SELECT FROM pg_largeobject_metadata);
 END $$;
 
-CREATE FUNCTION twoshape.read_sequences() RETURNS jsonb LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION twoshape.read_sequences() RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   sequence_name text;
   states jsonb[] := '{}';
@@ -134,7 +130,7 @@ BEGIN
   RETURN to_jsonb(states);
 END $$;
 
-CREATE PROCEDURE twoshape.seal_database(command_term bigint, seal_epoch bigint) LANGUAGE plpgsql AS $$
+CREATE OR REPLACE PROCEDURE twoshape.seal_database(command_term bigint, seal_epoch bigint) LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM twoshape.check_command(command_term, seal_epoch), twoshape.set_serving(false);
   -- Only the last commit must be durable.
@@ -160,7 +156,7 @@ BEGIN
 END $$;
 
 -- At the standby, waits briefly for an epoch. Returns whether it and every earlier write are durable here.
-CREATE FUNCTION twoshape.confirm_epoch(command_term bigint, command_epoch bigint) RETURNS boolean
+CREATE OR REPLACE FUNCTION twoshape.confirm_epoch(command_term bigint, command_epoch bigint) RETURNS boolean
 LANGUAGE plpgsql AS $$
 DECLARE
   source_hash text;
@@ -187,7 +183,7 @@ BEGIN
 END $$;
 
 -- At the primary, opens the database if it is sealed, and runs the epoch's script once.
-CREATE FUNCTION twoshape.install_epoch(
+CREATE OR REPLACE FUNCTION twoshape.install_epoch(
   command_term bigint, command_epoch bigint, handover_epoch bigint, preparation text, epoch_script text
 ) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
@@ -217,7 +213,7 @@ BEGIN
 END $$;
 
 -- The subscriber connects again at once, so a sender may have to be ended several times.
-CREATE FUNCTION twoshape.drop_slot(dropped_name name) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION twoshape.drop_slot(dropped_name name) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   LOOP
     BEGIN
@@ -230,7 +226,7 @@ BEGIN
 END $$;
 
 -- Removes this database's end of both streams, without contacting the other site.
-CREATE FUNCTION twoshape.stop_replication(stream_name name) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION twoshape.stop_replication(stream_name name) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   IF EXISTS (SELECT FROM pg_subscription JOIN pg_database ON pg_database.oid = subdbid
              WHERE subname = 'twoshape' AND datname = current_database()) THEN

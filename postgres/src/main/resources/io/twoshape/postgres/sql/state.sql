@@ -1,6 +1,5 @@
--- The driver's state in one database.
+-- The driver's state in one database, in format 1. Changes belong in the next format's script.
 CREATE SCHEMA twoshape;
-GRANT USAGE ON SCHEMA twoshape TO PUBLIC;
 
 -- One row. It is the only table that is not replicated.
 CREATE TABLE twoshape.control (
@@ -61,4 +60,6 @@ END $$;
 -- Always empty. The server's count of their scans counts each shape's writes, with no lock or WAL.
 CREATE TABLE twoshape.source_writes ();
 CREATE TABLE twoshape.target_writes ();
-GRANT SELECT ON twoshape.source_writes, twoshape.target_writes TO PUBLIC;
+
+-- Unlike an update of a row, replacing a view waits for every writer and ignores snapshots.
+CREATE VIEW twoshape.fence AS SELECT true AS is_open;

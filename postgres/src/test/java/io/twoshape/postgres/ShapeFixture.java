@@ -1,0 +1,68 @@
+package io.twoshape.postgres;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.postgres.sql.SqlSession;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+
+/** A database whose table t migrates from shape v1 to v2, with a session for each user of it. */
+abstract class ShapeFixture {
+  static final String HEADER = "name: change\ntable: t\nfrom: v1\nto: v2\noperations:\n";
+  static final String GRAMS_PLAN =
+      HEADER
+          + "  - transform: {columns: [weight], into: [{name: grams, type: integer}], up: {grams: weight * 1000}, down: {weight: grams / 1000}}\n";
+
+  /** Changes the unit and keeps the name, so that a statement in the wrong shape still runs. */
+  static final String SAME_NAME_PLAN = GRAMS_PLAN.replace("grams", "weight");
+
+  static final String WEIGHT_TABLE =
+      "CREATE TABLE t (id int PRIMARY KEY, weight bigint, note text); INSERT INTO t VALUES (1, 5)";
+  static final String ADDRESS_TABLE =
+      "CREATE TABLE t (id int PRIMARY KEY, address text); INSERT INTO t VALUES (1, '1 Elm St, Boston, MA 02108')";
+
+  @AutoClose final DrivenShard shard = new DrivenShard();
+  final SqlSession oldApp = shard.connect(Site.A, "app", "public");
+  final SqlSession newApp = shard.connect(Site.A, "app", "t_v2, public");
+  final SqlSession owner = shard.connect(Site.A, "owner", "public");
+
+  ShapeFixture() throws Exception {}
+
+  /** Returns the shipped address plan for table t, without its move. */
+  static String readAddressPlan() {
+    try {
+      return Files.readString(Path.of("../examples/postgres/split-address.yaml"))
+          .replace("table: shipments", "table: t")
+          .replace("target_site: b\n", "");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static void assertRefused(SqlSession session, String sql, String expectedMessage) {
+    assertThatThrownBy(() -> session.execute(sql), sql).hasMessageContaining(expectedMessage);
+  }
+
+  final void migrateTo(Phase phase, String tables, String plan) {
+    shard.createTables(tables);
+    shard.startMigration(plan);
+    shard.advanceTo(phase);
+  }
+
+  final void executeAsAdmin(String sql) {
+    var _ = shard.queryAsAdmin(Site.A, sql);
+  }
+
+  final String describePlanBlockers(String plan) {
+    return String.join("\n", shard.inspectPlan(plan).blockers());
+  }
+
+  final void awaitProblem(String expectedText) {
+    shard.waitUntil(() -> shard.listProblems().toString().contains(expectedText));
+  }
+}
