@@ -15,21 +15,27 @@ import io.twoshape.store.storage.TableView;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Collects one page of a scan, bounded in rows, bytes and work. */
+/** Collects one page of a scan, bounded in rows, produced bytes and time. */
 final class PageScan implements SortedStore.Visitor {
   private static final int PAGE_BYTES_MAX = 512 << 10;
   private static final int EXAMINED_COUNT_MAX = 20_000;
 
+  /** Below the time after which a client repeats a request that others have overtaken. */
+  private static final long DURATION_NANOS_MAX = 250_000_000;
+
   private final Target target;
   private final Operation.Scan scan;
+  private final LongSupplier clockNanos;
   private final List<VersionedRow> rows = new ArrayList<>();
   private String lastKey;
   private int pageBytes;
   private int examinedCount;
+  private long startNanos;
 
-  PageScan(Target target, Operation.Scan scan) {
+  PageScan(Target target, Operation.Scan scan, LongSupplier clockNanos) {
     if (scan.limit() < 1 || scan.limit() > Limits.BATCH_ROW_COUNT_MAX) {
       throw new RefusalException(
           ErrorCode.BAD_REQUEST,
@@ -37,6 +43,7 @@ final class PageScan implements SortedStore.Visitor {
     }
     this.target = target;
     this.scan = scan;
+    this.clockNanos = clockNanos;
     this.lastKey = scan.afterKey();
   }
 
@@ -59,7 +66,12 @@ final class PageScan implements SortedStore.Visitor {
 
   @Override
   public boolean visit(ByteSlice key, ByteSlice value) {
+    long nowNanos = clockNanos.getAsLong();
+    if (examinedCount == 0) {
+      startNanos = nowNanos;
+    }
     if (rows.size() >= scan.limit()
+        || nowNanos - startNanos >= DURATION_NANOS_MAX
         || pageBytes >= PAGE_BYTES_MAX
         || examinedCount++ >= EXAMINED_COUNT_MAX) {
       return false;
@@ -69,7 +81,7 @@ final class PageScan implements SortedStore.Visitor {
     Row columns = selectColumns(record);
     if (columns != null) {
       rows.add(new VersionedRow(lastKey, target.readVisibleVersion(record), columns));
-      pageBytes += key.getLength() + record.length;
+      pageBytes += key.getLength() + columns.measureEncodedBytes();
     }
     return true;
   }
@@ -79,11 +91,11 @@ final class PageScan implements SortedStore.Visitor {
     RecordMapper mapper = target.mapper();
     if (scan.problem() != null) {
       String reason = mapper.findProblem(record, scan.problem());
-      pageBytes += reason == null ? 0 : reason.length();
+
       return reason == null ? null : Row.of(Operation.Scan.REASON_COLUMN, reason);
     }
     return scan.unparsedOnly() && mapper.findProblem(record, RowProblem.UNPARSED) == null
         ? null
-        : mapper.read(record, target.shape());
+        : target.readColumns(record);
   }
 }

@@ -42,7 +42,8 @@ final class ReadHandler {
       switch (call.request().operation()) {
         case Operation.Get get ->
             finishGet(call, readRow(call, target, table.getReader(), get.key()));
-        case Operation.Scan scan -> startScan(call, table, new PageScan(target, scan));
+        case Operation.Scan scan ->
+            startScan(call, table, new PageScan(target, scan, loop::nanoTime));
         case Operation.Write _ -> throw new IllegalArgumentException("call is a write");
       }
     } catch (RefusalException refusal) {
@@ -61,7 +62,7 @@ final class ReadHandler {
               target.readVisibleVersion(record),
               target.shape(),
               target.shapeDefinitionId(),
-              target.mapper().read(record, target.shape()));
+              target.readColumns(record));
     } catch (RefusalException refusal) {
       return Target.toResult(refusal);
     } catch (NotCachedException _) {

@@ -2,6 +2,8 @@ package io.twoshape.store.serving;
 
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.RefusalException;
+import io.twoshape.core.row.Row;
+import io.twoshape.core.runtime.Network;
 import io.twoshape.core.schema.Migration;
 import io.twoshape.core.schema.RecordMapper;
 import io.twoshape.core.schema.Shape;
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 record Target(
     int tableId, String shape, long shapeDefinitionId, RecordMapper mapper, long versionFloor) {
   private static final int MESSAGE_LENGTH_MAX = 300;
+
+  /** Leaves room in a message for the earlier rows of a page. */
+  private static final int ROW_BYTES_MAX = Network.MESSAGE_BYTES_MAX - (1 << 20);
 
   /** Throws {@link RefusalException} if the epoch does not allow the request's table and shape. */
   static Target resolve(ServerCall call, Catalog catalog, VersionFloors floors) {
@@ -74,6 +79,19 @@ record Target(
     } catch (RefusalException _) {
       return null;
     }
+  }
+
+  /**
+   * Reads {@code record} in this shape. No write has checked the size of values derived on read.
+   */
+  Row readColumns(byte[] record) {
+    Row columns = mapper.read(record, shape);
+    if (columns.measureEncodedBytes() > ROW_BYTES_MAX) {
+      throw new RefusalException(
+          ErrorCode.TOO_LARGE,
+          "the row exceeds " + ROW_BYTES_MAX + " bytes in shape '" + shape + "'");
+    }
+    return columns;
   }
 
   /** Returns the version of {@code record} that clients see, and that compare-and-set expects. */
