@@ -2,6 +2,7 @@ package io.twoshape.core.row;
 
 import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.core.codec.Codec;
+import io.twoshape.core.codec.Utf8;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -89,9 +90,41 @@ public final class Row {
     return encoded != null;
   }
 
-  /** Returns an equal row in its wire form. */
+  /** Returns an equal row in its wire form, or throws {@link RefusalException} if none is equal. */
   public Row encode() {
-    return encoded != null ? this : new Row(toEncodedRow());
+    if (encoded != null) {
+      return this;
+    }
+    if (size() > Limits.COLUMN_COUNT_MAX) {
+      throw new RefusalException(
+          ErrorCode.TOO_LARGE,
+          "row has " + size() + " columns; the limit is " + Limits.COLUMN_COUNT_MAX);
+    }
+    for (int i = 0; i < size(); i++) {
+      validateValue(getName(i), getValue(i));
+    }
+    return new Row(toEncodedRow());
+  }
+
+  private static void validateValue(String column, @Nullable Object value) {
+    if (value instanceof String text) {
+      if (Utf8.hasUnpairedSurrogate(text)) {
+        throw new RefusalException(
+            ErrorCode.BAD_REQUEST, "column '" + column + "' contains an unpaired surrogate");
+      }
+    } else if (!(value == null
+        || value instanceof Long
+        || value instanceof Double
+        || value instanceof Boolean
+        || value instanceof Bytes)) {
+      throw new RefusalException(
+          ErrorCode.BAD_REQUEST,
+          "column '"
+              + column
+              + "' has type "
+              + value.getClass().getTypeName()
+              + "; expected String, Long, Double, Boolean or Bytes");
+    }
   }
 
   /** Returns the size of the columns in the wire form. */

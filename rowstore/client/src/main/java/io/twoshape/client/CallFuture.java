@@ -23,10 +23,12 @@ final class CallFuture<T> extends CompletableFuture<T> {
   /** A write that has applied, or still can, is not reported as cancelled: it keeps its outcome. */
   @Override
   public boolean cancel(boolean mayInterruptIfRunning) {
-    if (isDone() || call.getFuture().isDone()) {
-      return super.cancel(mayInterruptIfRunning);
+    if (isDone()) {
+      return isCancelled();
     }
-    call.stopAndWait("the call was cancelled");
+    if (!call.hasEnded()) {
+      call.stopAndWait("the call was cancelled");
+    }
     if (call.mayHaveApplied()) {
       call.completeFuture();
       return isCancelled();

@@ -9,6 +9,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Runs the application's callbacks so that a slow one delays no other. While a task is queued, one
@@ -16,11 +17,17 @@ import java.util.concurrent.atomic.AtomicInteger;
  * for each task of a burst. Its threads end when idle, so it needs no shutdown.
  */
 final class CallbackExecutor implements Executor {
+  /** The limit while the queue advances. Each stall allows as many workers again. */
   static final int WORKER_COUNT_MAX = 256;
+
+  private static final int OVERLOAD_WORKER_COUNT = 4096;
+  private static final long STALL_NANOS = 10_000_000;
 
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean workerStarting = new AtomicBoolean();
   private final AtomicInteger workerCount = new AtomicInteger();
+  private final AtomicBoolean monitoring = new AtomicBoolean();
+  private volatile int workerLimit = WORKER_COUNT_MAX;
   private final Executor threads =
       new ThreadPoolExecutor(
           0,
@@ -36,13 +43,37 @@ final class CallbackExecutor implements Executor {
     startWorkerIfNeeded();
   }
 
+  /** Returns whether so many callbacks block that new calls must not add to them. */
+  boolean isOverloaded() {
+    return workerCount.get() >= OVERLOAD_WORKER_COUNT;
+  }
+
   private void startWorkerIfNeeded() {
-    if (!tasks.isEmpty()
-        && workerCount.get() < WORKER_COUNT_MAX
-        && workerStarting.compareAndSet(false, true)) {
+    if (tasks.isEmpty()) {
+      return;
+    }
+    if (workerCount.get() >= workerLimit) {
+      if (monitoring.compareAndSet(false, true)) {
+        threads.execute(this::monitorQueue);
+      }
+    } else if (workerStarting.compareAndSet(false, true)) {
       workerCount.incrementAndGet();
       threads.execute(this::runTasks);
     }
+  }
+
+  /** Raises the limit while no worker returns: all may be waiting for a queued completion. */
+  private void monitorQueue() {
+    for (Runnable oldest = tasks.peek(); oldest != null; oldest = tasks.peek()) {
+      LockSupport.parkNanos(STALL_NANOS);
+      if (oldest.equals(tasks.peek()) && workerCount.get() >= workerLimit) {
+        workerLimit = workerCount.get() + WORKER_COUNT_MAX;
+        startWorkerIfNeeded();
+      }
+    }
+    workerLimit = WORKER_COUNT_MAX;
+    monitoring.set(false);
+    startWorkerIfNeeded();
   }
 
   private void runTasks() {

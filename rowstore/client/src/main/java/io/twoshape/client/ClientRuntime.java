@@ -52,7 +52,7 @@ final class ClientRuntime implements AutoCloseable {
   /** The futures that close waits for, each with the action that ends it after that wait. */
   private final Map<CompletableFuture<?>, Runnable> pendingFutures = new ConcurrentHashMap<>();
 
-  private final Executor callbackThreads = new CallbackExecutor();
+  private final CallbackExecutor callbackThreads = new CallbackExecutor();
   private final AtomicInteger blockedThreadCount = new AtomicInteger();
 
   /** Never shut down, so that close can still wake the callers. Its threads end when idle. */
@@ -128,8 +128,14 @@ final class ClientRuntime implements AutoCloseable {
                                 + " ms; check that the cluster is running, the seeds, and the CA certificate if it uses TLS"))));
   }
 
-  /** Starts {@code call}, or throws {@link TwoshapeException} if the client is closed. */
+  /**
+   * Starts {@code call}, or throws {@link TwoshapeException} if the client is closed or overloaded.
+   */
   <T> CompletableFuture<T> submitCall(ClientCall<T> call) {
+    if (callbackThreads.isOverloaded()) {
+      throw call.createRejection(
+          ErrorCode.OVERLOADED, "too many callbacks of this client are blocked");
+    }
     return startCall(call, callbackThreads).getFuture();
   }
 

@@ -360,4 +360,26 @@ class TwoshapeClientTest {
         .extracting(ClientMessage.Request::shapeDefinitionId)
         .containsExactly(0L, 11L, 11L);
   }
+
+  @Test
+  void doesNotCancelAStageOfAnAppliedWrite() {
+    results.add(WRITTEN);
+    BlockingQueue<Runnable> stageTasks = new LinkedBlockingQueue<>();
+    CompletableFuture<WriteResult> write = table.async().put("key", ROW);
+    write.join();
+    CompletableFuture<Long> stage = write.thenApplyAsync(WriteResult::version, stageTasks::add);
+
+    assertThat(stage.cancel(true)).isFalse();
+    stageTasks.remove().run();
+    assertThat(stage).isCompletedWithValue(7L);
+  }
+
+  @Test
+  void encodingARowValidatesIt() {
+    assertThatThrownBy(Row.of("note", "gate \uD83D")::encode)
+        .hasMessageContaining("unpaired surrogate");
+    Row.Builder wideRow = Row.builder();
+    IntStream.range(0, 300).forEach(index -> wideRow.set("c" + index, 1));
+    assertThatThrownBy(wideRow.build()::encode).hasMessageContaining("row has 300 columns");
+  }
 }

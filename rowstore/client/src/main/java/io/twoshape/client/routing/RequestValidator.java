@@ -2,7 +2,6 @@ package io.twoshape.client.routing;
 
 import io.netty.buffer.ByteBufUtil;
 import io.twoshape.core.codec.Utf8;
-import io.twoshape.core.row.Bytes;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Limits;
 import io.twoshape.core.row.Mutation;
@@ -73,10 +72,6 @@ public final class RequestValidator {
     if (row.isEncoded()) {
       return mutation;
     }
-    checkLimit("row", row.size(), "columns", Limits.COLUMN_COUNT_MAX);
-    for (int i = 0; i < row.size(); i++) {
-      validateValue(row.getName(i), row.getValue(i));
-    }
     return new Mutation(mutation.kind(), mutation.key(), row.encode(), mutation.expectedVersion());
   }
 
@@ -85,27 +80,6 @@ public final class RequestValidator {
     return MUTATION_OVERHEAD_BYTES
         + ByteBufUtil.utf8Bytes(mutation.key())
         + mutation.columns().measureEncodedBytes();
-  }
-
-  private static void validateValue(String column, @Nullable Object value) {
-    if (value instanceof String text) {
-      if (Utf8.hasUnpairedSurrogate(text)) {
-        throw new RefusalException(
-            ErrorCode.BAD_REQUEST, "column '" + column + "' contains an unpaired surrogate");
-      }
-    } else if (!(value == null
-        || value instanceof Long
-        || value instanceof Double
-        || value instanceof Boolean
-        || value instanceof Bytes)) {
-      throw new RefusalException(
-          ErrorCode.BAD_REQUEST,
-          "column '"
-              + column
-              + "' has type "
-              + value.getClass().getTypeName()
-              + "; expected String, Long, Double, Boolean or Bytes");
-    }
   }
 
   private static void checkLimit(String subject, long actual, String unit, int limit) {
