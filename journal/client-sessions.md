@@ -34,7 +34,7 @@ The client's rules:
 
 - A write stays in the session of its first attempt. Moving it after an expiry answer looks safe when there was
   only one attempt, but a duplicate of that attempt may have applied before the eviction.
-- New writes start a new session after a minute without a committed write, after an expiry, or when 4,096
+- New writes start a new session after two seconds ([at first a minute](idle-session-eviction.md)) without a committed write, after an expiry, or when 4,096
   sequences are open. Renewal is free, so the client never blocks on the window.
 - A write that was sent and then times out is `OUTCOME_UNKNOWN`, even if every attempt got a retryable answer.
 

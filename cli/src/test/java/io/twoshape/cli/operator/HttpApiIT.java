@@ -28,6 +28,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpApiIT {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -302,6 +303,70 @@ class HttpApiIT {
     }
 
     app.sendGet(ROWS_PATH + "/after-close?shape=v1").assertError(404, "NOT_FOUND");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"\"0\"", "0", "\"1\"\"0\"", "\"1", "\"+1\"", "\"01\"", "W/\"1\"", "\"1\", \"2\""})
+  void aMalformedEntityTagIsRefused(String tag) {
+    app.writeRow("PUT", "tag", "v1", "{}", "If-Match", tag).assertError(400, "BAD_REQUEST");
+  }
+
+  @Test
+  void aRepeatedConditionIsRefused() {
+    String version = app.writeRow("PUT", "repeated", "v1", "{}").assertOk().get("version").asText();
+    app.writeRow("PUT", "repeated", "v1", "{}", "If-Match", version, "If-Match", "1")
+        .assertError(400, "BAD_REQUEST");
+  }
+
+  @Test
+  void aReadObeysItsCondition() {
+    String tag = "\"" + app.writeRow("PUT", "read", "v1", "{}").assertOk().get("version") + "\"";
+    String path = ROWS_PATH + "/read?shape=";
+    app.sendRequest("GET", path + "v1", "", "If-Match", "\"999999\"")
+        .assertError(412, "VERSION_MISMATCH");
+    app.sendRequest("GET", path + "v1", "", "If-Match", tag).assertOk();
+    app.sendRequest("GET", path + "v1", "", "If-None-Match", "\"999999\"").assertOk();
+    assertThat(app.sendRequest("GET", path + "v1", "", "If-None-Match", "\"x\", W/" + tag).status())
+        .isEqualTo(304);
+    app.sendRequest("GET", path + "default", "", "If-None-Match", tag).assertOk();
+    app.sendRequest("GET", ROWS_PATH + "?shape=v1", "", "If-Match", tag)
+        .assertError(400, "BAD_REQUEST");
+  }
+
+  @Test
+  void anUnknownQueryParameterIsRefused() {
+    assertThat(app.sendGet(ROWS_PATH + "?shape=v2&unparse=true").assertError(400, "BAD_REQUEST"))
+        .contains("'unparse'", "unparsed");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      {'weight_grams':5} | {'weight_grams':'5'} | true
+      {'weight_grams':5} | {'id':'spelling','weight_grams':5} | true
+      {'notes':'5'} | {'notes':'5.0'} | false
+      {'notes':'5'} | {'notes':'05'} | false
+      {'notes':null} | {'notes':'null'} | false
+      """)
+  void aKeyCoversTheValuesOfAWriteAndNotTheirSpelling(String first, String second, boolean equal) {
+    String key = app.generateIdempotencyKey();
+    JsonNode firstReply =
+        app.writeRow("PUT", "spelling", "v1", first, "Idempotency-Key", key).assertOk();
+    JsonNode secondReply =
+        app.writeRow("PUT", "spelling", "v1", second, "Idempotency-Key", key).assertOk();
+    assertThat(firstReply.equals(secondReply)).isEqualTo(equal);
+  }
+
+  @Test
+  void aKeyAcceptsTheCorrectionOfAValueOfTheWrongType() {
+    String key = app.generateIdempotencyKey();
+    app.writeRow("PUT", "type", "v1", "{'notes':5}", "Idempotency-Key", key)
+        .assertError(400, "BAD_REQUEST");
+    app.writeRow("PUT", "type", "v1", "{'notes':'5'}", "Idempotency-Key", key).assertOk();
   }
 
   private static String formatPut(String key, String headers, String body) {

@@ -71,7 +71,8 @@ public final class RowJson {
       if (shape == null && names.size() > Limits.COLUMN_COUNT_MAX) {
         throw createRefusal("the row exceeds the limit of " + Limits.COLUMN_COUNT_MAX + " columns");
       }
-      row.set(name, readValue(parser, resolveColumn(shape, name, parser.nextToken())));
+      parser.nextToken();
+      row.set(name, readValue(parser, resolveColumn(shape, name, parser)));
     }
     return row.build();
   }
@@ -123,11 +124,16 @@ public final class RowJson {
     return location == null ? "invalid JSON" : "invalid JSON near byte " + location.getByteOffset();
   }
 
-  private static Column resolveColumn(@Nullable Shape shape, String name, JsonToken token) {
+  private static Column resolveColumn(@Nullable Shape shape, String name, JsonParser parser)
+      throws IOException {
     if (shape == null) {
       ColumnType type =
-          switch (token) {
-            case VALUE_NUMBER_INT -> ColumnType.INTEGER;
+          switch (parser.currentToken()) {
+            // JavaScript writes a double below 1e21 without an exponent.
+            case VALUE_NUMBER_INT ->
+                parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER
+                    ? ColumnType.DOUBLE
+                    : ColumnType.INTEGER;
             case VALUE_NUMBER_FLOAT -> ColumnType.DOUBLE;
             case VALUE_TRUE, VALUE_FALSE -> ColumnType.BOOLEAN;
             default -> ColumnType.TEXT;

@@ -36,6 +36,8 @@ public sealed interface Operation {
    * @param completedBelow the session's lowest sequence that the client may still retry
    * @param abort whether to log a CANCELLED refusal instead of applying the mutations. Like any
    *     other attempt, it gets the first answer if the session and sequence already have one.
+   * @param aliasSession a session whose answer for {@code sequence}, if it has one, is this write's
+   *     too
    */
   @Tag(3)
   record Write(
@@ -43,8 +45,18 @@ public sealed interface Operation {
       long sequence,
       long completedBelow,
       List<Mutation> mutations,
-      boolean abort)
+      boolean abort,
+      @Nullable SessionId aliasSession)
       implements Operation {
+    public Write(
+        SessionId session,
+        long sequence,
+        long completedBelow,
+        List<Mutation> mutations,
+        boolean abort) {
+      this(session, sequence, completedBelow, mutations, abort, null);
+    }
+
     public Write(SessionId session, long sequence, long completedBelow, List<Mutation> mutations) {
       this(session, sequence, completedBelow, mutations, false);
     }

@@ -3,7 +3,7 @@ package io.twoshape.server.http;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The memory that the large request and response bodies of all connections share. It is
+ * The memory that the large bodies, or the other retained input, of all connections share. It is
  * thread-safe.
  */
 final class BodyBudget {

@@ -21,9 +21,7 @@ import io.twoshape.core.row.Limits;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.rpc.loop.NettyEventLoop;
-import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,17 +38,28 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   private final SocketChannel channel;
   private final NettyEventLoop loop;
 
-  // Bounded by one socket read: reading stops while a request waits here.
-  private final Queue<HttpExchange> waiting = new ArrayDeque<>();
+  private final RequestFramer framer;
+  private final Runnable onReleased;
+
+  /** Whether a handler has a request that it has not answered. */
   private boolean serving;
-  private boolean inputEnded;
+
+  private boolean channelClosed;
 
   /** Whether a response has announced the close, after which no request may be served. */
   private boolean closing;
 
   private long requestBodyBytes;
 
-  HttpConnection(HttpServer server, SocketChannel channel, NettyEventLoop loop) {
+  /** {@code onReleased} runs once the channel is closed and its last request is answered. */
+  HttpConnection(
+      HttpServer server,
+      SocketChannel channel,
+      NettyEventLoop loop,
+      RequestFramer framer,
+      Runnable onReleased) {
+    this.framer = framer;
+    this.onReleased = onReleased;
     this.server = server;
     this.channel = channel;
     this.loop = loop;
@@ -58,31 +67,38 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
-    if (closing) {
+    if (closing || serving || !channel.isOpen()) {
       return;
     }
+    serving = true;
+    framer.suspendInput();
+    if (!request.trailingHeaders().isEmpty()) {
+      request.trailingHeaders().clear(); // No budget covers them from here on.
+    }
     setRequestBodyBytes(request.content().readableBytes());
-    waiting.add(new HttpExchange(this, request, ByteBufUtil.getBytes(request.content())));
-    serveNextRequest();
+    serveRequest(new HttpExchange(this, request, ByteBufUtil.getBytes(request.content())));
   }
 
-  @Override
-  public void channelInactive(ChannelHandlerContext context) {
-    setRequestBodyBytes(0);
+  void onChannelClosed() {
+    channelClosed = true;
+    releaseIfEnded();
   }
 
-  @Override
-  public void channelWritabilityChanged(ChannelHandlerContext context) {
-    loop.execute(this::serveNextRequest);
+  /** A handler keeps its request in memory until it answers, even if the caller has gone. */
+  private void releaseIfEnded() {
+    if (channelClosed && !serving) {
+      setRequestBodyBytes(0);
+      framer.discardInput();
+      onReleased.run();
+    }
   }
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof IdleStateEvent) {
       var _ = channel.close();
-    } else if (event instanceof ChannelInputShutdownEvent) {
-      inputEnded = true;
-      serveNextRequest();
+    } else if (event instanceof ChannelInputShutdownEvent && !serving) {
+      var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
     }
   }
 
@@ -94,20 +110,29 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
   /** Reserves memory for the body that follows the headers, or marks {@code request} as refused. */
   void admitBody(HttpRequest request) {
-    long bodyBytes =
-        HttpUtil.isTransferEncodingChunked(request)
-            ? Limits.REQUEST_BYTES_MAX
-            : HttpUtil.getContentLength(request, 0L);
+    boolean chunked = HttpUtil.isTransferEncodingChunked(request);
+    long bodyBytes = chunked ? Limits.REQUEST_BYTES_MAX : HttpUtil.getContentLength(request, 0L);
+    if (chunked) {
+      framer.expectChunkedBody();
+    } else if (bodyBytes <= Limits.REQUEST_BYTES_MAX) {
+      framer.expectFixedBody((int) bodyBytes);
+    }
     if (BodyBudget.isExempt(bodyBytes) || bodyBytes > Limits.REQUEST_BYTES_MAX) {
       return;
     }
     if (findRole(request) == null) {
       refuseBody(request, ErrorCode.UNAUTHENTICATED, "the request has no valid bearer token");
-    } else if (hasCapacity(bodyBytes)) {
-      setRequestBodyBytes(bodyBytes);
-    } else {
+    } else if (!tryReserveBytes(bodyBytes)) {
       refuseBody(request, ErrorCode.OVERLOADED, OVERLOADED_MESSAGE);
     }
+  }
+
+  boolean tryReserveBytes(long bodyBytes) {
+    boolean available = hasCapacity(bodyBytes);
+    if (available) {
+      setRequestBodyBytes(bodyBytes);
+    }
+    return available;
   }
 
   boolean hasCapacity(long bodyBytes) {
@@ -147,6 +172,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   }
 
   void writeResponse(HttpRequest request, FullHttpResponse response) {
+    if (!serving) {
+      return; // The handler threw after it had answered.
+    }
     closing = request.decoderResult().isFailure() || !HttpUtil.isKeepAlive(request);
     HttpUtil.setKeepAlive(response.headers(), request.protocolVersion(), !closing);
     setRequestBodyBytes(0);
@@ -156,20 +184,20 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
       server.getBodyBudget().reserveBytes(responseBytes);
       var _ = written.addListener(_ -> server.getBodyBudget().releaseBytes(responseBytes));
     }
+    serving = false;
+    releaseIfEnded();
     if (closing) {
       // Closing with unread input would reset the connection before the client has read the
       // response. So input is discarded until the client closes.
-      waiting.clear();
-      updateAutoRead();
+      loop.execute(framer::discardInput);
       var _ =
           written.addListener(
               _ -> {
                 var _ = channel.shutdownOutput();
               });
-    }
-    serving = false;
-    if (!waiting.isEmpty() || inputEnded) {
-      loop.execute(this::serveNextRequest);
+    } else {
+      // A caller that reads nothing thus has at most one unsent response.
+      var _ = written.addListener(_ -> loop.execute(framer::resumeInput));
     }
   }
 
@@ -183,22 +211,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     requestBodyBytes = bodyBytes;
   }
 
-  private void updateAutoRead() {
-    // A read after the end of the input would close the channel.
-    channel.config().setAutoRead(waiting.isEmpty() && !inputEnded);
-  }
-
-  private void serveNextRequest() {
-    HttpExchange exchange = serving || !channel.isWritable() ? null : waiting.poll();
-    serving |= exchange != null;
-    updateAutoRead();
-    if (exchange == null) {
-      if (inputEnded && !serving && waiting.isEmpty()) {
-        var _ =
-            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
-      }
-      return;
-    }
+  private void serveRequest(HttpExchange exchange) {
     try {
       exchange.runOrRefuse(
           () -> {

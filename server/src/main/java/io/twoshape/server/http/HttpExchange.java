@@ -93,7 +93,23 @@ public final class HttpExchange {
   }
 
   public @Nullable String findHeader(CharSequence name) {
-    return request.headers().get(name);
+    List<String> values = listHeaders(name);
+    if (values.size() > 1) {
+      throw createBadRequest("header '" + name + "' is repeated");
+    }
+    return values.isEmpty() ? null : values.getFirst();
+  }
+
+  public List<String> listHeaders(CharSequence name) {
+    return request.headers().getAll(name);
+  }
+
+  /**
+   * Reserves {@code byteCount} in total for a read's partial result until its response, or returns
+   * false.
+   */
+  public boolean tryReserveBytes(long byteCount) {
+    return connection.tryReserveBytes(byteCount);
   }
 
   /** Returns the decoded segment for {@code placeholder}, such as <code>{key}</code>. */
@@ -169,6 +185,9 @@ public final class HttpExchange {
         .set(HttpHeaderNames.CONTENT_TYPE, contentType)
         .setInt(HttpHeaderNames.CONTENT_LENGTH, content.length)
         .set("x-content-type-options", "nosniff");
+    if (status.equals(HttpResponseStatus.NOT_MODIFIED)) {
+      responseHeaders.remove(HttpHeaderNames.CONTENT_LENGTH);
+    }
     connection.runOnLoop(() -> connection.writeResponse(request, response));
   }
 
@@ -237,7 +256,7 @@ public final class HttpExchange {
     segments = pathSegments;
   }
 
-  private Map<String, List<String>> getQuery() {
+  Map<String, List<String>> getQuery() {
     try {
       return uri.parameters();
     } catch (IllegalArgumentException e) {

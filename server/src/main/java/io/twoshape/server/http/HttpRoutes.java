@@ -39,9 +39,39 @@ public final class HttpRoutes {
    * thread, or throws {@link RefusalException}.
    *
    * @param pattern a path in which a segment such as <code>{key}</code> is a parameter
-   * @param requiredRole the least role of the bearer token, or null if none is needed
+   * @param requiredRole the least role of the bearer token, or null if none is needed. With a role,
+   *     query parameters and conditions are refused.
    */
   public void add(
+      HttpMethod method,
+      String pattern,
+      Peer.@Nullable Role requiredRole,
+      Consumer<HttpExchange> handler) {
+    if (requiredRole == null) {
+      addRoute(method, pattern, null, handler);
+    } else {
+      add(method, pattern, requiredRole, RouteInputs.NONE, handler);
+    }
+  }
+
+  /** Adds a route that accepts {@code inputs}. */
+  public void add(
+      HttpMethod method,
+      String pattern,
+      Peer.Role requiredRole,
+      RouteInputs inputs,
+      Consumer<HttpExchange> handler) {
+    addRoute(
+        method,
+        pattern,
+        requiredRole,
+        exchange -> {
+          inputs.checkRequest(exchange);
+          handler.accept(exchange);
+        });
+  }
+
+  private void addRoute(
       HttpMethod method,
       String pattern,
       Peer.@Nullable Role requiredRole,

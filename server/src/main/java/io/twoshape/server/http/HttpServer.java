@@ -33,9 +33,18 @@ public final class HttpServer {
   private final @Nullable SslContext tls;
   private final Semaphore connectionPermits = new Semaphore(CONNECTION_COUNT_MAX);
 
-  private final BodyBudget bodyBudget = new BodyBudget(PlatformDependent.maxDirectMemory() / 4);
+  private final BodyBudget bodyBudget;
+
+  /** Separate from {@link #bodyBudget}, because callers without a token can fill it. */
+  private final BodyBudget inputBudget;
 
   public HttpServer(HttpRoutes routes, NodeCredentials credentials, EpochSource epochs) {
+    this(routes, credentials, epochs, PlatformDependent.maxDirectMemory() / 4);
+  }
+
+  HttpServer(HttpRoutes routes, NodeCredentials credentials, EpochSource epochs, long budgetBytes) {
+    bodyBudget = new BodyBudget(budgetBytes);
+    inputBudget = new BodyBudget(budgetBytes);
     this.routes = routes;
     this.credentials = credentials;
     this.epochs = epochs;
@@ -81,24 +90,27 @@ public final class HttpServer {
       var _ = loop.getNettyLoop().register(channel).addListener(ChannelFutureListener.CLOSE);
       return;
     }
+    RequestFramer framer = new RequestFramer(inputBudget);
     if (tls != null) {
-      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+      channel.pipeline().addLast(framer.createTlsInputMeter(), tls.newHandler(channel.alloc()));
     }
     channel.config().setAllowHalfClosure(true);
-    HttpConnection connection = new HttpConnection(this, channel, loop);
+    HttpConnection connection =
+        new HttpConnection(this, channel, loop, framer, connectionPermits::release);
     channel
         .pipeline()
         .addLast(
             new IdleStateHandler(0, IDLE_TIMEOUT_SECONDS, 0),
             // HttpServerCodec would close a connection with over 128 pipelined requests.
             new HttpResponseEncoder(),
+            framer,
             new HttpRequestDecoder(
                 new HttpDecoderConfig()
                     .setMaxInitialLineLength(HEADER_BYTES_MAX)
                     .setMaxHeaderSize(HEADER_BYTES_MAX)),
             new RequestAggregator(connection::admitBody),
             connection);
-    var _ = channel.closeFuture().addListener(_ -> connectionPermits.release());
+    var _ = channel.closeFuture().addListener(_ -> loop.execute(connection::onChannelClosed));
     var _ = loop.getNettyLoop().register(channel);
   }
 

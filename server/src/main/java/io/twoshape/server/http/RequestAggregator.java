@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.TooLongHttpContentException;
 import io.twoshape.core.row.Limits;
 import java.util.function.Consumer;
@@ -35,7 +36,8 @@ final class RequestAggregator extends HttpObjectAggregator {
   @Override
   protected @Nullable Object newContinueResponse(
       HttpMessage start, int contentBytesMax, ChannelPipeline pipeline) {
-    return isContentLengthInvalid(start, contentBytesMax)
+    // After a 417, the decoder would take the body for further requests.
+    return !HttpUtil.is100ContinueExpected(start) || isContentLengthInvalid(start, contentBytesMax)
         ? null
         : super.newContinueResponse(start, contentBytesMax, pipeline);
   }

@@ -184,6 +184,52 @@ class HttpServerTest {
         .contains("not valid HTTP");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 7, 64, 5000})
+  void servesAPipelineHoweverItIsSegmented(int segmentBytes) throws IOException {
+    byte[] requests =
+        (formatPut("/length", "", "\r\n\r\n\n\n")
+                + "\r\nGET /keys/bare HTTP/1.1\r\n\r\n"
+                + "PUT /length HTTP/1.1\r\n"
+                + APP_HEADER
+                + "Transfer-Encoding: chunked\r\n\r\n4\r\n\r\n\r\n\r\n3\r\nabc\r\n0\r\nA: b\r\n\r\n"
+                + formatPut("/length", APP_HEADER, "\n".repeat(5000))
+                + formatPut("/length", "Expect: other\r\n", formatGet("/keys/body", ""))
+                + formatGet("/delayed/last", ""))
+            .getBytes(UTF_8);
+    try (Socket socket = new Socket(LOOPBACK, port)) {
+      socket.setTcpNoDelay(true);
+      socket.setSoTimeout(20_000);
+      for (int offset = 0; offset < requests.length; offset += segmentBytes) {
+        socket
+            .getOutputStream()
+            .write(requests, offset, Math.min(segmentBytes, requests.length - offset));
+      }
+      socket.shutdownOutput();
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .containsSubsequence("\n6\n", "bare", "\n7\n", "\n5000\n", "last");
+    }
+    assertThat(servedKeys).containsExactly("bare", "last");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "?dry_run=true, Accept, dry_run",
+    "'', If-Match, if-match",
+    "'', If-Unmodified-Since, if-unmodified-since"
+  })
+  void refusesAnInputThatTheRouteWouldIgnore(String query, String header, String expectedText)
+      throws IOException {
+    assertThat(
+            sendRequests(
+                formatGet(
+                    "/operator/a" + query,
+                    "Authorization: Bearer operator\r\n" + header + ": *\r\n")))
+        .startsWith("HTTP/1.1 400")
+        .contains(expectedText);
+    assertThat(servedKeys).isEmpty();
+  }
+
   private void sendKey(HttpExchange exchange) {
     String key = exchange.getPathParameter("{key}");
     servedKeys.add(key);

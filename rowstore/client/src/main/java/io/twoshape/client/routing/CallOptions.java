@@ -16,22 +16,28 @@ import org.jspecify.annotations.Nullable;
  * @param shapeDefinitionId the {@linkplain ShapeDefinitions definition} that the shape must have,
  *     or 0 for any. With another, the call is refused with SHAPE_RETIRED.
  * @param timeout replaces the router's timeout
+ * @param aliasSession another session under which a call may have sent this write
  */
 public record CallOptions(
     long fixedEpoch,
     @Nullable SessionId session,
     @Nullable String callerName,
     long shapeDefinitionId,
-    @Nullable Duration timeout) {
+    @Nullable Duration timeout,
+    @Nullable SessionId aliasSession) {
   public static final CallOptions DEFAULT = new CallOptions(0, null, null);
 
   /** Creates the options that a gateway passes on from its own caller. */
   public CallOptions(long fixedEpoch, @Nullable SessionId session, @Nullable String callerName) {
-    this(fixedEpoch, session, callerName, ShapeDefinitions.UNBOUND, null);
+    this(fixedEpoch, session, callerName, ShapeDefinitions.UNBOUND, null, null);
+  }
+
+  public CallOptions withSessions(SessionId newSession, SessionId alias) {
+    return new CallOptions(fixedEpoch, newSession, callerName, shapeDefinitionId, timeout, alias);
   }
 
   public CallOptions withShapeDefinitionId(long definitionId) {
-    return new CallOptions(fixedEpoch, session, callerName, definitionId, timeout);
+    return new CallOptions(fixedEpoch, session, callerName, definitionId, timeout, aliasSession);
   }
 
   public CallOptions withTimeout(Duration newTimeout) {
@@ -40,7 +46,8 @@ public record CallOptions(
         session,
         callerName,
         shapeDefinitionId,
-        RouterSettings.normalizeTimeout(newTimeout));
+        RouterSettings.normalizeTimeout(newTimeout),
+        aliasSession);
   }
 
   boolean hasFixedEpoch() {

@@ -8,23 +8,26 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Numbers a client's writes to one shard, and tracks which of them it may still retry. */
 final class ClientSession {
   /**
-   * Far below the time after which a shard evicts a session, so a new write rarely meets an expired
-   * one.
+   * Below the time in which keyed HTTP writes, each a session, can evict an idle one. A write in an
+   * evicted session has an unknown outcome.
    */
-  private static final long IDLE_NANOS_MAX = TimeUnit.MINUTES.toNanos(1);
+  private static final long IDLE_NANOS_MAX = TimeUnit.SECONDS.toNanos(2);
 
   private final SessionId id;
+  private final @Nullable SessionId alias;
   private final Set<Long> completedOutOfOrder = new HashSet<>();
   private long nextSequence = 1;
   private long completedBelow = 1;
   private long lastUsedNanos;
   private boolean expired;
 
-  ClientSession(SessionId id, long nowNanos) {
+  ClientSession(SessionId id, @Nullable SessionId alias, long nowNanos) {
+    this.alias = alias;
     this.id = id;
     lastUsedNanos = nowNanos;
   }
@@ -43,7 +46,7 @@ final class ClientSession {
   }
 
   Operation.Write createWrite(long sequence, List<Mutation> mutations) {
-    return new Operation.Write(id, sequence, completedBelow, mutations);
+    return new Operation.Write(id, sequence, completedBelow, mutations, false, alias);
   }
 
   void completeSequence(long sequence) {

@@ -20,21 +20,23 @@ final class SessionAllocator {
   }
 
   /**
-   * Binds {@code write} to the first sequence of {@code callerSession} or, if that is null, to the
-   * next of the client's own.
+   * Binds {@code write} to the first sequence of the session of {@code options} or, if that is
+   * null, to the next of the client's own.
    */
-  void assignSession(Payload.Write write, @Nullable SessionId callerSession) {
+  void assignSession(Payload.Write write, CallOptions options) {
+    SessionId callerSession = options.session();
     write.joinSession(
         callerSession == null
             ? getUsableSession()
-            : new ClientSession(callerSession, loop.nanoTime()));
+            : new ClientSession(callerSession, options.aliasSession(), loop.nanoTime()));
   }
 
   private ClientSession getUsableSession() {
     long now = loop.nanoTime();
     if (current == null || !current.isUsable(now)) {
       long createdMillis = Math.max(loop.currentTimeMillis(), watermarkMillis + 1);
-      current = new ClientSession(new SessionId(createdMillis, loop.getRandom().nextLong()), now);
+      current =
+          new ClientSession(new SessionId(createdMillis, loop.getRandom().nextLong()), null, now);
     }
     return current;
   }

@@ -59,7 +59,7 @@ final class ShardRouter {
 
   void addCall(Call call) {
     if (call.payload instanceof Payload.Write write) {
-      sessions.assignSession(write, call.options.session());
+      sessions.assignSession(write, call.options);
     }
     calls.addCall(shard, call);
   }
@@ -98,6 +98,12 @@ final class ShardRouter {
   void onTick(long nowNanos) {
     Call oldest = calls.findOldestCall(shard);
     for (; oldest != null && oldest.isExpired(nowNanos); oldest = calls.findOldestCall(shard)) {
+      Attempt latest = oldest.getLatestAttempt();
+      if (latest == null || !latest.node.hasRepliedToRequestSince(oldest.startNanos)) {
+        // A short timeout ends each search before it doubts the primary site or the map.
+        view.expireFallback(nowNanos);
+        cluster.refreshFromAnyNode();
+      }
       String reason = "shard " + shard + " did not serve the request before the timeout";
       abandonCall(oldest, ErrorCode.UNAVAILABLE, reason);
     }

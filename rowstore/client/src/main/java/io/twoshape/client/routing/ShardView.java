@@ -18,6 +18,9 @@ final class ShardView {
 
   private static final long FOLLOWER_WARM_UP_INTERVAL_NANOS = 30_000_000_000L;
 
+  /** How long a fallback lasts without a responsive leader. */
+  private static final long FALLBACK_TIMEOUT_NANOS = 1_000_000_000;
+
   private final EventLoop loop;
   private final ClusterView cluster;
   private final ConnectionWarmer warmer;
@@ -31,6 +34,8 @@ final class ShardView {
 
   /** The shard's own epoch, while it is known to be unable to reach the cluster's newest. */
   private @Nullable EpochSummary fallbackEpoch;
+
+  private long fallbackStartNanos;
 
   ShardView(
       EventLoop loop,
@@ -60,12 +65,20 @@ final class ShardView {
 
   /** Probes for each missing leader that {@code call} may need: in a seal, at both sites. */
   void searchLeaders(Call call, long nowNanos) {
+    expireFallback(nowNanos);
     EpochSummary epoch = getEpoch();
     for (Site site : Site.values()) {
       if ((epoch.sealed() || site == epoch.primarySite())
           && !getLocator(site).hasResponsiveLeader()) {
         getLocator(site).searchLeader(call, nowNanos);
       }
+    }
+  }
+
+  /** Only a reply would end the fallback otherwise, and its primary site may be switched off. */
+  void expireFallback(long nowNanos) {
+    if (nowNanos - fallbackStartNanos >= FALLBACK_TIMEOUT_NANOS) {
+      fallbackEpoch = null;
     }
   }
 
@@ -101,6 +114,7 @@ final class ShardView {
         && shardEpoch.number() > 0
         && shardEpoch.number() < cluster.getEpoch().number()) {
       fallbackEpoch = shardEpoch;
+      fallbackStartNanos = loop.nanoTime();
     }
   }
 

@@ -8,6 +8,7 @@ import io.twoshape.core.row.ErrorCode;
 import io.twoshape.protocol.Operation;
 import io.twoshape.protocol.Result;
 import io.twoshape.protocol.SessionId;
+import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -143,5 +144,40 @@ class EpochRoutingTest extends RouterFixture {
     assertThat(deliveries)
         .extracting(delivery -> delivery.request().epoch())
         .containsExactly(5L, 8L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leavesAFallbackEpochWhoseSiteIsSwitchedOff(boolean describesCluster) {
+    describedEpoch = createEpoch(6, Site.A, false);
+    fetchDescription();
+    runWrite(CallOptions.DEFAULT);
+    switchOffSiteA();
+    if (describesCluster) {
+      fetchDescription();
+    }
+
+    assertThat(runWrite(CallOptions.DEFAULT).result()).isEqualTo(new Result.Written(1, 9, Site.B));
+  }
+
+  @Test
+  void findsTheNewPrimaryWithRareCallsAndShortTimeouts() {
+    switchOffSiteA();
+    for (int index = 0; index < 20; index++) {
+      router.read(
+          "orders",
+          "v1",
+          "key",
+          CallOptions.DEFAULT.withTimeout(Duration.ofMillis(90)),
+          outcomes::add);
+      runForMillis(2000);
+    }
+
+    assertThat(outcomes.get(19).result()).isInstanceOf(Result.Found.class);
+  }
+
+  private void switchOffSiteA() {
+    installEpoch(9, Site.B, false);
+    IntStream.rangeClosed(1, 3).forEach(nodeId -> nodes.get(nodeId).crashSilently());
   }
 }

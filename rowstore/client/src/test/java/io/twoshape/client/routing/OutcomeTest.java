@@ -75,8 +75,8 @@ class OutcomeTest extends RouterFixture {
   }
 
   @Test
-  void renewsASessionAfterAnIdleMinute() {
-    for (long idleMillis : new long[] {0, 59_000, 59_000, 61_000}) {
+  void renewsASessionBeforeKeyedWritesCanEvictIt() {
+    for (long idleMillis : new long[] {0, 1900, 1900, 2100}) {
       runForMillis(idleMillis);
       runWrite(CallOptions.DEFAULT);
     }

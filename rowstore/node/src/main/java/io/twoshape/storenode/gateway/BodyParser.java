@@ -1,5 +1,6 @@
 package io.twoshape.storenode.gateway;
 
+import io.twoshape.client.routing.RequestRouter;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Row;
@@ -10,6 +11,7 @@ import io.twoshape.plan.format.ColumnValues;
 import io.twoshape.plan.format.RowJson;
 import io.twoshape.server.http.EpochSource;
 import io.twoshape.server.http.HttpExchange;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * Turns a JSON body into typed columns, using the shapes of this node's epoch. It is thread-safe.
  */
 final class BodyParser {
+  /** The delays double up to this one, so a write waits for its epoch for about a second. */
+  private static final long RETRY_DELAY_MILLIS_MAX = 512;
+
   private final EpochSource epochs;
   private volatile Epoch cachedEpoch = Epoch.INITIAL;
 
@@ -27,22 +32,56 @@ final class BodyParser {
   }
 
   /**
-   * Runs {@code action} on the exchange's loop, after refreshing shapes older than {@code epoch}.
+   * Runs {@code action} on the exchange's loop once the shapes of {@code epoch} are known, or
+   * refuses the request. Older shapes could give a valid value the wrong type.
    */
-  void runAtEpoch(long epoch, HttpExchange exchange, Runnable action) {
+  void runAtEpoch(long epoch, HttpExchange exchange, RequestRouter router, Runnable action) {
     if (cachedEpoch.number() >= epoch) {
       action.run();
-      return;
+    } else {
+      pollEpoch(epoch, exchange, router, action, 2);
     }
+  }
+
+  private void pollEpoch(
+      long epoch, HttpExchange exchange, RequestRouter router, Runnable action, long delayMillis) {
+    Runnable onFetched =
+        () -> {
+          if (cachedEpoch.number() >= epoch) {
+            exchange.runOrRefuse(action);
+          } else if (cachedEpoch.number() == 0) {
+            exchange.sendError(ErrorCode.UNAVAILABLE, "this node has not received an epoch yet");
+          } else if (delayMillis > RETRY_DELAY_MILLIS_MAX) {
+            exchange.sendError(
+                ErrorCode.EPOCH_AHEAD,
+                "epoch " + epoch + " is ahead of this node's epoch " + cachedEpoch.number());
+          } else {
+            // This node may be cut off from the control log, and still reach the shards.
+            router.describeCluster(
+                description -> description.ifPresent(cluster -> observeEpoch(cluster.epoch())));
+            exchange
+                .getLoop()
+                .schedule(
+                    Duration.ofMillis(delayMillis),
+                    () -> pollEpoch(epoch, exchange, router, action, 2 * delayMillis));
+          }
+        };
     epochs.fetchEpoch(
         newest -> {
-          cachedEpoch = newest;
-          if (newest.number() == 0) {
-            exchange.sendError(ErrorCode.UNAVAILABLE, "this node has not received an epoch yet");
-          } else {
-            exchange.getLoop().execute(() -> exchange.runOrRefuse(action));
-          }
+          observeEpoch(newest);
+          exchange.getLoop().execute(onFetched);
         });
+  }
+
+  private synchronized void observeEpoch(Epoch observed) {
+    if (observed.number() > cachedEpoch.number()) {
+      cachedEpoch = observed;
+    }
+  }
+
+  @Nullable String findKeyName(String tableName) {
+    Table table = cachedEpoch.findTable(tableName);
+    return table == null ? null : table.key().name();
   }
 
   /**

@@ -8,6 +8,7 @@ import io.twoshape.rpc.loop.NettyEventLoop;
 import io.twoshape.server.http.EpochSource;
 import io.twoshape.server.http.HttpExchange;
 import io.twoshape.server.http.HttpRoutes;
+import io.twoshape.server.http.RouteInputs;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,6 +22,9 @@ import java.util.function.LongSupplier;
 public final class Gateway {
   private static final String ROWS_PATH = "/v1/tables/{table}/rows";
   private static final String ROW_PATH = ROWS_PATH + "/{key}";
+  private static final RouteInputs ROW_INPUTS = new RouteInputs(List.of("shape", "epoch"), true);
+  private static final RouteInputs SCAN_INPUTS =
+      new RouteInputs(List.of("shape", "epoch", "limit", "cursor", "unparsed"), false);
 
   private final Function<NettyEventLoop, RequestRouter> routerFactory;
   private final Map<NettyEventLoop, RequestRouter> routers = new ConcurrentHashMap<>();
@@ -39,19 +43,25 @@ public final class Gateway {
 
   public void addRoutes(HttpRoutes routes) {
     routes.add(
-        HttpMethod.GET, ROW_PATH, Peer.Role.APP, exchange -> createRequest(exchange).readRow());
+        HttpMethod.GET,
+        ROW_PATH,
+        Peer.Role.APP,
+        ROW_INPUTS,
+        exchange -> createRequest(exchange).readRow());
     for (Mutation.Kind kind :
         List.of(Mutation.Kind.PUT, Mutation.Kind.PATCH, Mutation.Kind.DELETE)) {
       routes.add(
           HttpMethod.valueOf(kind.name()),
           ROW_PATH,
           Peer.Role.APP,
+          ROW_INPUTS,
           exchange -> createRequest(exchange).writeRow(kind, bodyParser));
     }
     routes.add(
         HttpMethod.GET,
         ROWS_PATH,
         Peer.Role.APP,
+        SCAN_INPUTS,
         exchange -> new ScanRequest(exchange, getRouter(exchange)).startScan());
     routes.add(
         HttpMethod.POST,

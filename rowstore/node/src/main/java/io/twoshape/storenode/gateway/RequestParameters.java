@@ -7,10 +7,15 @@ import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.rpc.transport.ClientNames;
 import io.twoshape.server.http.HttpExchange;
-import java.util.function.Supplier;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Parses the headers and numbers of a row request. */
 final class RequestParameters {
+
+  private static final Pattern VERSION = Pattern.compile("[1-9][0-9]*");
 
   private RequestParameters() {}
 
@@ -19,12 +24,28 @@ final class RequestParameters {
     return new CallOptions(epoch == null ? 0 : parseEpoch(epoch), null, getCallerName(exchange));
   }
 
-  static CallOptions createWriteOptions(HttpExchange exchange, Supplier<byte[]> encodeWrite) {
-    String key = exchange.findHeader("Idempotency-Key");
+  static CallOptions createWriteOptions(HttpExchange exchange) {
     return new CallOptions(
-        parseEpoch(exchange.getQueryParameter("epoch")),
-        key == null ? null : IdempotencyKeys.deriveSession(removeQuotes(key), encodeWrite.get()),
-        getCallerName(exchange));
+        parseEpoch(exchange.getQueryParameter("epoch")), null, getCallerName(exchange));
+  }
+
+  static @Nullable String findIdempotencyKey(HttpExchange exchange) {
+    String key = exchange.findHeader("Idempotency-Key");
+    return key == null ? null : removeQuotes(key);
+  }
+
+  static long getExpectedReadVersion(HttpExchange exchange) {
+    String match = exchange.findHeader(HttpHeaderNames.IF_MATCH);
+    return match == null || match.equals("*") ? Mutation.ANY_VERSION : parseEntityTag(match);
+  }
+
+  /** Returns the members of If-None-Match for a weak comparison. A cache may send several. */
+  static List<String> listCachedVersions(HttpExchange exchange) {
+    return exchange.listHeaders(HttpHeaderNames.IF_NONE_MATCH).stream()
+        .flatMap(header -> Stream.of(header.split(",", -1)))
+        .map(String::strip)
+        .map(tag -> removeQuotes(tag.startsWith("W/") ? tag.substring(2) : tag))
+        .toList();
   }
 
   static long getExpectedVersion(HttpExchange exchange, Mutation.Kind kind) {
@@ -40,7 +61,16 @@ final class RequestParameters {
     if (match == null || (match.equals("*") && kind != Mutation.Kind.PUT)) {
       return Mutation.ANY_VERSION;
     }
-    return parseNumber("the row version in If-Match", removeQuotes(match), 0, Long.MAX_VALUE);
+    return parseEntityTag(match);
+  }
+
+  private static long parseEntityTag(String tag) {
+    String digits = removeQuotes(tag);
+    if (!VERSION.matcher(digits).matches()) {
+      throw HttpExchange.createBadRequest(
+          "If-Match must be one ETag of the row, such as \"8\"; If-None-Match: * requires a missing row");
+    }
+    return parseNumber("the row version in If-Match", digits, 1, Long.MAX_VALUE);
   }
 
   static long parseNumber(String name, String text, long min, long max) {
@@ -76,6 +106,8 @@ final class RequestParameters {
   }
 
   private static String removeQuotes(String text) {
-    return text.replace("\"", "");
+    return text.length() > 1 && text.startsWith("\"") && text.endsWith("\"")
+        ? text.substring(1, text.length() - 1)
+        : text;
   }
 }

@@ -1,19 +1,22 @@
 package io.twoshape.storenode.gateway;
 
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.twoshape.client.routing.CallOptions;
 import io.twoshape.client.routing.CallOutcome;
 import io.twoshape.client.routing.RequestRouter;
-import io.twoshape.core.codec.ByteWriter;
+import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.row.VersionedRow;
 import io.twoshape.plan.format.RowJson;
 import io.twoshape.protocol.Result;
+import io.twoshape.protocol.SessionId;
 import io.twoshape.server.http.HttpExchange;
 import java.util.List;
-import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** A read or write of one row. */
 final class RowRequest {
@@ -33,48 +36,97 @@ final class RowRequest {
   }
 
   void readRow() {
+    String shape = exchange.getQueryParameter("shape");
+    long expectedVersion = RequestParameters.getExpectedReadVersion(exchange);
     router.read(
         table,
-        exchange.getQueryParameter("shape"),
+        shape,
         key,
         RequestParameters.createReadOptions(exchange),
-        this::sendOutcome);
+        outcome -> sendReadOutcome(outcome, shape, expectedVersion));
+  }
+
+  private void sendReadOutcome(CallOutcome outcome, String shape, long expectedVersion) {
+    if (!(outcome.result() instanceof Result.Found found)) {
+      sendOutcome(outcome);
+      return;
+    }
+    RowReplies.setVersionHeader(exchange, found.version());
+    List<String> cachedVersions = RequestParameters.listCachedVersions(exchange);
+    // The default shape's columns change at the read flip, while the version stays.
+    boolean cached =
+        shape.equals(found.shape()) && cachedVersions.contains(Long.toString(found.version()));
+    if (expectedVersion != Mutation.ANY_VERSION && expectedVersion != found.version()) {
+      exchange.setReplyEpoch(outcome.epoch().number());
+      exchange.sendError(
+          ErrorCode.VERSION_MISMATCH,
+          "row version is " + found.version() + "; expected " + expectedVersion);
+    } else if (cached || cachedVersions.contains("*")) {
+      exchange.send(
+          HttpResponseStatus.NOT_MODIFIED, HttpHeaderValues.APPLICATION_JSON, new byte[0]);
+    } else {
+      sendOutcome(outcome);
+    }
   }
 
   void writeRow(Mutation.Kind kind, BodyParser parser) {
     String shape = exchange.getQueryParameter("shape");
-
     long expectedVersion = RequestParameters.getExpectedVersion(exchange, kind);
-    CallOptions options =
-        RequestParameters.createWriteOptions(
-            exchange, () -> encodeWrite(kind, shape, expectedVersion));
+    CallOptions options = RequestParameters.createWriteOptions(exchange);
     parser.runAtEpoch(
         options.fixedEpoch(),
         exchange,
-        () -> {
-          Row columns;
-          Consumer<CallOutcome> onOutcome = this::sendOutcome;
-          try {
-            columns =
-                kind == Mutation.Kind.DELETE
-                    ? Row.EMPTY
-                    : parser.parseColumns(exchange.getBody(), table, shape, key);
-          } catch (RefusalException invalidBody) {
-            if (options.session() == null) {
-              throw invalidBody;
-            }
-            // The shape's name may have had another definition when this key's first attempt
-            // applied.
-            columns = ROW_OF_NO_SHAPE;
-            onOutcome = outcome -> sendOutcomeOrRefuse(outcome, invalidBody);
-          }
-          router.write(
-              table,
-              shape,
-              List.of(new Mutation(kind, key, columns, expectedVersion)),
-              options,
-              onOutcome);
-        });
+        router,
+        () ->
+            sendWrite(
+                parser,
+                shape,
+                options,
+                columns ->
+                    new Mutation(
+                        kind,
+                        key,
+                        kind == Mutation.Kind.DELETE ? Row.EMPTY : columns.get(),
+                        expectedVersion)));
+  }
+
+  private void sendWrite(
+      BodyParser parser,
+      String shape,
+      CallOptions options,
+      Function<Supplier<Row>, Mutation> createMutation) {
+    Supplier<Row> parseBody = () -> parser.parseColumns(exchange.getBody(), table, shape, key);
+    String idempotencyKey = RequestParameters.findIdempotencyKey(exchange);
+    if (idempotencyKey == null) {
+      router.write(
+          table, shape, List.of(createMutation.apply(parseBody)), options, this::sendOutcome);
+      return;
+    }
+    WriteIdentity identity =
+        new WriteIdentity(
+            idempotencyKey,
+            table,
+            shape,
+            createMutation.apply(() -> RowJson.parse(exchange.getBody(), null)));
+    SessionId literal = identity.deriveLiteralSession();
+    SessionId canonical = identity.deriveCanonicalSession(parser.findKeyName(table));
+    try {
+      router.write(
+          table,
+          shape,
+          List.of(createMutation.apply(parseBody)),
+          options.withSessions(canonical, literal),
+          this::sendOutcome);
+    } catch (RefusalException invalidBody) {
+      // The shape's name may have had another definition when this key's first attempt applied.
+      // The literal session keeps this refusal from answering a corrected body.
+      router.write(
+          table,
+          shape,
+          List.of(createMutation.apply(() -> ROW_OF_NO_SHAPE)),
+          options.withSessions(literal, canonical),
+          outcome -> sendOutcomeOrRefuse(outcome, invalidBody));
+    }
   }
 
   /** Reports {@code invalidBody} only once the shard has proved that no attempt applies. */
@@ -87,22 +139,9 @@ final class RowRequest {
     }
   }
 
-  /** Encodes what a retry repeats, regardless of the body's spacing and column order. */
-  private byte[] encodeWrite(Mutation.Kind kind, String shape, long expectedVersion) {
-    ByteWriter output = new ByteWriter();
-    List.of(kind.name(), table, key, shape).forEach(output::writeString);
-    output.writeVarLong(expectedVersion);
-    if (kind != Mutation.Kind.DELETE) {
-      Row.CODEC.write(
-          output, Row.copyOf(new TreeMap<>(RowJson.parse(exchange.getBody(), null).toMap())));
-    }
-    return output.toByteArray();
-  }
-
   private void sendOutcome(CallOutcome outcome) {
     switch (outcome.result()) {
       case Result.Found found -> {
-        RowReplies.setVersionHeader(exchange, found.version());
         RowReplies.sendObject(
             exchange,
             json -> {

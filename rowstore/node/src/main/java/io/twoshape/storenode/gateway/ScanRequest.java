@@ -8,7 +8,6 @@ import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.codec.MalformedDataException;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Limits;
-import io.twoshape.core.row.Row;
 import io.twoshape.core.row.VersionedRow;
 import io.twoshape.core.schema.Shape;
 import io.twoshape.core.schema.ShapeDefinitions;
@@ -37,6 +36,7 @@ final class ScanRequest {
           FORMAT_VERSION,
           version -> new MalformedDataException("cursor has format version " + version));
   private static final int DEFAULT_ROW_COUNT = 100;
+  private static final long ROW_OVERHEAD_BYTES = 160;
 
   private final HttpExchange exchange;
   private final RequestRouter router;
@@ -122,7 +122,9 @@ final class ScanRequest {
     }
     rows.addAll(page.rows());
     pageBytes +=
-        page.rows().stream().mapToLong(row -> Row.CODEC.encode(row.columns()).length).sum();
+        page.rows().stream()
+            .mapToLong(row -> row.key().length() + (long) row.columns().measureEncodedBytes())
+            .sum();
     cursor =
         page.resumeAfterKey() == null
             ? new Cursor(cursor.shard() + 1, "", page.shape(), page.shapeDefinitionId())
@@ -131,7 +133,8 @@ final class ScanRequest {
     if (page.resumeAfterKey() == null
         && cursor.shard() < shardCount
         && rows.size() < rowCountMax
-        && pageBytes < Limits.REQUEST_BYTES_MAX) {
+        && pageBytes < Limits.REQUEST_BYTES_MAX
+        && exchange.tryReserveBytes(pageBytes + rows.size() * ROW_OVERHEAD_BYTES)) {
       scanShard();
     } else {
       sendPage(firstEpoch, page.shape());

@@ -62,8 +62,12 @@ final class WriteHandler {
    * commits.
    */
   boolean replyIfDuplicate(ServerCall call, Operation.Write write) {
-    Deque<ServerCall> attempts =
-        uncommittedCalls.get(new RequestId(write.session(), write.sequence()));
+    return replyFromSession(call, write, write.session())
+        || (write.aliasSession() != null && replyFromSession(call, write, write.aliasSession()));
+  }
+
+  private boolean replyFromSession(ServerCall call, Operation.Write write, SessionId session) {
+    Deque<ServerCall> attempts = uncommittedCalls.get(new RequestId(session, write.sequence()));
     if (attempts != null) {
       // The first and the newest attempt are the ones that a client can be waiting for.
       if (attempts.size() > 1) {
@@ -76,7 +80,7 @@ final class WriteHandler {
         shard
             .state()
             .getSessions()
-            .findResult(write.session(), write.sequence(), computeFingerprint(call, write));
+            .findResult(session, write.sequence(), computeFingerprint(call, write));
     if (result != null) {
       call.reply(result);
     }

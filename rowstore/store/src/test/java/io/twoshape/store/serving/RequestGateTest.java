@@ -163,4 +163,17 @@ final class RequestGateTest implements ServerCall.Origin {
     shard.world.runFor(Duration.ofMillis(10));
     assertThat(results).containsExactly(new Result.Retry(expectedCode, TestShard.LEADER_ID));
   }
+
+  @Test
+  void aWriteGetsTheAnswerOfItsAliasSession() {
+    Operation.Write first = (Operation.Write) WRITE;
+    Operation retry =
+        new Operation.Write(new SessionId(1, 2), 1, 0, first.mutations(), false, first.session());
+    sendRequest(1, first);
+    sendRequest(1, retry);
+    commitChanges();
+    sendRequest(1, retry);
+
+    assertThat(results).hasSize(3).containsOnly(results.getFirst());
+  }
 }
