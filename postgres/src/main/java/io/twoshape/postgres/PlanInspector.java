@@ -63,7 +63,9 @@ final class PlanInspector {
         shards.stream()
             .gather(
                 Gatherers.mapConcurrent(
-                    16, shard -> inspectShard(shard, Math.ceilDiv(sampleRowCount, shards.size()))))
+                    16,
+                    shard ->
+                        inspectShard(shard, shards, Math.ceilDiv(sampleRowCount, shards.size()))))
             .toList();
     Table table = inspections.getFirst().table();
     List<String> blockers = new ArrayList<>();
@@ -84,7 +86,7 @@ final class PlanInspector {
             .reduce(PlanTrial.Sample.NONE, PlanTrial.Sample::add));
   }
 
-  private Inspection inspectShard(Shard shard, int sampleRowCount) {
+  private Inspection inspectShard(Shard shard, List<Shard> shards, int sampleRowCount) {
     Site site = epoch.primarySite();
     Map<Site, SqlSession> sessions = new EnumMap<>(Site.class);
     Function<Site, SqlSession> getSession =
@@ -118,7 +120,7 @@ final class PlanInspector {
               : PlanTrial.Sample.NONE;
       if (plan.targetSite() == site.getOther() && !epoch.replicating()) {
         try {
-          blockers.addAll(new MoveChecks(shard, site, getSession).listCopyBlockers());
+          blockers.addAll(new MoveChecks(shard, site, getSession).listCopyBlockers(shards));
         } catch (DatabaseException e) {
           blockers.add("shard " + shard.index() + ": " + e.getMessage());
         }

@@ -18,7 +18,6 @@ import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.schema.Table;
 import io.twoshape.plan.Plan;
-import io.twoshape.postgres.steering.BlockerMonitor;
 import io.twoshape.postgres.steering.EpochInstaller;
 import io.twoshape.postgres.steering.UsageTotals;
 import io.twoshape.postgres.term.Orders;
@@ -46,6 +45,7 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
 
   private final EventLoop loop;
   private final List<Shard> shards;
+  private final Duration lostTimeout;
   private final AtomicReference<Orders> orders =
       new AtomicReference<>(new Orders(Epoch.INITIAL, WorkOrder.NONE, 0));
   private List<ShardSteering> steerings = List.of();
@@ -53,8 +53,10 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
   private Consumer<ShardStatus> onStatus = _ -> {};
   private @Nullable Runnable onRefreshed;
 
-  PostgresDriver(EventLoop loop, List<Shard> shards) {
+  /** A database that has not answered for {@code lostTimeout} counts as lost. */
+  PostgresDriver(EventLoop loop, List<Shard> shards, Duration lostTimeout) {
     this.loop = loop;
+    this.lostTimeout = lostTimeout;
     this.shards = shards;
     usage = new UsageTotals(shards.size());
     loop.scheduleRepeating(STATUS_INTERVAL, () -> shards.forEach(this::deliverStatuses));
@@ -186,7 +188,10 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
   /** A database that answers and streams can commit, which the heartbeats prove. */
   @Override
   public ShardHealth getHealth(Site site, int shard) {
-    return new ShardHealth(List.of(), 0, null, null, null, false);
+    boolean lost =
+        !steerings.isEmpty()
+            && steerings.get(shard).getTimeSinceAnswer(site).compareTo(lostTimeout) > 0;
+    return new ShardHealth(List.of(), 0, null, null, null, lost);
   }
 
   @Override
@@ -210,7 +215,7 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
           createGate(
               "catalog",
               "the sites have equal schemas and roles, and a seal can end every session",
-              steering -> steering.listCatalogBlockers(BlockerMonitor.Blockers::cutover)));
+              ShardSteering::listCutoverBlockers));
     }
     if (transition instanceof Transition.Advance && to.phase() == Phase.DUAL_SHAPE) {
       return List.of(

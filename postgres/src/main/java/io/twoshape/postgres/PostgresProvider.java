@@ -17,6 +17,7 @@ import io.twoshape.server.driver.RowSource;
 import io.twoshape.server.node.NodeRuntime;
 import io.twoshape.server.operator.OperatorClient;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -87,7 +88,10 @@ public final class PostgresProvider implements DriverProvider {
 
   @Override
   public DatabaseDriver createDriver(NodeRuntime runtime) {
-    return new PostgresDriver(runtime.loop(), listShards(runtime.config()));
+    return new PostgresDriver(
+        runtime.loop(),
+        listShards(runtime.config()),
+        Duration.ofMillis(runtime.config().settings().deadNodeTimeoutMs()));
   }
 
   @Override

@@ -5,7 +5,11 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.driver.ShardStatus.Replication;
 import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.postgres.replication.CutoverMonitor;
 import io.twoshape.postgres.replication.HeartbeatWriter;
+import io.twoshape.postgres.replication.StandbyGuard;
+import io.twoshape.postgres.replication.StreamMonitor;
 import io.twoshape.postgres.replication.StreamSetup;
 import io.twoshape.postgres.steering.BlockerMonitor;
 import io.twoshape.postgres.steering.EpochInstaller;
@@ -16,6 +20,8 @@ import io.twoshape.postgres.term.Shard;
 import io.twoshape.postgres.term.ShardTerm;
 import io.twoshape.postgres.work.BulkWorker;
 import io.twoshape.postgres.work.QueueWorker;
+import io.twoshape.postgres.work.ReverificationWorker;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +41,12 @@ final class ShardSteering {
   private final QueueWorker queueWorker;
   private final StreamSetup streamSetup;
   private final BlockerMonitor blockerMonitor;
+  private final CutoverMonitor cutoverMonitor;
+  private final StandbyGuard standbyGuard;
+  private final ReverificationWorker reverification;
   private final List<Reconciler> reconcilers;
+  private final long startNanos = System.nanoTime();
+  private final Map<Site, Long> answerNanos = new EnumMap<>(Site.class);
 
   ShardSteering(ShardTerm term, UsageTotals usage) {
     this.term = term;
@@ -44,6 +55,11 @@ final class ShardSteering {
     streamSetup =
         new StreamSetup(term, () -> bulkWorker.getProgress().isScanned(term.orders().get()));
     blockerMonitor = new BlockerMonitor(term);
+    cutoverMonitor = new CutoverMonitor(term, this::isStreaming);
+    standbyGuard = new StandbyGuard(term);
+    reverification =
+        new ReverificationWorker(
+            term, () -> isStreaming() && bulkWorker.getProgress().copyVerified());
     for (Site site : term.shard().listSites()) {
       installers.put(site, new EpochInstaller(term, site));
       heartbeats.put(
@@ -60,6 +76,8 @@ final class ShardSteering {
         Streams.<Reconciler>concat(
                 installers.values().stream(),
                 Stream.of(streamSetup, bulkWorker, queueWorker, blockerMonitor, usageMonitor),
+                Stream.of(cutoverMonitor, standbyGuard, reverification),
+                term.shard().listSites().stream().map(site -> new StreamMonitor(term, site)),
                 heartbeats.values().stream())
             .toList();
   }
@@ -93,9 +111,13 @@ final class ShardSteering {
         !epoch.replicating()
             && !epoch.tables().isEmpty()
             && stream.state() != Replication.State.OFF;
+    // A move has started once applications cannot connect to its target.
+    boolean closingTarget =
+        epoch.replicating() && epoch.phase() == Phase.EXPAND && !standbyGuard.hasAttempted();
     return findReport(site)
         .map(
             report -> {
+              answerNanos.put(site, report.nanos());
               long lagMillis = getHeartbeats(site).getLagMillis();
               Replication.State state =
                   site != epoch.primarySite()
@@ -106,7 +128,9 @@ final class ShardSteering {
                   term.shard().index(),
                   0,
                   term.term(),
-                  cleaningUp ? Math.min(report.epoch(), epoch.number() - 1) : report.epoch(),
+                  cleaningUp || closingTarget
+                      ? Math.min(report.epoch(), epoch.number() - 1)
+                      : report.epoch(),
                   0,
                   new Replication(
                       state, lagMillis, lagMillis <= PEER_LAG_MILLIS_MAX, stream.copiedBytes()),
@@ -114,34 +138,59 @@ final class ShardSteering {
             });
   }
 
+  Duration getTimeSinceAnswer(Site site) {
+    return Duration.ofNanos(System.nanoTime() - answerNanos.getOrDefault(site, startNanos));
+  }
+
   /** A detached site may be switched off, which is no problem. */
   Stream<String> listProblems() {
     Epoch epoch = term.orders().get().epoch();
-    return reconcilers.stream()
-        .filter(
-            reconciler ->
-                epoch.replicating()
-                    || !reconciler.equals(installers.get(epoch.primarySite().getOther())))
-        .flatMap(reconciler -> reconciler.findProblem().stream())
-        .distinct();
+    Stream<String> failures =
+        reconcilers.stream()
+            .filter(
+                reconciler ->
+                    epoch.replicating()
+                        || !reconciler.equals(installers.get(epoch.primarySite().getOther())))
+            .flatMap(reconciler -> reconciler.findProblem().stream());
+    return Stream.concat(failures, reverification.listMismatches().stream()).distinct();
   }
 
   List<String> listConversionBlockers() {
     Epoch epoch = term.orders().get().epoch();
     return queueWorker
         .findBlocker(epoch)
+        .filter(_ -> term.orders().get().findMigratingTable().isPresent())
         .map(text -> term.shard().locateMessage(epoch.primarySite(), text))
         .stream()
         .toList();
   }
 
   List<String> listCopyBlockers() {
-    return bulkWorker.getProgress().copyVerified()
-        ? List.of()
-        : List.of(
-            "the current copy of shard "
-                + term.shard().index()
-                + " has not been verified; run 'migrate verify' unless one is running");
+    if (!bulkWorker.getProgress().copyVerified()) {
+      return List.of(
+          "the current copy of shard "
+              + term.shard().index()
+              + " has not been verified; run 'migrate verify' unless one is running");
+    }
+    Stream<String> unverified =
+        cutoverMonitor.findInspection().stream()
+            .flatMap(inspection -> inspection.unverifiedTables().stream())
+            .map(
+                table ->
+                    "table %s of shard %s must be compared again, after DDL, a stream error or a server's restart"
+                        .formatted(table, term.shard().index()));
+    return Stream.concat(reverification.listMismatches().stream(), unverified).toList();
+  }
+
+  List<String> listCutoverBlockers() {
+    return cutoverMonitor
+        .findInspection()
+        .map(CutoverMonitor.Inspection::blockers)
+        .orElse(
+            List.of(
+                "the catalogs of shard "
+                    + term.shard().index()
+                    + " have not been compared recently"));
   }
 
   List<String> listCatalogBlockers(Function<BlockerMonitor.Blockers, List<String>> selector) {

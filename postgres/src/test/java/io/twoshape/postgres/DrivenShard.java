@@ -31,6 +31,8 @@ import org.awaitility.core.ConditionTimeoutException;
 
 /** One shard on two real servers, whose driver a test steers as the orchestrator would. */
 final class DrivenShard implements AutoCloseable {
+  static final Duration LOST_TIMEOUT = Duration.ofSeconds(1);
+
   private static final Duration TIMEOUT = Duration.ofSeconds(90);
 
   final Shard shard;
@@ -56,7 +58,7 @@ final class DrivenShard implements AutoCloseable {
             Maps.transformValues(
                 servers, server -> server.createUrl(server.createDatabase(), "twoshape")));
     shard = new Shard(urls.get(Site.A).database(), 0, urls);
-    driver = loop.call(() -> new PostgresDriver(loop, List.of(shard)));
+    driver = loop.call(() -> new PostgresDriver(loop, List.of(shard), LOST_TIMEOUT));
     startNextTerm();
   }
 
@@ -107,7 +109,7 @@ final class DrivenShard implements AutoCloseable {
     runOnLoop(
         () -> {
           driver.endTerm();
-          driver = new PostgresDriver(loop, List.of(shard));
+          driver = new PostgresDriver(loop, List.of(shard), LOST_TIMEOUT);
           driver.installEpoch(epoch);
           driver.startTerm(++term, _ -> {});
         });
@@ -185,6 +187,10 @@ final class DrivenShard implements AutoCloseable {
 
   List<String> listProblems() {
     return loop.call(() -> driver.listProblems(epoch));
+  }
+
+  boolean isLost(Site site) {
+    return loop.call(() -> driver.getHealth(site, 0).lost());
   }
 
   ShardStatus getStatus(Site site) {

@@ -28,7 +28,10 @@ final class PostgresContractIT extends DriverContract {
     private final List<PostgresDriver> drivers =
         loop.call(
             () ->
-                Stream.generate(() -> new PostgresDriver(loop, List.of(databases.shard)))
+                Stream.generate(
+                        () ->
+                            new PostgresDriver(
+                                loop, List.of(databases.shard), DrivenShard.LOST_TIMEOUT))
                     .limit(2)
                     .toList());
 

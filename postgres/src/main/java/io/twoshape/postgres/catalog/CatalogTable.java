@@ -96,7 +96,7 @@ public record CatalogTable(
             Sql.formatList(key, column -> column.quoteName() + " " + column.type()));
   }
 
-  private static CatalogTable readTable(SqlSession session, String qualifiedName) {
+  public static CatalogTable readTable(SqlSession session, String qualifiedName) {
     List<CatalogColumn> columns =
         session.queryRows(
             """

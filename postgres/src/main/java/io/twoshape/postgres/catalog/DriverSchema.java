@@ -13,7 +13,12 @@ public final class DriverSchema {
 
   /** The replicated tables. */
   public static final List<String> PUBLISHED_TABLES =
-      List.of("twoshape.epochs", "twoshape.heartbeats", "twoshape.progress", "twoshape.queue");
+      List.of(
+          "twoshape.epochs",
+          "twoshape.heartbeats",
+          "twoshape.progress",
+          "twoshape.queue",
+          "twoshape.truncations");
 
   /**
    * The row of twoshape.control.
@@ -83,6 +88,8 @@ public final class DriverSchema {
             + Sql.loadScript("user-relations")
             + ";",
         Sql.loadScript("commands"),
+        Sql.loadScript("stream"),
+        Sql.loadScript("cutover"),
         Sql.loadScript("functions"),
         Sql.loadScript("privileges"));
   }

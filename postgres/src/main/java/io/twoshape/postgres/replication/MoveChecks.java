@@ -1,30 +1,31 @@
 package io.twoshape.postgres.replication;
 
-import com.google.common.collect.Sets;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.postgres.catalog.DriverSchema;
 import io.twoshape.postgres.sql.DatabaseException;
+import io.twoshape.postgres.sql.DatabaseUrl;
 import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.postgres.term.Shard;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Finds what stops a shard from leaving site {@code source}. It changes no database. */
 public record MoveChecks(Shard shard, Site source, Function<Site, SqlSession> sessions) {
   static final String NOT_EMPTY =
-      "the database is not empty, and is no current copy; drop it and create it again";
+      "the database is not empty, and is no current copy; drop it and create it again (DROP DATABASE needs WITH (FORCE))";
+
+  /** The remedy for a standby that cannot be repaired in place. */
+  public static final String NEW_COPY =
+      "for a new copy, run SELECT twoshape.abandon_copy() in the standby database, drop it WITH (FORCE), create it again, and run 'migrate verify'";
 
   private static final int VERSION_MIN = 17;
 
-  private record Requirement(String description, boolean used) {}
-
-  /** Returns the blockers of a first copy. */
-  public List<String> listCopyBlockers() throws InterruptedException {
+  /** Returns the blockers of a first copy, which starts together with those of {@code shards}. */
+  public List<String> listCopyBlockers(List<Shard> shards) throws InterruptedException {
     Site target = source.getOther();
     List<String> blockers = new ArrayList<>();
     for (Site site : Site.values()) {
@@ -39,112 +40,133 @@ public record MoveChecks(Shard shard, Site source, Function<Site, SqlSession> se
       return blockers;
     }
     blockers.addAll(listCommonBlockers());
-    if (!isEmpty(sessions.apply(target))) {
+    blockers.addAll(queryBlockers(source, "copy-blockers"));
+    blockers.addAll(listDefaultDifferences());
+    if (isEmpty(sessions.apply(target))) {
+      var _ = DriverSchema.readControlRow(sessions.apply(target), shard.formatIdentity(target));
+    } else {
       blockers.add(shard.locateMessage(target, NOT_EMPTY));
     }
     for (Site site : Site.values()) {
-      if (shard.getUrl(site).findPassword().isEmpty()
+      DatabaseUrl url = shard.getUrl(site);
+      if (url.findPassword().isEmpty()
           && !sessions.apply(site.getOther()).queryBoolean("SHOW is_superuser")) {
         blockers.add(
             shard.locateMessage(
                 site, "a subscription needs a password for this database; add it to ~/.pgpass"));
       }
+      long shardCount =
+          shards.stream()
+              .map(each -> each.getUrl(site))
+              .filter(each -> each.host().equals(url.host()) && each.port() == url.port())
+              .count();
+      blockers.addAll(queryBlockers(site, "capacity-blockers", shardCount));
     }
-    return blockers.isEmpty() ? tryRestore() : blockers;
+    return blockers.isEmpty() ? locateMessages(target, tryRestore()) : blockers;
   }
 
-  /** Returns the blockers of a cutover to a standby that has been copied. */
-  public List<String> listCutoverBlockers() {
-    Site target = source.getOther();
-    List<String> blockers = new ArrayList<>(listCommonBlockers());
-    blockers.addAll(queryBlockers(source, "seal-blockers"));
-    Sets.symmetricDifference(readObjects(source), readObjects(target)).stream()
-        .map(List::getFirst)
-        .distinct()
-        .sorted()
-        .forEach(
-            name ->
-                blockers.add(
-                    shard.locateMessage(
-                        target,
-                        name
-                            + " differs from site "
-                            + source
-                            + "; DDL is not replicated, so run it at both sites")));
-    return blockers;
+  /** Returns why the source's tables must not be published now. */
+  List<String> listContentBlockers() {
+    return Stream.of("content-blockers", "copy-blockers")
+        .flatMap(scriptName -> queryScript(source, scriptName).stream())
+        .toList();
   }
 
-  static boolean isEmpty(SqlSession session) {
-    return !DriverSchema.isCreated(session)
-        && session.queryLong(Sql.withUserRelations("SELECT count(*) FROM user_relations")) == 0;
-  }
-
-  private List<String> listCommonBlockers() {
-    Site target = source.getOther();
-    Set<String> available =
-        readRequirements(target).map(Requirement::description).collect(Collectors.toSet());
-    List<String> missing =
-        readRequirements(source)
-            .filter(Requirement::used)
-            .map(Requirement::description)
-            .filter(text -> !available.contains(text))
-            .map(
-                text ->
-                    shard.locateMessage(
-                        target, "it lacks what site " + source + " has: " + text + "; add it"))
-            .toList();
+  /** Returns the blockers of both a copy and a cutover. */
+  List<String> listCommonBlockers() {
     return Stream.of(
             queryBlockers(source, "server-blockers"),
             queryBlockers(source, "content-blockers"),
-            queryBlockers(target, "server-blockers"),
-            missing)
+            queryBlockers(source.getOther(), "server-blockers"),
+            locateMessages(
+                source.getOther(), new SettingsComparison(source, sessions).listRoleDifferences()))
         .flatMap(List::stream)
         .toList();
+  }
+
+  /** Returns what a seal could not end, or make durable. */
+  List<String> listSealBlockers() {
+    return Stream.of(
+            queryBlockers(source, "seal-blockers"),
+            queryBlockers(source, "replica-blockers"),
+            queryBlockers(source.getOther(), "replica-blockers"))
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /** Compares the schemas and the servers' defaults, which is too slow to repeat each second. */
+  List<String> listDifferences() throws InterruptedException {
+    List<String> differences = new ArrayList<>(listDefaultDifferences());
+    for (String name :
+        CatalogComparison.listDifferences(
+            CatalogComparison.readObjects(sessions.apply(source)),
+            sessions.apply(source.getOther()))) {
+      differences.add(
+          shard.locateMessage(
+              source.getOther(),
+              "%s differs from site %s; DDL is not replicated, so run it at both sites"
+                  .formatted(name, source)));
+    }
+    return differences;
+  }
+
+  /** A standby has the driver's schema before its copy, but none of the replicated rows. */
+  static boolean isEmpty(SqlSession session) {
+    return session.queryLong(Sql.withUserRelations("SELECT count(*) FROM user_relations")) == 0
+        && (!DriverSchema.isCreated(session)
+            || session.queryBoolean(
+                "SELECT NOT EXISTS (SELECT FROM twoshape.heartbeats UNION ALL SELECT FROM twoshape.control WHERE copy_id IS NOT NULL)"));
+  }
+
+  private List<String> listDefaultDifferences() throws InterruptedException {
+    return locateMessages(
+        source.getOther(), new SettingsComparison(source, sessions).listDefaultDifferences());
   }
 
   /** Finds the rest, such as a missing extension, tablespace or privilege. */
   private List<String> tryRestore() throws InterruptedException {
     SqlSession target = sessions.apply(source.getOther());
-    String schema = SchemaDump.dumpSchema(shard.getUrl(source));
+    Map<String, CatalogComparison.Definition> objects =
+        CatalogComparison.readObjects(sessions.apply(source));
+    String schema = SchemaDump.dumpSchema(sessions.apply(source));
+    String creation =
+        DriverSchema.isCreated(target) ? "" : DriverSchema.formatCreation("", 0, 0, false);
     try {
       return target.callAndRollBack(
           () -> {
-            target.execute(
-                DriverSchema.formatCreation("", 0, 0, false) + "SELECT twoshape.run_script(?)",
-                schema);
-            return List.of();
+            target.execute(creation + "SELECT twoshape.run_script(?)", schema);
+            List<String> blockers =
+                new ArrayList<>(queryScript(source.getOther(), "content-blockers"));
+            CatalogComparison.listDifferences(objects, target)
+                .forEach(name -> blockers.add(describeRestoreDifference(name)));
+            return blockers;
           });
     } catch (DatabaseException e) {
-      return List.of(
-          shard.locateMessage(
-              source.getOther(),
-              "the schema of site " + source + " cannot be created here: " + e.getMessage()));
+      return List.of("the schema of site " + source + " cannot be created here: " + e.getMessage());
     }
   }
 
-  private List<String> queryBlockers(Site site, String scriptName) {
-    return sessions
-        .apply(site)
-        .queryTexts(Sql.withUserRelations(Sql.loadScript(scriptName)))
-        .stream()
-        .map(text -> shard.locateMessage(site, text))
-        .toList();
+  private String describeRestoreDifference(String name) {
+    return "%s would differ from site %s after the copy; %s"
+        .formatted(
+            name,
+            source,
+            name.startsWith("the column order")
+                ? "pg_dump puts inherited columns first, so create the table again in that order, or end its inheritance"
+                : "pg_dump does not carry that, so make it equal in both databases first");
   }
 
-  private Stream<Requirement> readRequirements(Site site) {
-    return sessions
-        .apply(site)
-        .queryRows(
-            Sql.loadScript("roles"), row -> new Requirement(row.getString(1), row.getBoolean(2)))
-        .stream();
+  private List<String> queryBlockers(Site site, String scriptName, Object... parameters) {
+    return locateMessages(site, queryScript(site, scriptName, parameters));
   }
 
-  private Set<List<String>> readObjects(Site site) {
-    return Set.copyOf(
-        sessions
-            .apply(site)
-            .queryRows(
-                Sql.withUserRelations(Sql.loadScript("objects")),
-                row -> List.of(row.getString(1), row.getString(2))));
+  private List<String> queryScript(Site site, String scriptName, Object... parameters) {
+    return sessions
+        .apply(site)
+        .queryTexts(Sql.withUserRelations(Sql.loadScript(scriptName)), parameters);
+  }
+
+  private List<String> locateMessages(Site site, List<String> messages) {
+    return messages.stream().map(message -> shard.locateMessage(site, message)).toList();
   }
 }

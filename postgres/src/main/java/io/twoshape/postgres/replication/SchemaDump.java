@@ -1,7 +1,7 @@
 package io.twoshape.postgres.replication;
 
-import io.twoshape.postgres.sql.DatabaseUrl;
 import io.twoshape.postgres.sql.PostgresPrograms;
+import io.twoshape.postgres.sql.SqlSession;
 import java.time.Duration;
 import java.util.regex.Pattern;
 
@@ -13,22 +13,33 @@ final class SchemaDump {
   private static final Pattern SKIPPED_LINES =
       Pattern.compile("(?m)^(\\\\(un)?restrict \\w+|COMMENT ON EXTENSION .*';)$");
 
+  /** The grants on the database itself, but for CONNECT, which a cutover carries. */
+  private static final String DATABASE_GRANTS =
+      """
+      SELECT format('SELECT twoshape.run_as_grantor(NULL, %L || quote_ident(current_database()) || %L);', prefix || ' ON DATABASE ', suffix) FROM (
+        SELECT 0, 'REVOKE TEMPORARY', ' FROM PUBLIC'
+        UNION ALL
+        SELECT 1, 'GRANT ' || privilege_type, concat(' TO ', coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC'), CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END)
+        FROM pg_database, aclexplode(coalesce(datacl, acldefault('d', datdba))) WHERE datname = current_database() AND privilege_type <> 'CONNECT'
+      ) AS statements (index, prefix, suffix) ORDER BY index
+      """;
+
   private SchemaDump() {}
 
   /** Returns a script that creates everything but the rows and the driver's schema. */
-  static String dumpSchema(DatabaseUrl url) throws InterruptedException {
-    ProcessBuilder builder =
-        new ProcessBuilder(
-            PostgresPrograms.findProgram("pg_dump").toString(),
+  static String dumpSchema(SqlSession source) throws InterruptedException {
+    String dump =
+        PostgresPrograms.runClient(
+            source.getUrl(),
+            TIMEOUT,
+            "pg_dump",
             "--schema-only",
             "--no-publications",
             "--no-subscriptions",
             "--exclude-schema=twoshape",
             "--encoding=UTF8",
-            "--no-password",
-            "--lock-wait-timeout=5s",
-            "--dbname=" + url.formatConnectionString());
-    url.findPassword().ifPresent(password -> builder.environment().put("PGPASSWORD", password));
-    return SKIPPED_LINES.matcher(PostgresPrograms.runProgram(builder, TIMEOUT)).replaceAll("");
+            "--lock-wait-timeout=5s");
+    return String.join("", source.queryTexts(DATABASE_GRANTS))
+        + SKIPPED_LINES.matcher(dump).replaceAll("");
   }
 }

@@ -1,5 +1,6 @@
 package io.twoshape.postgres.replication;
 
+import com.google.common.collect.Sets;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ShardStatus.Replication.State;
 import io.twoshape.core.epoch.Epoch;
@@ -12,12 +13,12 @@ import io.twoshape.postgres.term.Orders;
 import io.twoshape.postgres.term.Reconciler;
 import io.twoshape.postgres.term.ShardTerm;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 
 /**
  * Creates the standby's copy and both streams, and removes the primary's end of them. Each step
@@ -26,15 +27,15 @@ import java.util.function.BooleanSupplier;
 public final class StreamSetup extends Reconciler {
   private static final Duration INTERVAL = Duration.ofMillis(500);
 
-  /** Each statement takes one table's lock, because taking all at once deadlocks under load. */
-  private static final String FENCE_CHANGES =
+  /** Empty for a table whose updates would fail if it were published. */
+  private static final String PUBLISHABLE_COLUMNS =
       """
-      SELECT format('SET LOCAL lock_timeout = ''2s''; LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE; SET LOCAL lock_timeout = ''50ms''; ', name)
-        || format(CASE WHEN tgname IS NULL
-                  THEN 'CREATE TRIGGER twoshape_fence BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s EXECUTE FUNCTION twoshape.check_fence()'
-                  ELSE 'DROP TRIGGER twoshape_fence ON %s' END, name)
-      FROM twoshape.user_relations LEFT JOIN pg_trigger ON tgrelid = user_relations.oid AND tgname = 'twoshape_fence'
-      WHERE relkind IN ('r', 'p') AND (tgname IS NULL) = ?
+      SELECT attname || ' ' || format_type(atttypid, atttypmod) FROM pg_class JOIN pg_attribute ON attrelid = oid
+      WHERE oid = to_regclass(?) AND attnum > 0 AND NOT attisdropped AND relpersistence = 'p' AND NOT relforcerowsecurity AND pg_has_role(relowner, 'USAGE')
+        AND (relreplident = 'f' OR pg_get_replica_identity_index(oid) IS NOT NULL) AND NOT EXISTS (
+          SELECT FROM pg_attribute LEFT JOIN pg_index ON indexrelid = pg_get_replica_identity_index(oid)
+          WHERE attrelid = oid AND attgenerated <> '' AND (relreplident = 'f' OR attnum = ANY (indkey)))
+      ORDER BY attnum
       """;
 
   /**
@@ -69,15 +70,12 @@ public final class StreamSetup extends Reconciler {
       return Duration.ofMillis(50);
     }
     if (!epoch.replicating()) {
-      if (!control.copyId().isEmpty() || hasSlot(source)) {
-        getSession(source)
-            .execute(
-                term.formatFence(epoch) + "SELECT twoshape.stop_replication(?)",
-                term.shard().formatSlotName(source));
-      }
-      changeFenceTriggers(epoch);
+      stopReplication(getPrimary(epoch), control);
+      getPrimary(epoch).changeTriggers(false);
       stream = new StreamState(State.OFF, 0, 0);
-      closeStandbySession(epoch);
+      if (term.shard().urls().containsKey(source.getOther())) {
+        getSession(source.getOther()).close();
+      }
       return INTERVAL;
     }
     DriverSchema.ControlRow standby = readControlRow(source.getOther()).orElse(null);
@@ -88,71 +86,90 @@ public final class StreamSetup extends Reconciler {
       return INTERVAL;
     }
     stream = new StreamState(State.COPYING, 0, 0);
+    // StandbyGuard creates the control row.
+    if (standby == null) {
+      return Duration.ofMillis(100);
+    }
+    // A restore of the schema locks that row, so no earlier one can commit after this statement.
+    getSession(source.getOther()).execute(term.formatCommand(epoch));
+    if (!readControlRow(source.getOther()).orElseThrow().copyId().equals(standby.copyId())) {
+      return Duration.ZERO;
+    }
     if (!MoveChecks.isEmpty(getSession(source.getOther()))) {
-      closeStandbySession(epoch);
-      throw new DatabaseException(MoveChecks.NOT_EMPTY);
+      stopReplication(getStandby(epoch), standby);
+      stopReplication(getPrimary(epoch), control);
+      throw new DatabaseException(
+          getStandby(epoch).findCopyFailure().map(failure -> failure + "; ").orElse("")
+              + MoveChecks.NOT_EMPTY);
     }
     if (isConverted.getAsBoolean() && !orders.work().paused()) {
       startCopy(epoch, control.scriptEpoch());
     }
-    return Duration.ofMillis(100);
+    return Duration.ofMillis(200);
+  }
+
+  private static void stopReplication(StreamEndpoint endpoint, DriverSchema.ControlRow control) {
+    if (!control.copyId().isEmpty() || endpoint.hasSlot()) {
+      endpoint.stopReplication();
+    }
   }
 
   private void startCopy(Epoch epoch, long scriptEpoch) throws InterruptedException {
     Site source = epoch.primarySite();
-    Site target = source.getOther();
+    StreamEndpoint primary = getPrimary(epoch);
     // Publishing a table without a replica identity would make its updates fail.
     List<String> blockers =
-        getSession(source).queryTexts(Sql.withUserRelations(Sql.loadScript("content-blockers")));
+        new MoveChecks(term.shard(), source, this::getSession).listContentBlockers();
     if (!blockers.isEmpty()) {
       throw new DatabaseException(blockers.getFirst());
     }
-    changeFenceTriggers(epoch);
+    primary.changeTriggers(true);
     UUID copyId = UUID.randomUUID();
-    getSession(source)
+    primary.stopReplication();
+    primary
+        .session()
         .execute(
-            term.formatFence(epoch)
-                + "SELECT twoshape.stop_replication(?); UPDATE twoshape.control SET copy_id = ?",
-            term.shard().formatSlotName(source),
+            primary.fence() + "UPDATE twoshape.control SET copy_id = ?, copy_failure = NULL",
             copyId);
-    publishTables(source, term.formatFence(epoch));
-    String schema = SchemaDump.dumpSchema(term.shard().getUrl(source));
+    primary.createPublication(primary.listTables());
+    String schema = SchemaDump.dumpSchema(primary.session());
     // The standby runs the scripts after scriptEpoch, so the dump must contain none of them.
-    getSession(source).execute(term.formatFence(epoch));
+    primary.session().execute(primary.fence());
     // The dump changes session settings.
-    try (SqlSession session = getSession(target)) {
+    try (SqlSession session = getSession(source.getOther())) {
+      // Older rows may violate a constraint that is not validated.
       session.execute(
-          DriverSchema.formatCreation(
-                  term.shard().formatIdentity(target), term.term(), epoch.number(), false)
-              + "SELECT twoshape.set_fence(false), twoshape.revoke_connect(); UPDATE twoshape.control SET copy_id = ?, script_epoch = ?; SELECT twoshape.run_script(?)",
+          term.formatFence(epoch)
+              + """
+              SELECT twoshape.run_script(?);
+              UPDATE twoshape.control SET copy_id = ?, script_epoch = ?, deferred_script = twoshape.drop_constraints(ARRAY(
+                SELECT oid FROM pg_constraint WHERE contype IN ('c', 'n') AND NOT convalidated AND conrelid <> 0 AND coninhcount = 0 AND conname !~ '^twoshape_'))
+              """,
+          schema + formatSubscription(source, true),
           copyId,
-          scriptEpoch,
-          schema + formatSubscription(source, true));
+          scriptEpoch);
     }
   }
 
   private void observeStream(Epoch epoch) {
-    Site source = epoch.primarySite();
-    Site target = source.getOther();
-    OptionalLong retained = findRetainedBytes(source);
-    boolean reversed =
-        getSession(source).queryBoolean("SELECT EXISTS (SELECT FROM pg_subscription_rel)");
-    SqlSession standby = getSession(target);
-    // A slot is lost to max_slot_wal_keep_size or a failover. A restore can reopen a standby.
-    if (retained.isEmpty()
-        || (reversed && findRetainedBytes(target).isEmpty())
-        || standby.queryBoolean("SELECT is_open FROM twoshape.fence")) {
+    Optional<Long> retained = getPrimary(epoch).findRetainedBytes();
+    boolean reversed = !getPrimary(epoch).listSubscribedTables().isEmpty();
+    Optional<String> failure =
+        retained.isEmpty() || (reversed && getStandby(epoch).findRetainedBytes().isEmpty())
+            ? Optional.of("a replication slot is lost")
+            : getPrimary(epoch).findCopyFailure().or(() -> getStandby(epoch).findCopyFailure());
+    SqlSession standby = getStandby(epoch).session();
+    if (failure.isPresent()) {
+      stream = new StreamState(State.COPYING, 0, 0);
       standby.execute(
-          term.formatCommand(epoch)
-              + "SELECT twoshape.set_serving(false), twoshape.revoke_connect()");
-      standby.execute(
-          term.formatCommand(epoch)
-              + "SELECT twoshape.terminate_sessions(), twoshape.set_fence(false), twoshape.stop_replication(?)",
-          term.shard().formatSlotName(target));
-      throw new DatabaseException(
-          "the copy is abandoned, because a replication slot is lost or the standby was open");
+          term.formatCommand(epoch) + "UPDATE twoshape.control SET copy_failure = ?",
+          failure.get());
+      getStandby(epoch).stopReplication();
+      throw new DatabaseException("the copy is abandoned, because " + failure.get());
     }
-    long retainedBytes = retained.getAsLong();
+    getPrimary(epoch).matchSynchronousCommit();
+    getStandby(epoch).matchSynchronousCommit();
+    long retainedBytes = retained.orElseThrow();
     if (standby.queryBoolean(
         "SELECT EXISTS (SELECT FROM pg_subscription_rel WHERE srsubstate <> 'r')")) {
       long copiedBytes =
@@ -161,53 +178,67 @@ public final class StreamSetup extends Reconciler {
       stream = new StreamState(State.COPYING, copiedBytes, retainedBytes);
       return;
     }
-    if (!reversed) {
-      // A session may have connected while the database was empty.
-      getSession(target)
-          .execute(term.formatCommand(epoch) + "SELECT twoshape.terminate_sessions()");
+    extendReverseStream(epoch, reversed);
+    stream = new StreamState(State.STREAMING, 0, retainedBytes);
+    getPrimary(epoch).changeTriggers(true);
+    getStandby(epoch).changeTriggers(true);
+    copyNewTables(epoch);
+  }
+
+  /** Prepares the tables that have been copied for a cutover and its rollback. */
+  private void extendReverseStream(Epoch epoch, boolean reversed) {
+    Set<String> tables =
+        Sets.intersection(
+            getPrimary(epoch).listPublishedTables(), getStandby(epoch).listSubscribedTables());
+    StreamEndpoint standby = getStandby(epoch);
+    Set<String> unpublished = Sets.difference(tables, standby.listPublishedTables());
+    if (!unpublished.isEmpty()) {
+      standby
+          .session()
+          .execute(
+              standby.fence()
+                  + "SELECT twoshape.run_script(coalesce(deferred_script, '')) FROM twoshape.control; UPDATE twoshape.control SET deferred_script = NULL");
       // The planner needs statistics from the first query after a cutover.
       standby
+          .session()
           .queryTexts(
               "SELECT 'ANALYZE ' || name FROM twoshape.user_relations WHERE relkind IN ('r', 'p') AND pg_stat_get_last_analyze_time(oid) IS NULL")
-          .forEach(standby::execute);
-      publishTables(target, term.formatCommand(epoch));
-      getSession(source)
+          .forEach(standby.session()::execute);
+    }
+    if (!reversed) {
+      standby.createPublication(tables);
+      getSession(epoch.primarySite())
           .execute(
               term.formatFence(epoch) + "SELECT twoshape.run_script(?)",
-              formatSubscription(target, false));
-    }
-
-    stream = new StreamState(State.STREAMING, 0, retainedBytes);
-  }
-
-  private OptionalLong findRetainedBytes(Site site) {
-    return getSession(site)
-        .queryRows(
-            "SELECT pg_current_wal_lsn() - restart_lsn FROM pg_replication_slots WHERE slot_name = ? AND invalidation_reason IS NULL",
-            row -> row.getLong(1),
-            term.shard().formatSlotName(site))
-        .stream()
-        .mapToLong(Long::longValue)
-        .findFirst();
-  }
-
-  /** The slot follows the publication, because it cannot decode WAL that is older. */
-  private void publishTables(Site site, String fence) {
-    if (hasSlot(site)) {
+              formatSubscription(epoch.primarySite().getOther(), false));
       return;
     }
-    SqlSession session = getSession(site);
-    List<String> tables = new ArrayList<>(DriverSchema.PUBLISHED_TABLES);
-    tables.addAll(
-        session.queryTexts(
-            "SELECT 'ONLY ' || name FROM twoshape.user_relations WHERE relkind = 'r'"));
-    session.execute(
-        fence
-            + "SET LOCAL lock_timeout = '2s'; DROP PUBLICATION IF EXISTS twoshape; CREATE PUBLICATION twoshape FOR TABLE "
-            + String.join(", ", tables));
-    session.execute(
-        "SELECT pg_create_logical_replication_slot(?, 'pgoutput', failover => true)",
-        term.shard().formatSlotName(site));
+    standby.publishTables(unpublished);
+    if (!getPrimary(epoch).listSubscribedTables().containsAll(tables)) {
+      getPrimary(epoch).refreshSubscription(false);
+    }
+  }
+
+  /** Starts the copy of each table that has since been created at both sites. */
+  private void copyNewTables(Epoch epoch) {
+    StreamEndpoint standby = getStandby(epoch);
+    Set<String> tables =
+        Sets.difference(standby.listTables(), standby.listSubscribedTables()).stream()
+            .filter(name -> isReadyForCopy(epoch.primarySite(), name))
+            .collect(Collectors.toSet());
+    if (!tables.isEmpty()) {
+      StreamEndpoint primary = getPrimary(epoch);
+      primary.publishTables(Sets.difference(tables, primary.listPublishedTables()));
+      getStandby(epoch).refreshSubscription(true);
+    }
+  }
+
+  private boolean isReadyForCopy(Site source, String table) {
+    List<String> columns = getSession(source).queryTexts(PUBLISHABLE_COLUMNS, table);
+    SqlSession standby = getSession(source.getOther());
+    return !columns.isEmpty()
+        && columns.equals(standby.queryTexts(PUBLISHABLE_COLUMNS, table))
+        && !standby.queryBoolean("SELECT EXISTS (SELECT FROM ONLY " + table + ")");
   }
 
   /** With origin = none, a change that arrived from the other site is not sent back. */
@@ -226,24 +257,16 @@ public final class StreamSetup extends Reconciler {
             copiesRows);
   }
 
-  private void changeFenceTriggers(Epoch epoch) {
-    SqlSession session = getSession(epoch.primarySite());
-    session
-        .queryTexts(FENCE_CHANGES, epoch.replicating())
-        .forEach(change -> session.execute(term.formatFence(epoch) + change));
+  private StreamEndpoint getPrimary(Epoch epoch) {
+    Site site = epoch.primarySite();
+    return new StreamEndpoint(
+        getSession(site), term.shard().formatSlotName(site), term.formatFence(epoch));
   }
 
-  private void closeStandbySession(Epoch epoch) {
-    if (term.shard().urls().containsKey(epoch.primarySite().getOther())) {
-      getSession(epoch.primarySite().getOther()).close();
-    }
-  }
-
-  private boolean hasSlot(Site site) {
-    return getSession(site)
-        .queryBoolean(
-            "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = ?)",
-            term.shard().formatSlotName(site));
+  private StreamEndpoint getStandby(Epoch epoch) {
+    Site site = epoch.primarySite().getOther();
+    return new StreamEndpoint(
+        getSession(site), term.shard().formatSlotName(site), term.formatCommand(epoch));
   }
 
   private Optional<DriverSchema.ControlRow> readControlRow(Site site) {

@@ -28,7 +28,10 @@ final class PoolRoute implements AutoCloseable {
   private final SqlSession console;
   private final SqlSession pauseConsole;
   private Thread pause = Thread.startVirtualThread(() -> {});
+
+  /** The last epoch in which a site was serving. */
   private long epoch = -1;
+
   private @Nullable Site site;
 
   PoolRoute(Shard shard, DatabaseUrl pooler, PoolFile file) {
@@ -63,8 +66,8 @@ final class PoolRoute implements AutoCloseable {
       site = reporter;
       epoch = reportedEpoch;
     } else if (reporter == site) {
+      // The epoch stays: a former primary can already report that of the handover.
       site = null;
-      epoch = reportedEpoch;
       pausePool();
     }
   }
@@ -82,12 +85,25 @@ final class PoolRoute implements AutoCloseable {
         Thread.startVirtualThread(
             () -> {
               try {
-                pauseConsole.execute("PAUSE " + pool);
+                sendPause();
               } catch (DatabaseException e) {
                 LOG.warn("pool {} did not become idle: {}", pool, e.getMessage());
               }
             });
     var _ = pause.join(PAUSE_TIMEOUT);
+  }
+
+  private void sendPause() {
+    try {
+      pauseConsole.execute("PAUSE " + pool);
+    } catch (DatabaseException e) {
+      if (Thread.currentThread().isInterrupted()) {
+        throw e;
+      }
+      // PgBouncer may have restarted since the connection was opened.
+      pauseConsole.close();
+      pauseConsole.execute("PAUSE " + pool);
+    }
   }
 
   private void resumePool(Site newSite) throws InterruptedException {

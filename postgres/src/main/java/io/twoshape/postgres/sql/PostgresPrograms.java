@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -44,6 +45,19 @@ public final class PostgresPrograms {
             () ->
                 new DatabaseException(
                     name + " is not on PATH; install it (Debian, Ubuntu: apt install postgresql)"));
+  }
+
+  /** As {@link #runProgram}, for a program that connects to {@code url}. */
+  public static String runClient(DatabaseUrl url, Duration timeout, String name, String... options)
+      throws InterruptedException {
+    ProcessBuilder builder =
+        new ProcessBuilder(
+            findProgram(name).toString(),
+            "--no-password",
+            "--dbname=" + url.formatConnectionString());
+    builder.command().addAll(List.of(options));
+    url.findPassword().ifPresent(password -> builder.environment().put("PGPASSWORD", password));
+    return runProgram(builder, timeout);
   }
 
   /** Returns the standard output, or throws {@link DatabaseException} with the standard error. */

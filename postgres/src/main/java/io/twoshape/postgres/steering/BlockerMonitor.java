@@ -4,7 +4,6 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transitions;
-import io.twoshape.postgres.replication.MoveChecks;
 import io.twoshape.postgres.shape.PlanTrial;
 import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.term.Orders;
@@ -15,14 +14,13 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the lists of what would stop a cutover or contract, so that the gates need no query. */
+/** Keeps the lists of what would stop contract, so that the gates need no query. */
 public final class BlockerMonitor extends Reconciler {
   private static final Duration INTERVAL = Duration.ofSeconds(1);
   private static final Duration AGE_MAX = Duration.ofSeconds(10);
 
   /** Each blocker names its database and its remedy. */
-  public record Blockers(
-      List<String> cutover, List<String> contract, List<String> boundFunctions, long nanos) {}
+  public record Blockers(List<String> contract, List<String> boundFunctions, long nanos) {}
 
   private volatile @Nullable Blockers blockers;
 
@@ -55,9 +53,6 @@ public final class BlockerMonitor extends Reconciler {
                         getSession(primary), ShapeLayout.read(getSession(primary), table)));
     blockers =
         new Blockers(
-            epoch.replicating()
-                ? new MoveChecks(term.shard(), primary, this::getSession).listCutoverBlockers()
-                : List.of(),
             trial.stream()
                 .flatMap(each -> each.listDependents().stream())
                 .map(text -> term.shard().locateMessage(primary, text))

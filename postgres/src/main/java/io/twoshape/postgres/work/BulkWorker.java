@@ -221,7 +221,7 @@ public final class BulkWorker extends Reconciler {
       runKey = key;
     }
     if (!run.isDone()) {
-      run.runRound(createWorkers(orders, VERIFICATION_ROW_COUNT));
+      run.runRound(createVerificationWorkers(orders));
     }
     return run;
   }
@@ -237,6 +237,10 @@ public final class BulkWorker extends Reconciler {
               ShapeScripts.CONSTRAINT_PREFIX)
           .forEach(session::execute);
     }
+  }
+
+  static RangeWorkers createVerificationWorkers(Orders orders) {
+    return createWorkers(orders, VERIFICATION_ROW_COUNT);
   }
 
   private static RangeWorkers createWorkers(Orders orders, int rangeRowCount) {

@@ -34,6 +34,10 @@ record CopyVerifier(Site primarySite, SqlSession primary, SqlSession locker, Sql
   /** The rows of one table that {@code clauses} select. */
   private record Selection(CatalogTable table, String clauses, Object... parameters) {}
 
+  void awaitReplication() throws InterruptedException {
+    HeartbeatWriter.awaitReplication(primarySite, primary, standby, LAG_TIMEOUT);
+  }
+
   Findings compareRange(KeyRange range) throws InterruptedException {
     return compareRows(new Selection(range.table(), range.formatClauses(), range.listParameters()));
   }
@@ -93,7 +97,7 @@ record CopyVerifier(Site primarySite, SqlSession primary, SqlSession locker, Sql
             selection.parameters());
       }
       Map<String, Version> before = readVersions(primary, selection);
-      HeartbeatWriter.awaitReplication(primarySite, primary, standby, LAG_TIMEOUT);
+      awaitReplication();
       Map<String, Version> newCopies = readVersions(standby, selection);
       Map<String, Version> after = readVersions(primary, selection);
       locker.close();
@@ -102,10 +106,11 @@ record CopyVerifier(Site primarySite, SqlSession primary, SqlSession locker, Sql
         Version original = before.get(key);
         if (haveEqualContent(copy, original) || haveEqualContent(copy, after.get(key))) {
           suspects.remove(key);
-        } else if (original != null
-            ? original.equals(after.get(key))
-            : Objects.equals(copy, copies.get(key))) {
-          // An absent row has no version. Its copy is wrong if that was already there earlier.
+        } else if ((original == null || original.equals(after.get(key)))
+            && ((original != null && !rows.table().key().isEmpty())
+                || Objects.equals(copy, copies.get(key)))) {
+          // A row that was inserted and deleted between the reads leaves no version at the primary,
+          // unless it has replaced one with its key. So the copy must be unchanged too.
           return Optional.of(key);
         }
         copies.compute(key, (_, _) -> copy);

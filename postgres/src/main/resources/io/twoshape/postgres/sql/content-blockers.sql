@@ -21,3 +21,8 @@ UNION ALL
 SELECT format('the tables of extension %I are not replicated; drop it', extname) FROM pg_extension WHERE extconfig IS NOT NULL
 UNION ALL
 SELECT 'large objects cannot be replicated; move them to bytea columns' WHERE EXISTS (SELECT FROM pg_largeobject_metadata)
+UNION ALL
+SELECT format('the replica identity of table %s includes the generated column %I, which fails updates and deletes once it is published; give the table a primary key without such a column, and REPLICA IDENTITY DEFAULT', name, attname)
+FROM user_relations JOIN pg_class USING (oid, relkind) JOIN pg_attribute ON attrelid = oid AND attgenerated <> ''
+  LEFT JOIN pg_index ON indrelid = oid AND CASE relreplident WHEN 'd' THEN indisprimary ELSE indisreplident END
+WHERE relkind = 'r' AND (attnum = ANY (indkey[0:indnkeyatts - 1]) OR relreplident = 'f' AND current_setting('server_version_num')::int >= 180000)

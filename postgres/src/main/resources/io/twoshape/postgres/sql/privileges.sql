@@ -16,6 +16,7 @@ END $$;
 SELECT twoshape.revoke_grants('twoshape');
 GRANT USAGE ON SCHEMA twoshape TO PUBLIC;
 GRANT EXECUTE ON ALL ROUTINES IN SCHEMA twoshape TO PUBLIC;
+REVOKE ALL ON FUNCTION twoshape.check_ambiguity, twoshape.announce_truncation FROM PUBLIC;
 GRANT SELECT ON twoshape.fence, twoshape.source_writes, twoshape.target_writes TO PUBLIC;
 
 -- A member of pg_write_all_data needs no grant.

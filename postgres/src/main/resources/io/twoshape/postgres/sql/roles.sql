@@ -1,17 +1,36 @@
--- The roles that use this database, and their settings. A schema dump contains neither.
-WITH database AS (SELECT oid FROM pg_database WHERE datname = current_database()),
-roles AS (
-  SELECT oid FROM pg_roles WHERE NOT rolsuper AND rolname <> current_user AND EXISTS (
-    SELECT FROM (SELECT DISTINCT refobjid FROM pg_shdepend WHERE dbid = (TABLE database) AND refclassid = 'pg_authid'::regclass) AS used
-    WHERE pg_has_role(pg_roles.oid, refobjid, 'MEMBER')))
-SELECT format('CREATE ROLE %I%s', rolname, CASE WHEN rolcanlogin THEN ' LOGIN' END), oid IN (TABLE roles) FROM pg_roles
-UNION ALL
-SELECT DISTINCT format('GRANT %s TO %s', roleid::regrole, member::regrole), member IN (TABLE roles) AND roleid IN (TABLE roles) FROM pg_auth_members
-UNION ALL
-SELECT format('the setting %s of %s', setting, CASE setrole WHEN 0 THEN 'the database' ELSE 'role ' || setrole::regrole END), setrole = 0 OR setrole IN (TABLE roles)
-FROM pg_db_role_setting, unnest(setconfig) AS setting
--- A custom setting may hold a secret.
-WHERE setdatabase IN (0, (TABLE database)) AND split_part(setting, '=', 1) NOT LIKE '%.%'
-UNION ALL
-SELECT format('encoding %s with collation %s', pg_encoding_to_char(encoding), concat_ws(' ', datlocprovider, datcollate, datctype, datlocale)), true
-FROM pg_database WHERE datname = current_database()
+-- What a schema dump lacks: a role (empty for the database), whether it uses this database, one of its properties, and the value.
+WITH RECURSIVE database AS (SELECT * FROM pg_database WHERE datname = current_database()),
+named AS (
+  SELECT refobjid AS id FROM pg_shdepend, database
+  WHERE refclassid = 'pg_authid'::regclass AND (dbid = database.oid OR classid = 'pg_database'::regclass AND objid = database.oid)
+  INTERSECT SELECT oid FROM pg_roles WHERE rolname <> current_user),
+used AS (
+  SELECT oid FROM pg_roles WHERE NOT rolsuper AND rolname <> current_user AND (
+    EXISTS (SELECT FROM named WHERE pg_has_role(pg_roles.oid, id, 'MEMBER'))
+    -- A grant to PUBLIC or to a predefined role leaves no dependency.
+    OR rolcanlogin AND has_database_privilege(oid, current_database(), 'CONNECT') AND (
+      EXISTS (SELECT FROM pg_roles AS predefined WHERE predefined.rolname ~ '^pg_' AND pg_has_role(pg_roles.oid, predefined.oid, 'MEMBER'))
+      OR EXISTS (SELECT FROM (SELECT tableoid, oid, relnamespace, relacl FROM pg_class WHERE reloptions IS DISTINCT FROM '{security_invoker=true}'
+                              UNION ALL SELECT tableoid, oid, pronamespace, coalesce(proacl, acldefault('f', proowner)) FROM pg_proc WHERE prosecdef AND prorettype <> 'trigger'::regtype
+                             ) AS objects (catalog, id, schema, acl), aclexplode(nullif(acl, '{}'))
+                 WHERE id >= 16384 AND grantee = 0 AND schema::regnamespace::text !~ '^(pg_|twoshape)'
+                   AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = catalog AND objid = id AND deptype = 'e'))))
+  UNION SELECT roleid FROM pg_auth_members JOIN used ON member = used.oid),
+properties (id, property, value) AS (
+  SELECT oid, '', '' FROM pg_roles
+  UNION ALL
+  SELECT oid, 'the attribute ' || attribute, '' FROM pg_roles, LATERAL (VALUES
+    (rolcanlogin, 'LOGIN'), (rolsuper, 'SUPERUSER'), (rolbypassrls, 'BYPASSRLS'), (rolcreaterole, 'CREATEROLE'), (rolcreatedb, 'CREATEDB'),
+    (rolreplication, 'REPLICATION'), (rolconnlimit >= 0, 'CONNECTION LIMIT ' || rolconnlimit), (rolvaliduntil < now(), 'VALID UNTIL a past time')
+  ) AS attributes (applies, attribute) WHERE applies
+  UNION ALL
+  SELECT member, 'the membership in ' || roleid::regrole, ROW(bool_or(admin_option), bool_or(inherit_option), bool_or(set_option))::text
+  FROM pg_auth_members WHERE member >= 16384 GROUP BY member, roleid
+  UNION ALL
+  (SELECT DISTINCT ON (1, 2) setrole, 'the setting ' || split_part(setting, '=', 1), setting
+   FROM pg_db_role_setting, unnest(setconfig) AS setting WHERE setdatabase IN (0, (SELECT oid FROM database)) ORDER BY 1, 2, setdatabase DESC)
+  UNION ALL
+  SELECT 0, property, '' FROM database, unnest(ARRAY[
+    format('encoding %s with collation %s', pg_encoding_to_char(encoding), concat_ws(' ', datlocprovider, datcollate, datctype, datlocale, daticurules)),
+    'the owner ' || datdba::regrole]) AS property)
+SELECT CASE id WHEN 0 THEN '' ELSE id::regrole::text END, id = 0 OR id IN (TABLE used), property, value FROM properties ORDER BY 1, 3

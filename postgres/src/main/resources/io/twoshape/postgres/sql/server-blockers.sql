@@ -20,3 +20,6 @@ FROM pg_subscription JOIN pg_database ON pg_database.oid = subdbid WHERE datname
 UNION ALL
 SELECT format('the logical replication slot %I would not move; drop it', slot_name)
 FROM pg_replication_slots WHERE database = current_database() AND slot_name !~ '^(twoshape_|pg_\d+_sync_)'
+UNION ALL
+SELECT DISTINCT format('role %s has granted CONNECT, which a cutover revokes and must grant again in its name; run GRANT %1$s TO %I at both sites', grantor::regrole, current_user)
+FROM pg_database, aclexplode(datacl) WHERE datname = current_database() AND privilege_type = 'CONNECT' AND grantor <> datdba AND NOT pg_has_role(grantor, 'SET')

@@ -5,3 +5,14 @@ ALTER TABLE twoshape.control ADD is_singleton boolean PRIMARY KEY DEFAULT true;
 
 -- The fields that a client had written before the edit that awaits refinement.
 ALTER TABLE twoshape.queue ADD written_fields jsonb;
+
+ALTER TABLE twoshape.control
+  ADD copy_failure text,                     -- why the copy cannot be used
+  ADD compared_catalogs text[],              -- hash_catalog() here and at the other site, when they were found equal
+  ADD deferred_script text;                  -- runs once the rows are copied
+
+-- Not replicated. A table counts as verified while its fingerprint is the recorded one at both sites.
+CREATE TABLE twoshape.verified_tables (table_id oid PRIMARY KEY, fingerprint text, invalidation_count bigint NOT NULL DEFAULT 0);
+
+-- Has a row only during a TRUNCATE. The standby fills the script.
+CREATE TABLE twoshape.truncations (table_name text PRIMARY KEY, script text);

@@ -1,0 +1,112 @@
+package io.twoshape.postgres.replication;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.epoch.Transitions;
+import io.twoshape.postgres.term.Orders;
+import io.twoshape.postgres.term.Reconciler;
+import io.twoshape.postgres.term.ShardTerm;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the list of what would stop a cutover, so that the gates need no query. It records in the
+ * primary which catalogs it has found equal, and a cutover drains only with those.
+ */
+public final class CutoverMonitor extends Reconciler {
+  private static final Duration STEP_INTERVAL = Duration.ofMillis(50);
+  private static final Duration INTERVAL = Duration.ofSeconds(1);
+  private static final Duration AGE_MAX = Duration.ofSeconds(10);
+
+  /** Each blocker names its database and its remedy. */
+  public record Inspection(
+      long epoch, List<String> blockers, List<String> unverifiedTables, long nanos) {}
+
+  private final BooleanSupplier isStreaming;
+  private volatile @Nullable Inspection inspection;
+  private List<String> comparedVersions = List.of();
+  private List<String> differences = List.of();
+
+  public CutoverMonitor(ShardTerm term, BooleanSupplier isStreaming) {
+    super(term, Duration.ofSeconds(30));
+    this.isStreaming = isStreaming;
+  }
+
+  /** Returns whether a cutover or its rollback can be the next steps after {@code epoch}. */
+  public static boolean isCutoverPossible(Epoch epoch) {
+    return epoch.replicating()
+        && Transitions.isMigrating(epoch)
+        && epoch.phase().compareTo(Phase.BACKFILL) >= 0;
+  }
+
+  /** Returns empty unless both databases have been inspected recently, in the current epoch. */
+  public Optional<Inspection> findInspection() {
+    return findInspection(AGE_MAX).filter(_ -> isStreaming.getAsBoolean());
+  }
+
+  private Optional<Inspection> findInspection(Duration ageMax) {
+    return Optional.ofNullable(inspection)
+        .filter(last -> last.epoch() == term.orders().get().epoch().number())
+        .filter(last -> System.nanoTime() - last.nanos() < ageMax.toNanos());
+  }
+
+  @Override
+  protected Duration runStep(Orders orders) throws InterruptedException {
+    Epoch epoch = orders.epoch();
+    if (!isCutoverPossible(epoch) || !isStreaming.getAsBoolean()) {
+      inspection = null;
+      closeSessions();
+    } else if (!epoch.sealed() && findInspection(INTERVAL).isEmpty()) {
+      inspection = inspectDatabases(epoch);
+    }
+    return STEP_INTERVAL;
+  }
+
+  private Inspection inspectDatabases(Epoch epoch) throws InterruptedException {
+    Site primary = epoch.primarySite();
+    // Until the epoch is installed, the primary lacks its grants.
+    getSession(primary).execute(term.formatFence(epoch));
+    MoveChecks checks = new MoveChecks(term.shard(), primary, this::getSession);
+    List<String> hashes = queryBothSites(primary, "SELECT twoshape.hash_catalog()");
+    List<String> versions = new ArrayList<>(hashes);
+    versions.addAll(queryBothSites(primary, "SELECT pg_conf_load_time()"));
+    if (!versions.equals(comparedVersions)) {
+      differences = checks.listDifferences();
+    }
+    comparedVersions = List.of();
+    List<String> blockers = new ArrayList<>(checks.listCommonBlockers());
+    if (hashes.equals(queryBothSites(primary, "SELECT twoshape.hash_catalog()"))) {
+      comparedVersions = versions;
+    } else {
+      blockers.add(term.shard().locateMessage(primary, "DDL ran during the last comparison"));
+    }
+    if (blockers.isEmpty() && differences.isEmpty()) {
+      getSession(primary)
+          .execute(
+              "UPDATE twoshape.control SET compared_catalogs = ? WHERE compared_catalogs IS DISTINCT FROM ?::text[]",
+              hashes,
+              hashes);
+    }
+    blockers.addAll(checks.listSealBlockers());
+    blockers.addAll(differences);
+    return new Inspection(
+        epoch.number(),
+        blockers,
+        queryBothSites(primary, "SELECT twoshape.list_unverified_tables()").stream()
+            .distinct()
+            .toList(),
+        System.nanoTime());
+  }
+
+  private List<String> queryBothSites(Site primary, String sql) {
+    return Stream.of(primary, primary.getOther())
+        .flatMap(site -> getSession(site).queryTexts(sql).stream())
+        .toList();
+  }
+}

@@ -1,0 +1,98 @@
+package io.twoshape.postgres.replication;
+
+import com.google.common.collect.Sets;
+import io.twoshape.core.cluster.Site;
+import io.twoshape.postgres.sql.PostgresPrograms;
+import io.twoshape.postgres.sql.Sql;
+import io.twoshape.postgres.sql.SqlSession;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** Compares what no schema dump carries: roles, their settings, and the servers' defaults. */
+record SettingsComparison(Site source, Function<Site, SqlSession> sessions) {
+  /** The settings that change what a statement means or returns. */
+  private static final String DEFAULTS =
+      """
+      SELECT name || ' = ' || regexp_replace(setting, '^Etc/', '') FROM pg_catalog.pg_settings WHERE name IN (
+        'array_nulls', 'bytea_output', 'DateStyle', 'default_text_search_config', 'default_transaction_isolation', 'default_transaction_read_only',
+        'extra_float_digits', 'IntervalStyle', 'lc_monetary', 'lc_numeric', 'lc_time', 'row_security', 'search_path', 'session_replication_role',
+        'standard_conforming_strings', 'TimeZone', 'timezone_abbreviations', 'transform_null_equals', 'xmlbinary', 'xmloption') ORDER BY name
+      """;
+
+  /**
+   * A row of roles.sql. No message quotes {@code value}, which may be a secret.
+   *
+   * @param name empty for the role's existence
+   */
+  private record Property(String role, String name, String value) {}
+
+  /** Returns how the other site differs for the roles that use the database at the source. */
+  List<String> listRoleDifferences() {
+    List<Map.Entry<Property, Boolean>> sourceRows = readProperties(source);
+    Set<String> usedRoles =
+        sourceRows.stream()
+            .filter(Map.Entry::getValue)
+            .map(row -> row.getKey().role())
+            .collect(Collectors.toSet());
+    Set<Property> expected = selectProperties(sourceRows, usedRoles);
+    Set<Property> actual = selectProperties(readProperties(source.getOther()), usedRoles);
+    return Sets.symmetricDifference(expected, actual).stream()
+        .map(
+            property ->
+                expected.contains(property)
+                    ? "it lacks what site %s has: %s; add it exactly as it is there"
+                        .formatted(source, describeProperty(property))
+                    : "it has what site %s lacks: %s; make it equal at both sites"
+                        .formatted(source, describeProperty(property)))
+        .toList();
+  }
+
+  List<String> listDefaultDifferences() throws InterruptedException {
+    List<String> expected = readDefaults(source);
+    List<String> actual = readDefaults(source.getOther());
+    return expected.stream()
+        .filter(setting -> !actual.contains(setting))
+        .map(
+            setting ->
+                "its sessions lack the default %s of site %s; set it in the server's configuration"
+                    .formatted(setting, source))
+        .toList();
+  }
+
+  private static String describeProperty(Property property) {
+    String holder = property.role().isEmpty() ? "the database" : "role " + property.role();
+    return property.name().isEmpty() ? holder : property.name() + " of " + holder;
+  }
+
+  private static Set<Property> selectProperties(
+      List<Map.Entry<Property, Boolean>> rows, Set<String> roles) {
+    return rows.stream()
+        .map(Map.Entry::getKey)
+        .filter(property -> roles.contains(property.role()))
+        .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
+  private List<Map.Entry<Property, Boolean>> readProperties(Site site) {
+    return sessions
+        .apply(site)
+        .queryRows(
+            Sql.loadScript("roles"),
+            row ->
+                Map.entry(
+                    new Property(row.getString(1), row.getString(3), row.getString(4)),
+                    row.getBoolean(2)));
+  }
+
+  /** pgJDBC replaces the defaults of TimeZone and DateStyle as it connects, and psql does not. */
+  private List<String> readDefaults(Site site) throws InterruptedException {
+    return PostgresPrograms.runClient(
+            sessions.apply(site).getUrl(), Duration.ofSeconds(10), "psql", "-XAtc", DEFAULTS)
+        .lines()
+        .toList();
+  }
+}

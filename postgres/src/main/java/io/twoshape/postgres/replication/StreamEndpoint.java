@@ -1,0 +1,118 @@
+package io.twoshape.postgres.replication;
+
+import io.twoshape.postgres.catalog.DriverSchema;
+import io.twoshape.postgres.sql.Sql;
+import io.twoshape.postgres.sql.SqlSession;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * One database's publication, slot, subscription and triggers.
+ *
+ * @param fence the statement that makes a change fail once it is stale
+ */
+record StreamEndpoint(SqlSession session, String slotName, String fence) {
+  boolean hasSlot() {
+    return session.queryBoolean(
+        "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = ?)", slotName);
+  }
+
+  /** Returns empty if the slot is lost, to max_slot_wal_keep_size or a failover. */
+  Optional<Long> findRetainedBytes() {
+    return session
+        .queryRows(
+            "SELECT pg_current_wal_lsn() - restart_lsn FROM pg_replication_slots WHERE slot_name = ? AND invalidation_reason IS NULL",
+            row -> row.getLong(1),
+            slotName)
+        .stream()
+        .findFirst();
+  }
+
+  Optional<String> findCopyFailure() {
+    return session
+        .queryTexts("SELECT copy_failure FROM twoshape.control WHERE copy_failure IS NOT NULL")
+        .stream()
+        .findFirst();
+  }
+
+  /** Returns the tables that a stream must carry. */
+  Set<String> listTables() {
+    Set<String> tables = new TreeSet<>(DriverSchema.PUBLISHED_TABLES);
+    tables.addAll(
+        session.queryTexts("SELECT name FROM twoshape.user_relations WHERE relkind = 'r'"));
+    return tables;
+  }
+
+  Set<String> listPublishedTables() {
+    return Set.copyOf(
+        session.queryTexts(
+            "SELECT prrelid::regclass FROM pg_publication_rel JOIN pg_publication ON pg_publication.oid = prpubid WHERE pubname = 'twoshape'"));
+  }
+
+  Set<String> listSubscribedTables() {
+    return Set.copyOf(session.queryTexts("SELECT srrelid::regclass FROM pg_subscription_rel"));
+  }
+
+  /** The slot follows the publication, because it cannot decode WAL that is older. */
+  void createPublication(Collection<String> tables) {
+    if (hasSlot()) {
+      return;
+    }
+    changePublication(
+        "DROP PUBLICATION IF EXISTS twoshape; CREATE PUBLICATION twoshape FOR", tables);
+    session.execute(
+        "SELECT pg_create_logical_replication_slot(?, 'pgoutput', failover => true)", slotName);
+  }
+
+  void publishTables(Collection<String> tables) {
+    if (!tables.isEmpty()) {
+      changePublication("ALTER PUBLICATION twoshape ADD", tables);
+    }
+  }
+
+  /** This statement cannot share a transaction with the fence. */
+  void refreshSubscription(boolean copiesRows) {
+    session.execute(fence);
+    session.execute(
+        "ALTER SUBSCRIPTION twoshape REFRESH PUBLICATION WITH (copy_data = " + copiesRows + ")");
+  }
+
+  /** Otherwise the other site's slot would advance past what a synchronous replica has. */
+  void matchSynchronousCommit() {
+    session
+        .queryTexts(
+            """
+            SELECT mode FROM pg_subscription, LATERAL (SELECT CASE current_setting('synchronous_standby_names') WHEN '' THEN 'off' ELSE 'on' END) AS required (mode)
+            WHERE subname = 'twoshape' AND oid IN (SELECT srsubid FROM pg_subscription_rel) AND subsynccommit <> mode
+            """)
+        .forEach(
+            mode ->
+                session.execute(
+                    fence
+                        + "ALTER SUBSCRIPTION twoshape SET (synchronous_commit = "
+                        + Sql.quoteText(mode)
+                        + ")"));
+  }
+
+  void stopReplication() {
+    session.execute(fence + "SELECT twoshape.stop_replication(?)", slotName);
+  }
+
+  void changeTriggers(boolean replicating) {
+    session
+        .queryTexts(Sql.loadScript("table-triggers"), replicating)
+        .forEach(change -> session.execute(fence + change));
+  }
+
+  private void changePublication(String command, Collection<String> tables) {
+    session.execute(
+        fence
+            + "SET LOCAL lock_timeout = '2s'; "
+            + command
+            + " TABLE "
+            + Sql.formatList(List.copyOf(tables), name -> "ONLY " + name));
+  }
+}

@@ -1,0 +1,110 @@
+package io.twoshape.postgres.replication;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.postgres.catalog.DriverSchema;
+import io.twoshape.postgres.sql.DatabaseException;
+import io.twoshape.postgres.term.Orders;
+import io.twoshape.postgres.term.Reconciler;
+import io.twoshape.postgres.term.ShardTerm;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Reports why one site's subscription makes no progress. Only the server's log has the error. */
+public final class StreamMonitor extends Reconciler {
+  private static final Duration INTERVAL = Duration.ofMillis(500);
+
+  /** By default, a server starts a missing worker every 5 s. */
+  private static final Duration WORKER_TIMEOUT = Duration.ofSeconds(12);
+
+  /** A lost connection counts as one error. */
+  private static final int ERROR_COUNT_MIN = 2;
+
+  /** {@code position} changes with each heartbeat that arrives, and each table that is copied. */
+  private record Sample(
+      String position,
+      boolean enabled,
+      boolean hasWorkers,
+      long applyErrorCount,
+      long copyErrorCount,
+      @Nullable String copyingTable) {}
+
+  private final Site site;
+  private @Nullable Sample lastProgress;
+  private long workersSeenNanos;
+
+  public StreamMonitor(ShardTerm term, Site site) {
+    super(term, Duration.ofSeconds(5));
+    this.site = site;
+  }
+
+  @Override
+  protected Duration runStep(Orders orders) {
+    if (!orders.epoch().replicating()) {
+      lastProgress = null;
+      closeSessions();
+    } else if (DriverSchema.isCreated(getSession(site))) {
+      readSample().ifPresent(this::checkProgress);
+    }
+    return INTERVAL;
+  }
+
+  private void checkProgress(Sample sample) {
+    if (lastProgress == null || !sample.position().equals(lastProgress.position())) {
+      lastProgress = sample;
+      workersSeenNanos = System.nanoTime();
+    } else if (sample.hasWorkers()) {
+      workersSeenNanos = System.nanoTime();
+    }
+    String stream = "the stream from site " + site.getOther();
+    if (!sample.enabled()) {
+      throw new DatabaseException(stream + " is disabled; run ALTER SUBSCRIPTION twoshape ENABLE");
+    }
+    if (sample.applyErrorCount() - lastProgress.applyErrorCount() >= ERROR_COUNT_MIN) {
+      // The operator's repair may skip a transaction or edit rows.
+      getSession(site)
+          .execute(
+              "SELECT twoshape.invalidate_verification(oid) FROM twoshape.user_relations WHERE relkind = 'r'");
+      throw new DatabaseException(
+          stream
+              + " keeps failing to apply a change; correct the error that this server's log shows, such as DDL that ran at one site only, or, "
+              + MoveChecks.NEW_COPY);
+    }
+    if (sample.copyingTable() != null
+        && sample.copyErrorCount() - lastProgress.copyErrorCount() >= ERROR_COUNT_MIN) {
+      throw new DatabaseException(
+          "the copy keeps failing, and lacks table %s; correct the error that this server's log shows, and it continues"
+              .formatted(sample.copyingTable()));
+    }
+    if (System.nanoTime() - workersSeenNanos > WORKER_TIMEOUT.toNanos()) {
+      throw new DatabaseException(
+          stream
+              + " lacks a worker; this server's log shows whether it cannot connect there, or needs a higher max_logical_replication_workers or max_worker_processes");
+    }
+  }
+
+  private Optional<Sample> readSample() {
+    return getSession(site)
+        .queryRows(
+            """
+            SELECT concat_ws(' ', oid, ready_count, (SELECT number FROM twoshape.heartbeats WHERE site = ?)), subenabled,
+              EXISTS (SELECT FROM pg_stat_subscription WHERE subid = oid AND CASE WHEN copying_table IS NULL THEN received_lsn IS NOT NULL ELSE relid IS NOT NULL END),
+              apply_error_count, sync_error_count, copying_table
+            FROM pg_subscription JOIN pg_stat_subscription_stats ON subid = oid, LATERAL (
+              SELECT count(*) FILTER (WHERE srsubstate = 'r'), (array_agg(srrelid::regclass ORDER BY srsubstate) FILTER (WHERE srsubstate <> 'r'))[1]
+              FROM pg_subscription_rel WHERE srsubid = oid HAVING count(*) > 0) AS tables (ready_count, copying_table)
+            WHERE pg_subscription.subname = 'twoshape'
+            """,
+            row ->
+                new Sample(
+                    row.getString(1),
+                    row.getBoolean(2),
+                    row.getBoolean(3),
+                    row.getLong(4),
+                    row.getLong(5),
+                    row.getString(6)),
+            site.getOther().toString())
+        .stream()
+        .findFirst();
+  }
+}

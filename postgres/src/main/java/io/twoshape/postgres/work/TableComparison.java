@@ -1,0 +1,125 @@
+package io.twoshape.postgres.work;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.postgres.catalog.CatalogTable;
+import io.twoshape.postgres.sql.DatabaseException;
+import io.twoshape.postgres.sql.SqlSession;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares one table between the sites. If it is equal, each site records the fingerprint that the
+ * table had before, so that a change during the comparison leaves it unverified.
+ */
+final class TableComparison {
+  /** Bounds the memory for a table without a key, whose rows cannot be read in ranges. */
+  private static final int PART_ROW_COUNT = 200_000;
+
+  private final Site primarySite;
+  private final VerificationRun.Sessions sessions;
+  private final String name;
+  private final Map<Site, String> fingerprints = new EnumMap<>(Site.class);
+  private @Nullable CatalogTable table;
+  private int partCount;
+
+  TableComparison(Site primarySite, VerificationRun.Sessions sessions, String name) {
+    this.primarySite = primarySite;
+    this.sessions = sessions;
+    this.name = name;
+  }
+
+  /** Returns the tables that are in both streams. The catalog gate names any other. */
+  static List<String> listTables(SqlSession session) {
+    return session.queryTexts("SELECT table_name FROM twoshape.list_fingerprints() ORDER BY 1");
+  }
+
+  /** Compares the rows after {@code start}, which is empty or the last round's end. */
+  RangeWorkers.Round<Findings> runRound(RangeWorkers workers, List<String> start)
+      throws InterruptedException {
+    boolean starting = table == null;
+    try {
+      if (starting) {
+        table = startComparison();
+      }
+      if (table == null) {
+        return new RangeWorkers.Round<>(List.of(), List.of());
+      }
+      RangeWorkers.Round<Findings> round =
+          compareRows(table, workers, starting ? List.of() : start);
+      if (round.end().isEmpty()
+          && round.results().stream().allMatch(findings -> findings.mismatch().isEmpty())) {
+        fingerprints.forEach(this::recordFingerprint);
+      }
+      return round;
+    } catch (DatabaseException e) {
+      // After DDL, the table or a column is undefined.
+      if (e.getSqlState().startsWith("42")) {
+        table = null;
+      }
+      throw e;
+    }
+  }
+
+  /** Returns null if the table has left the stream at the primary. */
+  private @Nullable CatalogTable startComparison() throws InterruptedException {
+    for (Site site : List.of(primarySite, primarySite.getOther())) {
+      List<String> values =
+          sessions
+              .getSession(site, 0)
+              .queryTexts(
+                  "SELECT current_fingerprint FROM twoshape.list_fingerprints(coalesce(to_regclass(?)::oid, 0))",
+                  name);
+      if (values.isEmpty() && site == primarySite) {
+        return null;
+      }
+      if (values.isEmpty()) {
+        throw new DatabaseException(
+            "table " + name + " is not replicated here; repeat its DDL, or create it here, empty");
+      }
+      fingerprints.put(site, values.getFirst());
+    }
+    // A change from before the DDL could still overwrite what that has written at the standby.
+    createVerifier(0).awaitReplication();
+    SqlSession primary = sessions.getSession(primarySite, 0);
+    CatalogTable current = CatalogTable.readTable(primary, name);
+    if (current.key().isEmpty()) {
+      long rowCount = primary.queryLong("SELECT count(*) FROM " + current.formatSource());
+      partCount = Math.toIntExact(rowCount / PART_ROW_COUNT + 1);
+    }
+    return current;
+  }
+
+  private RangeWorkers.Round<Findings> compareRows(
+      CatalogTable current, RangeWorkers workers, List<String> start) throws InterruptedException {
+    if (!current.key().isEmpty()) {
+      return workers.runRound(
+          sessions.getSession(primarySite, 0),
+          current,
+          start,
+          (index, range) -> createVerifier(index).compareRange(range));
+    }
+    int partIndex = start.isEmpty() ? 0 : Integer.parseInt(start.getFirst());
+    return new RangeWorkers.Round<>(
+        List.of(createVerifier(0).comparePart(current, partIndex, partCount)),
+        partIndex + 1 == partCount ? List.of() : List.of(Integer.toString(partIndex + 1)));
+  }
+
+  private void recordFingerprint(Site site, String fingerprint) {
+    sessions
+        .getSession(site, 0)
+        .execute(
+            "INSERT INTO twoshape.verified_tables VALUES (?::regclass, ?) ON CONFLICT (table_id) DO UPDATE SET fingerprint = excluded.fingerprint",
+            name,
+            fingerprint);
+  }
+
+  private CopyVerifier createVerifier(int workerIndex) {
+    return new CopyVerifier(
+        primarySite,
+        sessions.getSession(primarySite, workerIndex),
+        sessions.getSession(primarySite, -1 - workerIndex),
+        sessions.getSession(primarySite.getOther(), workerIndex));
+  }
+}

@@ -1,0 +1,44 @@
+-- What would stop a new copy or its stream.
+, part_types AS (
+  -- The types by which the standby finds a row of a table without a key.
+  WITH RECURSIVE parts (name, attname, type_id, collation_id) AS (
+    SELECT name, attname, atttypid, attcollation FROM user_relations JOIN pg_attribute ON attrelid = oid
+    WHERE relkind = 'r' AND attnum > 0 AND NOT attisdropped AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = oid AND indisprimary)
+    UNION
+    SELECT name, parts.attname, coalesce(atttypid, nullif(typbasetype, 0), typelem), coalesce(attcollation, 0)
+    FROM parts JOIN pg_type ON oid = type_id LEFT JOIN pg_attribute ON attrelid = typrelid AND attnum > 0 AND NOT attisdropped
+    WHERE typtype IN ('c', 'd') OR typcategory = 'A')
+  TABLE parts),
+-- The functions that the standby calls for each row.
+row_functions AS (
+  WITH RECURSIVE candidates AS (
+    SELECT oid, proname, prosrc FROM pg_proc WHERE oid >= 16384 AND prolang NOT IN (SELECT oid FROM pg_language WHERE lanname IN ('c', 'internal'))
+      AND coalesce(proconfig::text, '') !~ 'search_path='),
+  called (id) AS (
+    SELECT refobjid FROM pg_depend WHERE refclassid = 'pg_proc'::regclass AND (classid, objid) IN (
+      SELECT tableoid, oid FROM pg_constraint UNION ALL SELECT tableoid, oid FROM pg_class WHERE relkind IN ('i', 'p')
+      UNION ALL SELECT pg_attrdef.tableoid, oid FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum WHERE attgenerated <> '')
+    UNION
+    SELECT callee.oid FROM called JOIN candidates AS caller ON caller.oid = id JOIN candidates AS callee
+      ON strpos(lower(caller.prosrc), '.' || callee.proname || '(') > 0
+        OR callee.oid IN (SELECT refobjid FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = id AND refclassid = classid))
+  SELECT candidates.* FROM called JOIN candidates ON oid = id)
+SELECT DISTINCT format('table %s has no primary key, and the standby cannot identify a row by column %I, whose type %s has no exact equality; add a primary key', name, attname, type_id::regtype)
+FROM part_types JOIN pg_type ON oid = type_id
+WHERE typname = 'citext' OR collation_id IN (SELECT oid FROM pg_collation WHERE NOT collisdeterministic)
+  OR typtype = 'b' AND typcategory <> 'A' AND NOT EXISTS (
+    SELECT FROM pg_opclass JOIN pg_am ON pg_am.oid = opcmethod WHERE opcdefault AND amname IN ('btree', 'hash')
+      AND (opcintype = type_id OR opcintype IN (SELECT casttarget FROM pg_cast WHERE castsource = type_id AND castmethod = 'b' AND castcontext = 'i')))
+UNION ALL
+SELECT DISTINCT format('function %s uses %I without its schema, which fails in replication, where search_path is empty; run ALTER FUNCTION %1$s SET search_path = %3$s',
+                       row_functions.oid::regprocedure, objects.name, schema::regnamespace)
+FROM row_functions, regexp_matches(regexp_replace(lower(prosrc), '--[^\n]*', '', 'g'), '(::|\m(?:from|join)\s+)?(?<![.\w"])(\w+)(\s*\()?', 'g') AS word,
+  (SELECT proname, pronamespace, 'f' FROM pg_proc WHERE oid >= 16384 AND proname NOT IN (SELECT proname FROM pg_proc WHERE oid < 16384)
+   UNION ALL SELECT typname, typnamespace, 't' FROM pg_type WHERE oid >= 16384 AND typname NOT IN (SELECT typname FROM pg_type WHERE oid < 16384)
+  ) AS objects (name, schema, kind)
+WHERE word[2] = objects.name AND word[CASE kind WHEN 'f' THEN 3 ELSE 1 END] IS NOT NULL AND schema::regnamespace::text !~ '^(pg_|twoshape)'
+UNION ALL
+SELECT format('constraint %I of domain %s is not validated, and the standby would refuse a row that violates it; run ALTER DOMAIN %2$s VALIDATE CONSTRAINT %1$I', conname, contypid::regtype)
+FROM pg_constraint WHERE contypid <> 0 AND NOT convalidated
+UNION ALL
+SELECT format('publication %I would not move; drop it, and create it again after the move', pubname) FROM pg_publication WHERE pubname <> 'twoshape'

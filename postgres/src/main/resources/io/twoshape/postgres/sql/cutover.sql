@@ -1,0 +1,231 @@
+-- The steps of a cutover.
+
+-- A grant belongs to the role that made it.
+CREATE OR REPLACE FUNCTION twoshape.run_as_grantor(grantor oid, statement text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  caller text := current_setting('role');
+BEGIN
+  PERFORM set_config('role', pg_get_userbyid(id), true) FROM pg_database, unnest(ARRAY[grantor, datdba]) WITH ORDINALITY AS candidates (id, index)
+  WHERE datname = current_database() AND pg_has_role(id, 'SET') AND has_database_privilege(id, oid, 'CONNECT WITH GRANT OPTION') ORDER BY index LIMIT 1;
+  EXECUTE statement;
+  PERFORM set_config('role', caller, true);
+END $$;
+
+-- Records each grant in connect_roles, as the JSON array of its grantee, grant option and grantor.
+CREATE OR REPLACE FUNCTION twoshape.revoke_connect() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  grants text[];
+  grantees text;
+BEGIN
+  SELECT array_agg(jsonb_build_array(name, is_grantable, grantor::regrole::text)::text ORDER BY grantor <> datdba, ordinality)
+           FILTER (WHERE name <> quote_ident(session_user) OR connect_roles IS NULL),
+         string_agg(name, ', ') FILTER (WHERE name <> quote_ident(session_user))
+  INTO grants, grantees
+  FROM twoshape.control, pg_database, aclexplode(coalesce(datacl, acldefault('d', datdba))) WITH ORDINALITY,
+    coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC') AS name
+  WHERE datname = current_database() AND privilege_type = 'CONNECT';
+  IF grantees IS NOT NULL THEN
+    PERFORM twoshape.run_as_grantor(NULL, format('GRANT CONNECT ON DATABASE %1$I TO %2$I; REVOKE CONNECT ON DATABASE %1$I FROM %3$s CASCADE',
+                                                 current_database(), session_user, grantees));
+    UPDATE twoshape.control SET connect_roles = connect_roles || grants;
+  END IF;
+END $$;
+
+-- It follows the decision, so it must not fail, whichever role has been dropped.
+CREATE OR REPLACE FUNCTION twoshape.restore_connect(grants text[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  entry jsonb;
+BEGIN
+  PERFORM twoshape.run_as_grantor(NULL, format('REVOKE CONNECT ON DATABASE %I FROM %I CASCADE', current_database(), session_user));
+  -- Format 1 recorded only the grantee.
+  FOR entry IN SELECT CASE WHEN text ^@ '[' THEN text::jsonb ELSE jsonb_build_array(text, false) END FROM unnest(grants) AS text LOOP
+    CONTINUE WHEN entry ->> 0 <> 'PUBLIC' AND to_regrole(entry ->> 0) IS NULL;
+    PERFORM twoshape.run_as_grantor(to_regrole(entry ->> 2), format(
+      'GRANT CONNECT ON DATABASE %I TO %s %s', current_database(), entry ->> 0, CASE WHEN (entry -> 1)::boolean THEN 'WITH GRANT OPTION' END));
+  END LOOP;
+  IF NOT has_database_privilege(session_user, current_database(), 'CONNECT') THEN
+    PERFORM twoshape.run_as_grantor(NULL, format('GRANT CONNECT ON DATABASE %I TO %I', current_database(), session_user));
+  END IF;
+END $$;
+
+-- Lists the applications' sessions. One can outlive its role.
+CREATE OR REPLACE FUNCTION twoshape.list_sessions() RETURNS TABLE (pid int, state text) LANGUAGE sql AS $$
+  SELECT pid, state FROM pg_stat_activity
+  WHERE datname = current_database() AND usesysid NOT IN (SELECT oid FROM pg_roles WHERE rolsuper OR rolname = session_user)
+$$;
+
+-- Ends every application session, and gives a busy one 20 ms. CONNECT must have been revoked.
+CREATE OR REPLACE FUNCTION twoshape.terminate_sessions() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  start_time timestamptz := clock_timestamp();
+  database_id oid := (SELECT oid FROM pg_database WHERE datname = current_database());
+  starting_pids int[];
+  session_count int;
+BEGIN
+  IF EXISTS (SELECT FROM pg_roles WHERE rolcanlogin AND NOT rolsuper AND rolname <> session_user
+             AND has_database_privilege(oid, database_id, 'CONNECT')) THEN
+    RAISE 'a login role still has CONNECT';
+  END IF;
+  LOOP
+    -- A backend that has passed the CONNECT check locks the database until pg_stat_activity lists it.
+    IF starting_pids IS DISTINCT FROM '{}' THEN
+      starting_pids := ARRAY(
+        SELECT pid FROM pg_locks WHERE classid = 'pg_database'::regclass AND objid = database_id
+        AND locktype = 'object' AND (starting_pids IS NULL OR pid = ANY (starting_pids)));
+    END IF;
+    PERFORM pg_stat_clear_snapshot();
+    SELECT count(CASE WHEN state = 'idle' OR clock_timestamp() > start_time + '20 ms' THEN pg_terminate_backend(pid) ELSE false END)
+    INTO session_count FROM twoshape.list_sessions();
+    EXIT WHEN session_count = 0 AND starting_pids = '{}';
+    IF clock_timestamp() > start_time + '300 ms' THEN
+      RAISE '% sessions have not ended', session_count + cardinality(starting_pids);
+    END IF;
+    PERFORM pg_sleep(0.001);
+  END LOOP;
+END $$;
+
+-- Changes with any DDL, grant or role in this database, but not with temporary tables, TRUNCATE or VACUUM.
+-- It prints no definition, so it is quick enough for a write pause.
+CREATE OR REPLACE FUNCTION twoshape.hash_catalog() RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN (
+    WITH schemas AS (SELECT oid, xmin FROM pg_namespace WHERE nspname !~ '^(pg_|information_schema$|twoshape$)'),
+    relations AS (SELECT * FROM pg_class WHERE relnamespace IN (SELECT oid FROM schemas)),
+    versions (id) AS (
+      SELECT xmin FROM schemas
+      UNION ALL SELECT xmin FROM (
+        SELECT attrelid, xmin FROM pg_attribute WHERE attnum > 0 UNION ALL SELECT adrelid, xmin FROM pg_attrdef
+        UNION ALL SELECT conrelid, xmin FROM pg_constraint UNION ALL SELECT indrelid, xmin FROM pg_index
+        UNION ALL SELECT inhrelid, xmin FROM pg_inherits UNION ALL SELECT polrelid, xmin FROM pg_policy
+        UNION ALL SELECT ev_class, xmin FROM pg_rewrite UNION ALL SELECT tgrelid, xmin FROM pg_trigger
+        UNION ALL SELECT stxrelid, xmin FROM pg_statistic_ext UNION ALL SELECT ftrelid, xmin FROM pg_foreign_table
+      ) AS parts WHERE attrelid IN (SELECT oid FROM relations)
+      UNION ALL SELECT xmin FROM pg_proc WHERE oid >= 16384 AND pronamespace IN (SELECT oid FROM schemas)
+      UNION ALL SELECT xmin FROM pg_type WHERE typnamespace IN (SELECT oid FROM schemas)
+      UNION ALL SELECT xmin FROM pg_constraint WHERE contypid <> 0 UNION ALL SELECT xmin FROM pg_description WHERE objoid >= 16384
+      UNION ALL SELECT xmin FROM pg_am UNION ALL SELECT xmin FROM pg_amop WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_amproc WHERE oid >= 16384
+      UNION ALL SELECT xmin FROM pg_cast UNION ALL SELECT xmin FROM pg_collation WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_conversion
+      UNION ALL SELECT xmin FROM pg_default_acl UNION ALL SELECT xmin FROM pg_enum UNION ALL SELECT xmin FROM pg_event_trigger
+      UNION ALL SELECT xmin FROM pg_extension UNION ALL SELECT xmin FROM pg_foreign_data_wrapper UNION ALL SELECT xmin FROM pg_foreign_server
+      UNION ALL SELECT xmin FROM pg_language UNION ALL SELECT xmin FROM pg_opclass UNION ALL SELECT xmin FROM pg_operator WHERE oid >= 16384
+      UNION ALL SELECT xmin FROM pg_opfamily UNION ALL SELECT xmin FROM pg_seclabel UNION ALL SELECT xmin FROM pg_transform
+      UNION ALL SELECT xmin FROM pg_ts_config UNION ALL SELECT xmin FROM pg_ts_config_map UNION ALL SELECT xmin FROM pg_ts_dict
+      UNION ALL SELECT xmin FROM pg_ts_parser UNION ALL SELECT xmin FROM pg_ts_template UNION ALL SELECT xmin FROM pg_auth_members
+      UNION ALL SELECT xmin FROM pg_db_role_setting UNION ALL (SELECT xmin FROM pg_largeobject_metadata LIMIT 1))
+    SELECT sum(hashtextextended(text COLLATE "C", 0)) FROM (
+      SELECT id::text FROM versions
+      UNION ALL SELECT ROW(oid, relname, relnamespace, relowner, relacl, reloptions, reloftype, relpersistence, relrowsecurity, relforcerowsecurity, relreplident)::text FROM relations
+      UNION ALL SELECT pg_sequence::text FROM pg_sequence WHERE seqrelid IN (SELECT oid FROM relations)
+      UNION ALL SELECT pg_roles::text FROM pg_roles UNION ALL SELECT pg_user_mappings::text FROM pg_user_mappings
+      UNION ALL SELECT ROW(datdba, entry)::text FROM pg_database, aclexplode(coalesce(datacl, acldefault('d', datdba))) AS entry
+      WHERE datname = current_database() AND privilege_type <> 'CONNECT') AS texts (text));
+END $$;
+
+CREATE OR REPLACE FUNCTION twoshape.read_sequences() RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  sequence_name text;
+  states jsonb[] := '{}';
+  state jsonb;
+BEGIN
+  FOR sequence_name IN SELECT name FROM twoshape.user_relations WHERE relkind = 'S' LOOP
+    EXECUTE format('SELECT jsonb_build_array(%L, last_value, is_called) FROM %s', sequence_name, sequence_name) INTO state;
+    states := array_append(states, state);
+  END LOOP;
+  RETURN to_jsonb(states);
+END $$;
+
+CREATE OR REPLACE FUNCTION twoshape.write_sequences(states jsonb) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM setval(to_regclass(state ->> 0), (state ->> 1)::bigint, (state ->> 2)::boolean) FROM jsonb_array_elements(states) AS state;
+END $$;
+
+-- Returns how far each connected physical replica has flushed.
+CREATE OR REPLACE FUNCTION twoshape.list_replica_positions() RETURNS SETOF pg_lsn LANGUAGE sql AS $$
+  SELECT flush_lsn FROM pg_stat_replication
+  WHERE replay_lsn IS NOT NULL AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE active_pid = pid AND slot_type = 'logical')
+$$;
+
+-- Returns once no failover, even to an asynchronous replica, can undo what has been committed.
+CREATE OR REPLACE FUNCTION twoshape.await_replicas() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  required pg_lsn := pg_current_wal_flush_lsn();
+BEGIN
+  WHILE required > ANY (SELECT twoshape.list_replica_positions()) LOOP
+    IF clock_timestamp() > now() + '300 ms' THEN
+      RAISE 'a physical replica has not stored the cutover within 300 ms';
+    END IF;
+    PERFORM pg_sleep(0.001);
+  END LOOP;
+END $$;
+
+CREATE OR REPLACE PROCEDURE twoshape.seal_database(command_term bigint, seal_epoch bigint) LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM twoshape.check_command(command_term, seal_epoch), twoshape.set_serving(false);
+  -- Only the last commit must be durable.
+  SET LOCAL synchronous_commit = off;
+  COMMIT;
+
+  -- A router holds this lock until it has paused its clients. One that is late only costs them errors.
+  WHILE NOT pg_try_advisory_xact_lock(hashtext('twoshape'), 0) AND clock_timestamp() < now() + '200 ms' LOOP
+    PERFORM pg_sleep(0.001);
+  END LOOP;
+  PERFORM twoshape.check_command(command_term, seal_epoch), twoshape.revoke_connect();
+  SET LOCAL synchronous_commit = off;
+  COMMIT;
+
+  PERFORM twoshape.check_command(command_term, seal_epoch), twoshape.terminate_sessions(), twoshape.set_fence(false);
+  IF EXISTS (SELECT oid FROM twoshape.user_relations WHERE relkind = 'r'
+             EXCEPT SELECT prrelid FROM pg_publication_rel JOIN pg_publication ON pg_publication.oid = prpubid WHERE pubname = 'twoshape') THEN
+    RAISE 'a table is not published';
+  END IF;
+  IF EXISTS (SELECT FROM twoshape.list_replica_positions()) THEN
+    COMMIT;
+    PERFORM twoshape.await_replicas(), twoshape.check_command(command_term, seal_epoch);
+  END IF;
+  -- This reveals a gap that no heartbeat has followed yet.
+  UPDATE twoshape.heartbeats SET number = number + 1 FROM twoshape.control WHERE identity LIKE '% at site ' || site || ' of %';
+  INSERT INTO twoshape.epochs (number, sequences, connect_roles, catalog_hash)
+  SELECT seal_epoch, twoshape.read_sequences(), connect_roles, CASE WHEN twoshape.is_unchanged(compared_catalogs[1]) THEN compared_catalogs[2] ELSE '' END
+  FROM twoshape.control ON CONFLICT DO NOTHING;
+END $$;
+
+-- Repeats the checks of the gates, which are up to a few seconds old.
+CREATE OR REPLACE FUNCTION twoshape.is_unchanged(compared_catalog text) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN compared_catalog IS NOT DISTINCT FROM twoshape.hash_catalog() AND (SELECT copy_failure IS NULL FROM twoshape.control)
+    AND NOT EXISTS (SELECT FROM twoshape.list_unverified_tables());
+END $$;
+
+-- At the standby, waits briefly for an epoch. Returns whether it and every earlier write are durable here.
+-- For a seal, it also does whatever could fail after the decision.
+CREATE OR REPLACE FUNCTION twoshape.confirm_epoch(command_term bigint, command_epoch bigint) RETURNS boolean
+LANGUAGE plpgsql AS $$
+DECLARE
+  received twoshape.epochs;
+BEGIN
+  -- An epoch overtakes a table that is still being copied.
+  IF EXISTS (SELECT FROM pg_subscription_rel WHERE srsubstate <> 'r') THEN
+    RETURN false;
+  END IF;
+  LOOP
+    SELECT * INTO received FROM twoshape.epochs WHERE number = command_epoch;
+    EXIT WHEN FOUND;
+    IF clock_timestamp() > now() + '200 ms' THEN
+      RETURN false;
+    END IF;
+    PERFORM pg_sleep(0.001);
+  END LOOP;
+  PERFORM twoshape.check_command(command_term, command_epoch);
+  IF received.catalog_hash IS NOT NULL THEN
+    IF (SELECT drained_epoch FROM twoshape.control) = command_epoch THEN
+      PERFORM twoshape.await_replicas();
+      RETURN true;
+    ELSIF NOT twoshape.is_unchanged(received.catalog_hash) THEN
+      RAISE 'the tables of the two sites differ at epoch %, or have changed since they were compared', command_epoch;
+    END IF;
+    PERFORM twoshape.write_sequences(received.sequences);
+  END IF;
+  UPDATE twoshape.control SET drained_epoch = command_epoch;
+  -- The next call waits for the replicas to have this commit.
+  RETURN received.catalog_hash IS NULL OR NOT EXISTS (SELECT FROM twoshape.list_replica_positions());
+END $$;

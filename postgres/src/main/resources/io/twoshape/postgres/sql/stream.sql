@@ -1,0 +1,119 @@
+-- Detects what makes the standby differ from the primary without an error, and helps the stream where PostgreSQL would stop it.
+
+-- A standby that has lost commits resumes at the slot's position, past them.
+CREATE OR REPLACE FUNCTION twoshape.record_gap() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  UPDATE twoshape.control SET copy_failure = 'the stream has a gap: a server was restored, or lost commits in a failover';
+  RETURN NULL;
+END $$;
+CREATE OR REPLACE TRIGGER record_gap AFTER UPDATE ON twoshape.heartbeats
+FOR EACH ROW WHEN (NEW.number <> OLD.number + 1) EXECUTE FUNCTION twoshape.record_gap();
+ALTER TABLE twoshape.heartbeats ENABLE REPLICA TRIGGER record_gap;
+
+-- Lists the tables that are in both streams. A fingerprint changes with whatever can change rows outside the stream.
+CREATE OR REPLACE FUNCTION twoshape.list_fingerprints(selected_id oid DEFAULT NULL) RETURNS TABLE (table_name text, current_fingerprint text, is_verified boolean)
+LANGUAGE plpgsql SET plan_cache_mode = force_custom_plan AS $$
+BEGIN
+  RETURN QUERY
+  SELECT name, value, value IS NOT DISTINCT FROM fingerprint
+  FROM twoshape.user_relations JOIN pg_subscription_rel ON srrelid = user_relations.oid AND srsubstate = 'r'
+    JOIN pg_publication_rel ON prrelid = user_relations.oid JOIN pg_publication ON pg_publication.oid = prpubid AND pubname = 'twoshape'
+    LEFT JOIN twoshape.verified_tables ON table_id = user_relations.oid, LATERAL (
+    -- Without a control leader there are no heartbeats, so any restart may hide a restore.
+    SELECT concat_ws(' ', (SELECT copy_id FROM twoshape.control), extract(epoch FROM pg_postmaster_start_time()),
+      name, pg_publication.xmin, pg_publication_rel.oid, coalesce(invalidation_count, 0),
+      -- DDL that writes values also writes the column's definition. TRUNCATE and VACUUM FULL do not.
+      sum(hashtextextended(attnum || ' ' || pg_attribute.xmin, 0)),
+      CASE WHEN max(atttypid) >= 16384 THEN (
+        SELECT sum(hashtextextended(field.xmin::text, 0)) FROM twoshape.user_relations AS type JOIN pg_attribute AS field ON field.attrelid = type.oid WHERE type.relkind = 'c') END)
+    FROM pg_attribute WHERE attrelid = user_relations.oid AND attnum > 0) AS computed (value)
+  WHERE selected_id IS NULL OR user_relations.oid = selected_id;
+END $$;
+
+CREATE OR REPLACE FUNCTION twoshape.list_unverified_tables() RETURNS SETOF text LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN QUERY
+  SELECT name FROM twoshape.user_relations WHERE relkind = 'r' EXCEPT SELECT table_name FROM twoshape.list_fingerprints() WHERE is_verified ORDER BY 1;
+END $$;
+
+CREATE OR REPLACE FUNCTION twoshape.invalidate_verification(id oid) RETURNS void LANGUAGE sql AS $$
+  INSERT INTO twoshape.verified_tables VALUES (id, NULL, 1)
+  ON CONFLICT (table_id) DO UPDATE SET invalidation_count = verified_tables.invalidation_count + 1
+$$;
+
+-- Without a key, the standby changes the first row that is equal by =, such as 1.0 for 1.00. If it had a choice, it may have chosen wrongly.
+CREATE OR REPLACE FUNCTION twoshape.check_ambiguity() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  is_ambiguous boolean;
+BEGIN
+  -- The added conditions let the query use an index, as the apply worker does.
+  EXECUTE format('SELECT EXISTS (SELECT FROM ONLY %s AS t WHERE record_eq(t.*, $1) AND record_image_ne(t.*, $1) %s)', TG_RELID::regclass, (
+    SELECT string_agg(DISTINCT format('AND (t.%1$I = ($1).%1$I OR t.%1$I IS NULL AND ($1).%1$I IS NULL)', attname), ' ')
+    FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = indkey[0] WHERE indrelid = TG_RELID AND atttypid < 16384))
+  INTO is_ambiguous USING OLD;
+  IF is_ambiguous THEN
+    PERFORM twoshape.invalidate_verification(TG_RELID);
+  END IF;
+  RETURN NULL;
+END $$;
+
+-- Returns the script that adds the constraints again.
+CREATE OR REPLACE FUNCTION twoshape.drop_constraints(ids oid[]) RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  removal text;
+  creation text;
+BEGIN
+  SELECT string_agg(format('ALTER TABLE %s DROP CONSTRAINT %I;', conrelid::regclass, conname), ''),
+    string_agg(format('ALTER TABLE %s ADD CONSTRAINT %I %s; COMMENT ON CONSTRAINT %2$I ON %1$s IS %4$L;',
+                      conrelid::regclass, conname, pg_get_constraintdef(oid), obj_description(oid, 'pg_constraint')), '')
+  INTO removal, creation FROM pg_constraint WHERE oid = ANY (ids);
+  EXECUTE coalesce(removal, '');
+  RETURN coalesce(creation, '');
+END $$;
+
+-- A TRUNCATE reaches the standby without its partitioned tables, whose foreign keys would refuse it.
+-- So the standby drops them before it, and adds them to the empty table after it, in the same transaction.
+CREATE OR REPLACE FUNCTION twoshape.announce_truncation() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF TG_WHEN = 'BEFORE' THEN
+    INSERT INTO twoshape.truncations VALUES (TG_RELID::regclass);
+  ELSE
+    DELETE FROM twoshape.truncations WHERE table_name = TG_RELID::regclass::text;
+  END IF;
+  RETURN NULL;
+END $$;
+
+CREATE OR REPLACE FUNCTION twoshape.apply_truncation() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF TG_OP = 'DELETE' THEN
+    EXECUTE OLD.script;
+    RETURN OLD;
+  END IF;
+  NEW.script := twoshape.drop_constraints(ARRAY(
+    SELECT oid FROM pg_constraint WHERE conrelid = to_regclass(NEW.table_name) AND contype = 'f' AND conparentid = 0));
+  RETURN NEW;
+END $$;
+CREATE OR REPLACE TRIGGER apply_truncation BEFORE INSERT OR DELETE ON twoshape.truncations
+FOR EACH ROW EXECUTE FUNCTION twoshape.apply_truncation();
+ALTER TABLE twoshape.truncations ENABLE REPLICA TRIGGER apply_truncation;
+
+-- For the operator: PostgreSQL drops no database that has a subscription or an active slot.
+CREATE OR REPLACE FUNCTION twoshape.abandon_copy() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  UPDATE twoshape.control SET copy_failure = 'twoshape.abandon_copy() was called';
+  IF (SELECT is_open FROM twoshape.fence) OR (SELECT sequences IS NOT NULL FROM twoshape.epochs ORDER BY number DESC LIMIT 1) THEN
+    RAISE 'this database is the primary, or a cutover is in progress';
+  END IF;
+  PERFORM twoshape.stop_replication((SELECT min(slot_name) FROM pg_replication_slots WHERE database = current_database() AND slot_name ~ '^twoshape_')::name);
+END $$;
+
+-- Returns the result of a script of objects.sql, or NULL if it does not fit this database, and undoes it.
+CREATE OR REPLACE FUNCTION twoshape.evaluate_script(script text, OUT result text) LANGUAGE plpgsql SET check_function_bodies = off AS $$
+BEGIN
+  CREATE SCHEMA twoshape_probe;
+  EXECUTE script INTO result;
+  RAISE 'undo the script';
+EXCEPTION WHEN OTHERS THEN
+END $$;

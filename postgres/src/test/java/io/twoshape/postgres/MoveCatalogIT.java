@@ -1,0 +1,135 @@
+package io.twoshape.postgres;
+
+import static io.twoshape.postgres.MoveFixture.CUTOVER;
+import static io.twoshape.postgres.MoveFixture.NOTES;
+import static io.twoshape.postgres.MoveFixture.PLAN;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.postgres.replication.MoveChecks;
+import io.twoshape.postgres.sql.DatabaseException;
+import io.twoshape.postgres.sql.Sql;
+import io.twoshape.postgres.sql.SqlSession;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** The target of a move gives every role the answers of the source, or the move is refused. */
+final class MoveCatalogIT {
+  private static final String DATABASE_GRANTS =
+      "SELECT unnest(datacl)::text FROM pg_database WHERE datname = current_database() ORDER BY 1";
+
+  private final DrivenShard shard = new DrivenShard();
+  @AutoClose private final MoveFixture move = new MoveFixture(shard);
+
+  MoveCatalogIT() throws Exception {}
+
+  /** It could read every other test's database. */
+  @AfterEach
+  void dropBulkReader() {
+    for (Site site : Site.values()) {
+      move.runSql(site, "admin", "DROP ROLE IF EXISTS bulk_reader");
+    }
+  }
+
+  @Test
+  void ddlAtEitherSiteStopsASealThatTheGatesHaveAllowed() {
+    shard.createTables(NOTES + "CREATE SEQUENCE numbers AS integer");
+    move.prepareCutover();
+    move.runDdl("ALTER SEQUENCE numbers AS bigint; SELECT setval('numbers', 3e9::bigint)", Site.A);
+    move.assertSealIsRefused();
+    move.awaitBlocker("sequence public.numbers differs");
+    move.runDdl("ALTER SEQUENCE numbers AS bigint", Site.B);
+    shard.awaitGates(CUTOVER);
+    move.runDdl("ALTER TABLE notes ENABLE ROW LEVEL SECURITY", Site.B);
+    move.assertSealIsRefused();
+  }
+
+  @Test
+  void rolesMustBeEqualAndTheDatabasesGrantsMoveExactly() {
+    shard.createTables(NOTES);
+    String roles =
+        """
+        CREATE ROLE watcher LOGIN; CREATE ROLE bulk_reader LOGIN IN ROLE pg_read_all_data; CREATE ROLE gatekeeper;
+        ALTER ROLE app IN DATABASE $DATABASE SET app.tenant = 'hidden';
+        """;
+    move.runSql(
+        Site.A,
+        "admin",
+        roles
+            + """
+            ALTER ROLE watcher BYPASSRLS; GRANT CONNECT, CREATE ON DATABASE $DATABASE TO watcher; REVOKE TEMPORARY ON DATABASE $DATABASE FROM PUBLIC;
+            GRANT CONNECT ON DATABASE $DATABASE TO gatekeeper WITH GRANT OPTION; SET ROLE gatekeeper; GRANT CONNECT ON DATABASE $DATABASE TO app
+            """);
+    // The driver's own setting stands for the server's configuration, which other tests share.
+    move.runSql(
+        Site.B,
+        "admin",
+        "ALTER ROLE twoshape IN DATABASE $DATABASE SET TimeZone = 'Pacific/Chatham'");
+    String blockers = shard.inspectPlan(PLAN).blockers().toString();
+    move.runSql(Site.B, "admin", roles + "ALTER ROLE watcher SUPERUSER");
+    assertThat(blockers)
+        .contains("has: role watcher", "has: role bulk_reader", "BYPASSRLS of role watcher")
+        .contains("app.tenant of role app", "GRANT gatekeeper TO twoshape", "default TimeZone")
+        .doesNotContain("hidden");
+    assertThat(shard.inspectPlan(PLAN).blockers().toString()).contains("SUPERUSER of role watcher");
+
+    for (Site site : Site.values()) {
+      move.runSql(
+          site,
+          "admin",
+          "GRANT gatekeeper TO twoshape; ALTER ROLE watcher NOSUPERUSER BYPASSRLS; ALTER ROLE twoshape IN DATABASE $DATABASE RESET ALL");
+    }
+    List<String> expected = shard.queryAsAdmin(Site.A, DATABASE_GRANTS);
+    move.runSql(
+        Site.A, "admin", "CREATE ROLE lease LOGIN PASSWORD " + Sql.quoteText(TestServer.PASSWORD));
+    SqlSession lease = shard.connect(Site.A, "lease", "public");
+    move.runSql(Site.A, "admin", "DROP ROLE lease");
+    move.prepareCutover();
+    shard.advanceTo(Phase.SITE_CUTOVER);
+    assertThatThrownBy(() -> lease.execute("SELECT")).isInstanceOf(DatabaseException.class);
+    assertThat(shard.queryAsAdmin(Site.B, DATABASE_GRANTS)).isEqualTo(expected);
+    shard.rollBackTo(Phase.READ_FLIP);
+    assertThat(shard.queryAsAdmin(Site.A, DATABASE_GRANTS)).isEqualTo(expected);
+  }
+
+  @Test
+  void planCheckListsWhatReplicationCannotCarry() throws InterruptedException {
+    shard.createTables(
+        NOTES
+            + "CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE child (x int, PRIMARY KEY (id)) INHERITS (parent); ALTER TABLE parent ADD y int");
+    assertThat(shard.inspectPlan(PLAN).blockers())
+        .singleElement()
+        .asString()
+        .contains("the column order of public.child");
+
+    shard.createTables(
+        """
+        CREATE TABLE lines (quantity int, total int GENERATED ALWAYS AS (quantity * 2) STORED PRIMARY KEY);
+        CREATE EXTENSION citext; CREATE DOMAIN corners AS point[];
+        CREATE TABLE log (body json, shape corners, tag citext, name varchar(9), amount numeric, data jsonb, sizes int[], network cidr);
+        ALTER TABLE log REPLICA IDENTITY FULL;
+        CREATE FUNCTION is_positive(n int) RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN n > 0; END';
+        CREATE FUNCTION is_valid(n int) RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN is_positive(n); END';
+        CREATE FUNCTION is_qualified(n int) RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN public.is_valid(abs(n)); END';
+        ALTER TABLE lines ADD CHECK (is_qualified(quantity))
+        """);
+    assertThat(shard.inspectPlan(PLAN).blockers())
+        .hasSize(5)
+        .asString()
+        .contains("generated column total", "column body", "column shape", "column tag")
+        .contains("ALTER FUNCTION public.is_valid(integer) SET search_path = public");
+
+    try (SqlSession source = shard.connect(Site.A, "twoshape", "pg_catalog");
+        SqlSession target = shard.connect(Site.B, "twoshape", "pg_catalog")) {
+      assertThat(
+              new MoveChecks(shard.shard, Site.A, site -> site == Site.A ? source : target)
+                  .listCopyBlockers(Collections.nCopies(40, shard.shard)))
+          .anyMatch(blocker -> blocker.contains("max_logical_replication_workers is 40"));
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package io.twoshape.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.epoch.Transition;
+import io.twoshape.postgres.sql.DatabaseException;
+import io.twoshape.postgres.sql.SqlSession;
+import java.util.Optional;
+
+/** The steps that the tests of a site move share. */
+record MoveFixture(DrivenShard shard) implements AutoCloseable {
+  static final String NOTES = "CREATE TABLE notes (id int PRIMARY KEY, note text); ";
+  static final String PLAN =
+      "{name: move, table: notes, from: v1, to: v2, target_site: b, operations: [rename_column: {from: note, to: remark}]}";
+  static final Transition CUTOVER = new Transition.Advance(true);
+
+  void prepareCutover() {
+    shard.startMigration(PLAN);
+    shard.advanceTo(Phase.READ_FLIP);
+    shard.awaitGates(CUTOVER);
+  }
+
+  String getDatabase(Site site) {
+    return shard.shard.getUrl(site).database();
+  }
+
+  /** Runs {@code sql}, in which $DATABASE stands for the site's database. */
+  void runSql(Site site, String user, String sql) {
+    try (SqlSession session = shard.connect(site, user, "public")) {
+      session.execute(sql.replace("$DATABASE", getDatabase(site)));
+    }
+  }
+
+  void runDdl(String sql, Site... sites) {
+    for (Site site : sites) {
+      runSql(site, "twoshape", "SET ROLE owner; " + sql);
+    }
+  }
+
+  boolean isOpen(Site site) {
+    try {
+      runSql(site, "app", "SELECT");
+      return true;
+    } catch (DatabaseException e) {
+      return false;
+    }
+  }
+
+  void awaitBlocker(String text) {
+    shard.waitUntil(() -> shard.describeBlockers().contains(text));
+  }
+
+  void awaitProblem(String text) {
+    shard.waitUntil(() -> shard.listProblems().toString().contains(text));
+  }
+
+  /** Seals as if the gates were still open, requires that the seal never drains, and aborts it. */
+  void assertSealIsRefused() {
+    shard.applyTransition(CUTOVER);
+    shard.waitUntil(
+        () -> isDrained() || shard.listProblems().toString().contains("since they were compared"));
+    assertThat(isDrained()).as("the seal has drained").isFalse();
+    shard.applyTransition(new Transition.Abort());
+    assertThat(isOpen(Site.A)).isTrue();
+  }
+
+  void recreateDatabase(Site site) {
+    try (SqlSession admin = shard.getServer(site).connect("postgres", "admin")) {
+      admin.execute("DROP DATABASE " + getDatabase(site) + " WITH (FORCE)");
+      admin.execute("CREATE DATABASE " + getDatabase(site) + " OWNER owner");
+    }
+  }
+
+  @Override
+  public void close() {
+    shard.close();
+  }
+
+  private boolean isDrained() {
+    return Optional.ofNullable(shard.getStatus(Site.B))
+        .filter(status -> status.epoch() == shard.getEpoch().number())
+        .isPresent();
+  }
+}
