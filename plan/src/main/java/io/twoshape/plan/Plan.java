@@ -182,14 +182,18 @@ public record Plan(
 
   /** Returns the plan of {@code migration}, bound to {@code table}. */
   public static Plan restore(Table table, Migration migration) {
+    return restore(table, migration.describeAttempt());
+  }
+
+  static Plan restore(Table table, Migration.Attempt attempt) {
     ToIntFunction<YamlNode> storedVersion =
         translator ->
-            migration
+            attempt
                 .translatorVersions()
                 .getOrDefault(translator.asText(), Translators.resolveName(translator).firstKey());
     int celVersion =
-        migration.translatorVersions().getOrDefault(CelVersions.NAME, CelVersions.ALL.getFirst());
-    return parse(migration.planName(), migration.planText(), storedVersion, celVersion)
+        attempt.translatorVersions().getOrDefault(CelVersions.NAME, CelVersions.ALL.getFirst());
+    return parse(attempt.planName(), attempt.planText(), storedVersion, celVersion)
         .bindTable(table);
   }
 

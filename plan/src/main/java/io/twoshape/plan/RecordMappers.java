@@ -2,9 +2,12 @@ package io.twoshape.plan;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import io.twoshape.core.schema.Column;
 import io.twoshape.core.schema.Migration;
 import io.twoshape.core.schema.RecordMapper;
+import io.twoshape.core.schema.Shape;
 import io.twoshape.core.schema.Table;
+import io.twoshape.plan.input.InvalidInputException;
 import io.twoshape.plan.operation.PlanOperation;
 import io.twoshape.plan.record.TableMapper;
 import io.twoshape.plan.spi.Translator;
@@ -12,15 +15,18 @@ import java.util.List;
 
 /** Compiles a table's {@link RecordMapper}. */
 public final class RecordMappers {
+  private record PlanKey(String tableName, Column key, Shape source, Migration.Attempt attempt) {}
+
   /** Parsing a plan takes milliseconds, and each of a node's replicas needs it at every stage. */
-  private static final Cache<Table, List<PlanOperation>> OPERATIONS =
+  private static final Cache<PlanKey, List<PlanOperation>> OPERATIONS =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(64).build();
 
   private RecordMappers() {}
 
   /** Parses the table's plan, unless this process has recently done so. */
   public static RecordMapper create(Table table) {
-    return new TableMapper(table, parseOperations(table));
+    return new TableMapper(
+        table, parseOperations(table), attempt -> parseEarlierOperations(table, attempt));
   }
 
   /** Loads the classes and data that the table's plan needs. Call it off the event loop. */
@@ -45,11 +51,24 @@ public final class RecordMappers {
         || (migration.stage() == Migration.Stage.DISCARDED && migration.floorEpoch() == 0)) {
       return List.of();
     }
-    Table key = table.withStage(Migration.Stage.EXPANDED);
+    return parseOperations(table, migration.describeAttempt());
+  }
+
+  private static List<PlanOperation> parseEarlierOperations(
+      Table table, Migration.Attempt attempt) {
+    try {
+      return parseOperations(table, attempt);
+    } catch (InvalidInputException e) {
+      return List.of(); // Its translator may be removed once a later backfill has ended.
+    }
+  }
+
+  private static List<PlanOperation> parseOperations(Table table, Migration.Attempt attempt) {
+    PlanKey key = new PlanKey(table.name(), table.key(), table.shape(), attempt);
     List<PlanOperation> operations = OPERATIONS.getIfPresent(key);
     if (operations == null) {
       // Parsed outside the cache's lock, so that an event loop never waits for another thread.
-      operations = Plan.restore(table, migration).operations();
+      operations = Plan.restore(table, attempt).operations();
       OPERATIONS.put(key, operations);
     }
     return operations;

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Builds the target shape of a bound plan and assigns its column ids. Used once per instance. */
 final class TableExpansion {
@@ -58,7 +59,8 @@ final class TableExpansion {
             createShape(),
             Migration.Stage.EXPANDED,
             plan.getTranslatorVersions(),
-            previous == null ? 0 : attempt);
+            previous == null ? 0 : attempt,
+            previous == null ? List.of() : listAttempts(previous));
 
     return new Table(
         table.id(),
@@ -68,6 +70,12 @@ final class TableExpansion {
         migration,
         table.retiredShapes(),
         nextColumnId);
+  }
+
+  private static List<Migration.Attempt> listAttempts(Migration migration) {
+    return Stream.concat(
+            Stream.of(migration.describeAttempt()), migration.earlierAttempts().stream())
+        .toList();
   }
 
   /** An operation's targets take the position of its first source; added columns come last. */
@@ -137,7 +145,7 @@ final class TableExpansion {
                     + names
                     + " of the rolled-back plan "
                     + previous.planName()
-                    + "; keep those columns, with their types and inputs, or run 'migrate discard --table "
+                    + "; keep those columns, with their types and inputs, in an operation that has no other output, or run 'migrate discard --table "
                     + table.name()
                     + "' first");
       }
@@ -147,13 +155,13 @@ final class TableExpansion {
     }
   }
 
+  /** A row that was written in the new shape has no value for a further output. */
   private static boolean preservesColumns(PlanOperation earlier, PlanOperation later) {
     List<Column> before = earlier.getTargets().stream().map(target -> target.toColumn(0)).toList();
     List<Column> after = later.getTargets().stream().map(target -> target.toColumn(0)).toList();
     return !later.sharesCell()
         && Set.copyOf(later.getInputNames(Direction.UP))
             .equals(Set.copyOf(earlier.getInputNames(Direction.UP)))
-        && after.containsAll(before)
-        && after.stream().allMatch(column -> column.nullable() || before.contains(column));
+        && Set.copyOf(after).equals(Set.copyOf(before));
   }
 }

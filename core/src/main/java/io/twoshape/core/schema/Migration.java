@@ -1,6 +1,7 @@
 package io.twoshape.core.schema;
 
 import io.twoshape.core.codec.Since;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -13,6 +14,8 @@ import java.util.Map;
  *     stored none, so an unlisted translator has its oldest version
  * @param floorEpoch the number of the last epoch that could change a derived value, or 0: a later
  *     attempt or a discard. A shard that reaches it raises the table's version floor
+ * @param earlierAttempts the attempts whose columns this one keeps, newest first. Releases before
+ *     0.3.0 stored none
  */
 public record Migration(
     String planName,
@@ -22,7 +25,13 @@ public record Migration(
     Shape target,
     Stage stage,
     @Since(2) Map<String, Integer> translatorVersions,
-    @Since(2) long floorEpoch) {
+    @Since(2) long floorEpoch,
+    @Since(3) List<Attempt> earlierAttempts) {
+
+  /** What is needed to repeat the translations of the attempt {@code number}. */
+  public record Attempt(
+      long number, String planName, String planText, Map<String, Integer> translatorVersions) {}
+
   /** Which shapes are served and stored. */
   public enum Stage {
     /** Both shapes are stored and readable; only the source is writable. */
@@ -41,6 +50,19 @@ public record Migration(
 
   Migration withStage(Stage newStage, long newFloorEpoch) {
     return new Migration(
-        planName, planText, planHash, attempt, target, newStage, translatorVersions, newFloorEpoch);
+        planName,
+        planText,
+        planHash,
+        attempt,
+        target,
+        newStage,
+        translatorVersions,
+        newFloorEpoch,
+        earlierAttempts);
+  }
+
+  /** Returns the current attempt. */
+  public Attempt describeAttempt() {
+    return new Attempt(attempt, planName, planText, translatorVersions);
   }
 }

@@ -3,6 +3,7 @@ package io.twoshape.core.schema;
 import io.twoshape.core.codec.ByteReader;
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.codec.ByteWriter;
+import io.twoshape.core.row.Limits;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.row.RowProblem;
@@ -25,7 +26,9 @@ public interface RecordMapper {
     UNPARSED,
     /** {@link #rewrite} would change it. */
     NEEDS_REWRITE,
-    SHAPES_DISAGREE
+    SHAPES_DISAGREE,
+    /** The plan has made a shape larger than a client may write, so it must not be the only one. */
+    TOO_LARGE
   }
 
   /** The result of {@link #inspect}, and whether {@link #findLoss} finds a loss. */
@@ -118,7 +121,13 @@ public interface RecordMapper {
       return problem == RowProblem.FAILED ? e.getMessage() : null;
     }
     return switch (problem) {
-      case FAILED -> inspect(converted) == Finding.SHAPES_DISAGREE ? "its shapes disagree" : null;
+      case FAILED ->
+          switch (inspect(converted)) {
+            case SHAPES_DISAGREE -> "its shapes disagree";
+            case TOO_LARGE ->
+                "the translated row exceeds the limit of " + Limits.ROW_BYTES_MAX + " bytes";
+            case CLEAN, UNPARSED, NEEDS_REWRITE -> null;
+          };
       case LOSSY -> findLoss(converted);
       case UNPARSED ->
           inspect(converted) == Finding.UNPARSED

@@ -95,7 +95,8 @@ class TransitionsTest {
             new Shape(table.shape().name() + "x", List.of()),
             Migration.Stage.EXPANDED,
             Map.of(),
-            0);
+            0,
+            List.of());
     return List.of(
         new Transition.Expand(
             new Table(

@@ -6,6 +6,7 @@ import dev.cel.common.CelValidationException;
 import dev.cel.common.ast.CelConstant;
 import dev.cel.common.ast.CelExpr;
 import dev.cel.common.navigation.CelNavigableAst;
+import dev.cel.common.navigation.CelNavigableExpr;
 import dev.cel.common.types.CelType;
 import dev.cel.common.types.NullableType;
 import dev.cel.common.types.SimpleType;
@@ -28,6 +29,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +74,18 @@ final class CelExpressions {
     return trees;
   }
 
+  /** Returns, for each output, whether its expression has an identifier. */
+  List<Predicate<String>> listNameTests() {
+    return trees.stream()
+        .<Predicate<String>>map(
+            tree ->
+                name ->
+                    CelNavigableExpr.fromExpr(tree)
+                        .allNodes()
+                        .anyMatch(node -> node.expr().identOrDefault().name().equals(name)))
+        .toList();
+  }
+
   boolean usesNamedTimeZone() {
     return usesNamedTimeZone;
   }
@@ -94,6 +108,11 @@ final class CelExpressions {
 
   /** Returns one value per output. If all inputs are null, so are all outputs. */
   @Nullable Object[] evaluate(@Nullable Object[] inputs) {
+    return evaluate(inputs, 0, programs.size());
+  }
+
+  /** Computes only the outputs from {@code startIndex} to before {@code endIndex}. */
+  @Nullable Object[] evaluate(@Nullable Object[] inputs, int startIndex, int endIndex) {
     @Nullable Object[] outputs = new Object[programs.size()];
     Map<String, Object> variables = HashMap.newHashMap(inputs.length);
     boolean hasValue = false;
@@ -102,7 +121,7 @@ final class CelExpressions {
       variables.put(inputNames.get(i), toCelValue(inputs[i]));
     }
     long outputBytes = 0;
-    for (int i = 0; hasValue && i < outputs.length; i++) {
+    for (int i = startIndex; hasValue && i < endIndex; i++) {
       Object result;
       try {
         result = CelPrograms.runProgram(programs.get(i), variables);

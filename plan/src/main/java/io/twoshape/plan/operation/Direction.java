@@ -5,5 +5,9 @@ public enum Direction {
   /** From the source shape to the target shape. */
   UP,
   /** From the target shape to the source shape. */
-  DOWN
+  DOWN;
+
+  public Direction getOpposite() {
+    return this == UP ? DOWN : UP;
+  }
 }

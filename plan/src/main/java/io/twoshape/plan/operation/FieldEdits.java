@@ -3,6 +3,7 @@ package io.twoshape.plan.operation;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import io.twoshape.core.row.RefusalException;
+import io.twoshape.plan.spi.Translator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -39,7 +40,22 @@ record FieldEdits(PlanOperation operation, int fieldCount) {
     @Nullable Object[] split = splitText(text);
     boolean addsField =
         countValues(split) > Math.max(countValues(fields), countValues(splitText(original)));
-    return addsField || Arrays.equals(split, candidates.getFirst()) ? null : candidates.getFirst();
+    @Nullable Object[] edit = candidates.getFirst();
+    return addsField || Arrays.equals(split, edit) || !isConfirmed(fields, edit, split)
+        ? null
+        : edit;
+  }
+
+  /** A translator classifies text, so a position alone does not show which field a value is. */
+  private boolean isConfirmed(
+      @Nullable Object[] fields, @Nullable Object[] edit, @Nullable Object[] split) {
+    Translator translator = operation.getTranslator().orElse(null);
+    int index = Arrays.mismatch(fields, edit);
+    if (translator == null || index < 0) {
+      return true;
+    }
+    return (countValues(split) == 0 || Objects.equals(split[index], edit[index]))
+        && new FieldConfirmation(this, translator).confirmsEdit(fields, edit);
   }
 
   /** Distinguishes an edit from a replacement: it keeps at least half of the shorter text. */
@@ -97,7 +113,7 @@ record FieldEdits(PlanOperation operation, int fieldCount) {
   }
 
   /** Returns null if the translator refuses {@code fields}, which it may for a marker. */
-  private @Nullable String joinFields(@Nullable Object[] fields) {
+  @Nullable String joinFields(@Nullable Object[] fields) {
     try {
       return (String) operation.translate(Direction.DOWN, fields)[0];
     } catch (RefusalException e) {
@@ -105,12 +121,12 @@ record FieldEdits(PlanOperation operation, int fieldCount) {
     }
   }
 
-  /** Returns no values if the translator fails on {@code text}. */
-  private @Nullable Object[] splitText(String text) {
+  /** Returns only nulls if the translator fails on {@code text}. */
+  @Nullable Object[] splitText(String text) {
     try {
       return operation.translate(Direction.UP, new Object[] {text});
     } catch (RefusalException e) {
-      return new Object[0];
+      return new Object[operation.getTargets().size()];
     }
   }
 }

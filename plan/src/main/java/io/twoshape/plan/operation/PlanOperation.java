@@ -135,6 +135,17 @@ public abstract sealed class PlanOperation
     return null;
   }
 
+  /** Returns the dependencies, unless every output depends on every input. */
+  public Optional<ColumnDependencies> findPartialDependencies() {
+    return Optional.empty();
+  }
+
+  /** As {@link #translate}, for the output at {@code outputIndex} alone. */
+  public @Nullable Object translateOutput(
+      Direction direction, @Nullable Object[] inputs, int outputIndex) {
+    return translate(direction, inputs)[outputIndex];
+  }
+
   /** Translates one row's values, or throws {@link RefusalException} with TRANSLATION_FAILED. */
   public final @Nullable Object[] translate(Direction direction, @Nullable Object[] inputs) {
     try {

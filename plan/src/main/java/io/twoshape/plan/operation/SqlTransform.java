@@ -1,9 +1,13 @@
 package io.twoshape.plan.operation;
 
+import com.google.common.collect.Lists;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.plan.input.YamlNode;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** {@code transform} with one SQL expression for each column of either shape. */
@@ -31,6 +35,24 @@ public final class SqlTransform extends PlanOperation {
   /** Returns each output's expression. */
   public List<YamlNode> getExpressions(Direction direction) {
     return direction == Direction.UP ? up : down;
+  }
+
+  @Override
+  public Optional<ColumnDependencies> findPartialDependencies() {
+    return Optional.of(
+            new ColumnDependencies(
+                this,
+                direction ->
+                    Lists.transform(getExpressions(direction), SqlTransform::createNameTest)))
+        .filter(ColumnDependencies::isPartial);
+  }
+
+  /** A name inside a literal counts too, which only assumes one dependency too many. */
+  private static Predicate<String> createNameTest(YamlNode expression) {
+    return name ->
+        Pattern.compile("\\b" + Pattern.quote(name) + "\\b", Pattern.CASE_INSENSITIVE)
+            .matcher(expression.asText())
+            .find();
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.twoshape.core.schema.Column;
 import io.twoshape.plan.input.YamlNode;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** {@code transform}: one CEL expression for each column of either shape. */
@@ -40,7 +41,7 @@ public final class Transform extends PlanOperation {
 
   /** Returns the syntax tree of each output's expression. */
   public List<CelExpr> getTrees(Direction direction) {
-    return (direction == Direction.UP ? up : down).getTrees();
+    return getExpressions(direction).getTrees();
   }
 
   @Override
@@ -55,6 +56,27 @@ public final class Transform extends PlanOperation {
     up.checkTypes(sourceColumns, targetColumns);
     down.checkTypes(targetColumns, sourceColumns);
     return this;
+  }
+
+  @Override
+  public Optional<ColumnDependencies> findPartialDependencies() {
+    return Optional.of(
+            new ColumnDependencies(this, direction -> getExpressions(direction).listNameTests()))
+        .filter(ColumnDependencies::isPartial);
+  }
+
+  @Override
+  public @Nullable Object translateOutput(
+      Direction direction, @Nullable Object[] inputs, int outputIndex) {
+    try {
+      return getExpressions(direction).evaluate(inputs, outputIndex, outputIndex + 1)[outputIndex];
+    } catch (RuntimeException | StackOverflowError e) {
+      throw createFailure(direction, e);
+    }
+  }
+
+  private CelExpressions getExpressions(Direction direction) {
+    return direction == Direction.UP ? up : down;
   }
 
   @Override

@@ -3,9 +3,11 @@ package io.twoshape.plan.record;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.schema.Column;
 import io.twoshape.plan.format.ColumnValues;
+import io.twoshape.plan.operation.AddColumn;
 import io.twoshape.plan.operation.Direction;
 import io.twoshape.plan.operation.PlanOperation;
 import io.twoshape.plan.operation.SplitColumn;
+import io.twoshape.plan.operation.Transform;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -14,11 +16,13 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The source and target cells of one operation. Each group of a record is translated by itself. */
-final class CellGroup {
-  private final PlanOperation operation;
+sealed class CellGroup permits PartialCellGroup {
+  final PlanOperation operation;
+  final int[] sourceSlots;
+  final int[] targetSlots;
   private final SlotIndex index;
-  private final int[] sourceSlots;
-  private final int[] targetSlots;
+  private final BitSet sourceSet = new BitSet();
+  private final BitSet targetSet = new BitSet();
   private final BitSet allSlots = new BitSet();
   private final @Nullable SplitCells split;
   private final RoundTripCheck roundTrip;
@@ -28,12 +32,27 @@ final class CellGroup {
     this.index = index;
     sourceSlots = source.getSlots(operation.getInputNames(Direction.UP));
     targetSlots = target.getSlots(operation.getOutputNames(Direction.UP));
-    IntStream.concat(Arrays.stream(sourceSlots), Arrays.stream(targetSlots)).forEach(allSlots::set);
+    Arrays.stream(sourceSlots).forEach(sourceSet::set);
+    Arrays.stream(targetSlots).forEach(targetSet::set);
+    allSlots.or(sourceSet);
+    allSlots.or(targetSet);
     roundTrip = new RoundTripCheck(operation, sourceSlots, targetSlots);
     split =
         operation instanceof SplitColumn column
             ? new SplitCells(column, sourceSlots[0], targetSlots)
             : null;
+  }
+
+  boolean hasSameCells(CellGroup other) {
+    return allSlots.equals(other.allSlots);
+  }
+
+  boolean isAddedColumn() {
+    return operation instanceof AddColumn;
+  }
+
+  boolean hasDefaultValue() {
+    return operation instanceof AddColumn column && column.getDefaultValue() != null;
   }
 
   boolean containsAny(BitSet slots) {
@@ -50,6 +69,58 @@ final class CellGroup {
     return false;
   }
 
+  /** Returns whether a carried edit, or a write of part of a transform, was the last change. */
+  boolean isWrittenInBothShapes(Cells cells) {
+    return isTargetWritten(cells)
+        && Arrays.stream(sourceSlots).anyMatch(slot -> isWrittenSource(cells, slot));
+  }
+
+  /** A null that a save merely added is not marked as derived, so a tombstone decides for nulls. */
+  static boolean isWrittenSource(Cells cells, int slot) {
+    return cells.hasValue(slot) ? cells.isWritten(slot) : cells.hasTombstone(slot);
+  }
+
+  /** Returns the slots from which the others are derived. The caller must not change the set. */
+  BitSet findWrittenSlots(Cells cells) {
+    return isTargetWritten(cells) ? targetSet : sourceSet;
+  }
+
+  /** Restores the marks of {@code written} after a write, which may have omitted a marked null. */
+  void markWritten(Cells cells, BitSet written) {
+    if (written.intersects(targetSet)) {
+      markTargetWritten(cells);
+    }
+  }
+
+  void clearSourceTombstones(Cells cells) {
+    Arrays.stream(sourceSlots).forEach(slot -> cells.setTombstone(slot, false));
+  }
+
+  /** Derives every cell that no client wrote. A failure changes no cell. */
+  void convertCells(Cells cells) {
+    if (isWrittenInBothShapes(cells)) {
+      convertBothShapes(cells);
+    } else {
+      deriveOutputs(cells, getDerivationDirection(cells));
+    }
+  }
+
+  /** After a carried edit, the text is the later write. A transform's cells have no such order. */
+  void convertBothShapes(Cells cells) {
+    if (operation instanceof Transform) {
+      if (!checkAgreement(cells)) {
+        throw createDisagreement();
+      }
+    } else if (!matchesOutputs(cells, Direction.DOWN)) {
+      deriveOutputs(cells, Direction.UP);
+    }
+  }
+
+  RefusalException createDisagreement() {
+    return operation.createFailure(
+        Direction.UP, "clients wrote values in both shapes, which disagree under this plan");
+  }
+
   /** Returns the direction that derives this group's other cells from those that were written. */
   Direction getDerivationDirection(Cells cells) {
     return isTargetWritten(cells) ? Direction.DOWN : Direction.UP;
@@ -64,14 +135,20 @@ final class CellGroup {
     return operation.getInputNames(direction);
   }
 
-  /** Updates the target cells after a client changed the source cells. */
-  void applySourceChange(Cells cells) {
+  /**
+   * Updates the outputs of {@code direction} after a client changed some of its inputs.
+   *
+   * @param written the result of {@link #findWrittenSlots} before the write
+   * @param mayRefuse whether to refuse the write rather than replace an independent value
+   */
+  void applyChange(
+      Cells cells, Direction direction, BitSet changed, BitSet written, boolean mayRefuse) {
     @Nullable Object[] edited =
-        isTargetWritten(cells)
+        direction == Direction.UP && isTargetWritten(cells)
             ? operation.carryEdit(readValues(cells, targetSlots), readValues(cells, sourceSlots))
             : null;
     if (edited == null) {
-      deriveOutputs(cells, Direction.UP);
+      replaceOutputs(cells, direction);
       return;
     }
     for (int i = 0; i < edited.length; i++) {
@@ -79,6 +156,14 @@ final class CellGroup {
         cells.set(targetSlots[i], edited[i], false);
       }
     }
+  }
+
+  /** Derives all outputs of {@code direction} from inputs that count as written. */
+  void replaceOutputs(Cells cells, Direction direction) {
+    if (direction == Direction.DOWN) {
+      markTargetWritten(cells);
+    }
+    deriveOutputs(cells, direction);
   }
 
   /** Marks all target cells as written, including those that a patch did not name. */
@@ -131,7 +216,9 @@ final class CellGroup {
    * See {@link RoundTripCheck#findLoss}. A source that is derived from the target loses nothing.
    */
   @Nullable String findLoss(Cells cells) {
-    return isTargetWritten(cells) ? null : roundTrip.findLoss(cells);
+    return isTargetWritten(cells) && !isWrittenInBothShapes(cells)
+        ? null
+        : roundTrip.findLoss(cells);
   }
 
   boolean hasInput(Cells cells, Direction direction) {
@@ -166,15 +253,19 @@ final class CellGroup {
     @Nullable Object[] outputs =
         operation.translate(direction, readValues(cells, getInputSlots(direction)));
     for (int i = 0; i < outputs.length; i++) {
-      Column column = index.getColumn(getOutputSlots(direction)[i]);
-      if (!ColumnValues.isAssignable(column, outputs[i])) {
-        throw operation.createFailure(direction, ColumnValues.createTypeError(column).getMessage());
-      }
+      requireAssignable(direction, i, outputs[i]);
     }
     return outputs;
   }
 
-  private static @Nullable Object[] readValues(Cells cells, int[] slots) {
+  void requireAssignable(Direction direction, int outputIndex, @Nullable Object value) {
+    Column column = index.getColumn(getOutputSlots(direction)[outputIndex]);
+    if (!ColumnValues.isAssignable(column, value)) {
+      throw operation.createFailure(direction, ColumnValues.createTypeError(column).getMessage());
+    }
+  }
+
+  static @Nullable Object[] readValues(Cells cells, int[] slots) {
     @Nullable Object[] values = new Object[slots.length];
     for (int i = 0; i < values.length; i++) {
       values[i] = cells.get(slots[i]);
@@ -182,11 +273,11 @@ final class CellGroup {
     return values;
   }
 
-  private int[] getInputSlots(Direction direction) {
+  int[] getInputSlots(Direction direction) {
     return direction == Direction.UP ? sourceSlots : targetSlots;
   }
 
-  private int[] getOutputSlots(Direction direction) {
+  int[] getOutputSlots(Direction direction) {
     return direction == Direction.UP ? targetSlots : sourceSlots;
   }
 }

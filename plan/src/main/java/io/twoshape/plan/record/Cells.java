@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * An absent column has no cell. {@code attempt} names the migration attempt that converted the
  * record, or is 0. {@code derived} marks a value that a translation produced. The cell with id 0,
- * if any, holds the varint ids of absent columns that count as written by a client.
+ * if any, holds the varint ids of columns without a value that count as written by a client.
  */
 final class Cells {
   /** The id of the key column, which has no cell of its own. */
@@ -172,6 +172,14 @@ final class Cells {
     tombstoneSlots.set(slot);
   }
 
+  void setTombstone(int slot, boolean present) {
+    tombstoneSlots.set(slot, present);
+  }
+
+  boolean hasTombstone(int slot) {
+    return tombstoneSlots.get(slot);
+  }
+
   boolean hasTombstone() {
     return !tombstoneSlots.isEmpty();
   }
@@ -183,6 +191,15 @@ final class Cells {
   /** Marks a present cell as written by a client. */
   void clearDerived(int slot) {
     buffer.getBuffer()[getOffset(slot, START)] &= (byte) ~1;
+  }
+
+  /** Sets the result of {@link #isWritten}. */
+  void setWritten(int slot, boolean written) {
+    if (isPresent(slot)) {
+      clearDerived(slot);
+      buffer.getBuffer()[getOffset(slot, START)] |= (byte) (written ? 0 : 1);
+    }
+    setTombstone(slot, written && !isPresent(slot));
   }
 
   /** Returns whether the cell is neither absent nor null. */
@@ -225,6 +242,11 @@ final class Cells {
     } else {
       row.addValue(name, get(slot));
     }
+  }
+
+  /** Returns an upper bound of the size of all cells. */
+  int getBufferSize() {
+    return buffer.size();
   }
 
   int getStoredSize(int slot) {

@@ -1,5 +1,6 @@
 package io.twoshape.plan.record;
 
+import io.twoshape.core.row.Limits;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.row.RowEncoder;
 import io.twoshape.core.schema.Column;
@@ -131,8 +132,9 @@ final class ShapeView {
     return false;
   }
 
-  int getStoredSize(Cells cells) {
-    return Arrays.stream(slots).map(cells::getStoredSize).sum();
+  boolean exceedsRowLimit(Cells cells) {
+    return cells.getBufferSize() > Limits.ROW_BYTES_MAX
+        && Arrays.stream(slots).map(cells::getStoredSize).sum() > Limits.ROW_BYTES_MAX;
   }
 
   private void removeUnwritten(Cells cells, boolean[] written, BitSet changed) {

@@ -1,5 +1,6 @@
 package io.twoshape.plan.record;
 
+import com.google.common.base.Suppliers;
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.core.row.ErrorCode;
@@ -14,12 +15,14 @@ import io.twoshape.core.schema.Table;
 import io.twoshape.plan.format.ColumnValues;
 import io.twoshape.plan.operation.Direction;
 import io.twoshape.plan.operation.PlanOperation;
+import io.twoshape.plan.record.RecordConverter.EarlierAttempt;
+import io.twoshape.plan.record.RecordConverter.Failure;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,11 +33,24 @@ public final class TableMapper implements RecordMapper {
   /** Bounds what a translation can add to a row. */
   private static final int RECORD_BYTES_MAX = 3 * Limits.ROW_BYTES_MAX;
 
+  /** A PUT or a PATCH, and the groups of its record that the current plan could not convert. */
+  private record Write(Row row, boolean replace, boolean insert, Map<CellGroup, Failure> failures) {
+    @Nullable RefusalException findUnreadableCause(CellGroup group) {
+      Failure failure = failures.get(group);
+      return failure == null || failure.readable() ? null : failure.cause();
+    }
+
+    boolean namesAllTargets(CellGroup group) {
+      return group.getInputNames(Direction.DOWN).stream().allMatch(row::contains);
+    }
+  }
+
   private final Column keyColumn;
   private final SlotIndex index;
   private final ShapeView source;
   private final ShapeView target;
-  private final CellGroup[] groups;
+  private final List<CellGroup> groups;
+  private final RecordConverter converter;
   private final BitSet droppedSlots = new BitSet();
   private final long attempt;
   private final boolean contracted;
@@ -44,8 +60,15 @@ public final class TableMapper implements RecordMapper {
   /** During a discard, the mapper of the stage before it. */
   private final @Nullable TableMapper retainedMapper;
 
-  /** Creates the mapper of {@code table}, whose plan has the bound {@code operations}. */
-  public TableMapper(Table table, List<PlanOperation> operations) {
+  /**
+   * Creates the mapper of {@code table}, whose plan has the bound {@code operations}.
+   *
+   * @param parseAttempt returns the bound operations of an earlier attempt
+   */
+  public TableMapper(
+      Table table,
+      List<PlanOperation> operations,
+      Function<Migration.Attempt, List<PlanOperation>> parseAttempt) {
     Migration migration = table.migration();
     Shape targetShape = table.getReadableShapes().getLast();
     keyColumn = table.key();
@@ -55,18 +78,37 @@ public final class TableMapper implements RecordMapper {
     boolean discarded = migration != null && migration.stage() == Migration.Stage.DISCARDED;
     retainedMapper =
         discarded && !operations.isEmpty()
-            ? new TableMapper(table.withStage(Migration.Stage.RETAINED), operations)
+            ? new TableMapper(table.withStage(Migration.Stage.RETAINED), operations, parseAttempt)
             : null;
-    groups =
-        operations.stream()
-            .filter(operation -> !discarded && !operation.sharesCell())
-            .map(operation -> new CellGroup(operation, index, source, target))
-            .toArray(CellGroup[]::new);
-    Arrays.stream(groups).flatMapToInt(CellGroup::streamDroppedSlots).forEach(droppedSlots::set);
-    attempt = migration == null || groups.length == 0 ? 0 : migration.attempt();
+    groups = discarded ? List.of() : createGroups(operations);
+    List<Migration.Attempt> earlierAttempts =
+        migration == null ? List.of() : migration.earlierAttempts();
+    converter =
+        new RecordConverter(
+            groups,
+            earlierAttempts.stream()
+                .map(
+                    earlier ->
+                        new EarlierAttempt(
+                            earlier.number(),
+                            Suppliers.memoize(() -> createGroups(parseAttempt.apply(earlier)))))
+                .toList());
+    groups.stream().flatMapToInt(CellGroup::streamDroppedSlots).forEach(droppedSlots::set);
+    attempt = migration == null || groups.isEmpty() ? 0 : migration.attempt();
     contracted = migration != null && migration.stage() == Migration.Stage.CONTRACTED;
     targetWritable = table.getWritableShapes().contains(targetShape);
     ignoresReplacedRecord = migration == null && table.shape().constraints().isEmpty();
+  }
+
+  private List<CellGroup> createGroups(List<PlanOperation> operations) {
+    return operations.stream()
+        .filter(operation -> !operation.sharesCell())
+        .map(
+            operation ->
+                operation.findPartialDependencies().isPresent()
+                    ? new PartialCellGroup(operation, index, source, target)
+                    : new CellGroup(operation, index, source, target))
+        .toList();
   }
 
   @Override
@@ -94,18 +136,15 @@ public final class TableMapper implements RecordMapper {
   @Override
   public Row read(byte[] record, String shape) {
     Cells cells = loadCells(record);
-    if (isSource(shape)) {
-      for (CellGroup group : groups) {
-        refreshSource(cells, group);
-      }
-      return source.readRow(cells);
+    boolean inSource = isSource(shape);
+    RefusalException failure =
+        isConverted(cells)
+            ? null
+            : converter.refreshOutputs(cells, inSource ? Direction.DOWN : Direction.UP);
+    if (failure != null) {
+      throw failure;
     }
-    for (CellGroup group : groups) {
-      if (!isConverted(cells) && !group.isTargetWritten(cells)) {
-        group.deriveOutputs(cells, Direction.UP);
-      }
-    }
-    return target.readRow(cells);
+    return (inSource ? source : target).readRow(cells);
   }
 
   @Override
@@ -141,7 +180,10 @@ public final class TableMapper implements RecordMapper {
     if (!needsRewrite(cells)) {
       return false;
     }
-    convertCells(cells);
+    Map<CellGroup, Failure> failures = tryConvertCells(cells);
+    if (!failures.isEmpty()) {
+      throw failures.values().iterator().next().cause();
+    }
     if (contracted) {
       removeSource(cells);
     }
@@ -183,6 +225,9 @@ public final class TableMapper implements RecordMapper {
         return Finding.SHAPES_DISAGREE;
       }
     }
+    if (attempt != 0 && !contracted && target.exceedsRowLimit(cells)) {
+      return Finding.TOO_LARGE;
+    }
     return target.hasUnparsedText(cells) ? Finding.UNPARSED : Finding.CLEAN;
   }
 
@@ -191,53 +236,57 @@ public final class TableMapper implements RecordMapper {
     Cells cells = loadCells(previous);
     boolean inSource = isSource(shape);
     // Converting first makes the result independent of whether backfill has reached the row.
-    Map<CellGroup, RefusalException> failures =
-        previous == null ? Map.of() : tryConvertCells(cells);
-    boolean converted = true;
-    if (inSource) {
-      converted = writeSource(cells, row, replace, previous == null, failures);
-    } else {
-      writeTarget(cells, row, replace, previous == null, failures);
+    Map<CellGroup, Failure> failures = previous == null ? Map.of() : tryConvertCells(cells);
+    Write write = new Write(row, replace, previous == null, failures);
+    // A row that a translation has made too large stays writable. Verification reports it, and no
+    // new one can be admitted once that may have run.
+    boolean limitsSource = !source.exceedsRowLimit(cells);
+    boolean limitsTarget = targetWritable && !target.exceedsRowLimit(cells);
+    boolean converted = inSource ? writeSource(cells, write) : writeTarget(cells, write);
+    if (limitsSource) {
+      requireRowLimit(cells, source, shape);
     }
-    ByteWriter record = cells.encode(version, converted ? attempt : 0);
-    if (record.size() > Limits.ROW_BYTES_MAX
-        && (inSource ? source : target).getStoredSize(cells) > Limits.ROW_BYTES_MAX) {
-      throw new RefusalException(
-          ErrorCode.TOO_LARGE, "the row exceeds the limit of " + Limits.ROW_BYTES_MAX + " bytes");
+    if (limitsTarget) {
+      requireRowLimit(cells, target, shape);
     }
-    return requireBoundedSize(record).toByteArray();
+    return requireBoundedSize(cells.encode(version, converted ? attempt : 0)).toByteArray();
   }
 
   /** Applies a source-shape write, and returns whether the record is now converted. */
-  private boolean writeSource(
-      Cells cells,
-      Row row,
-      boolean replace,
-      boolean insert,
-      Map<CellGroup, RefusalException> failures) {
+  private boolean writeSource(Cells cells, Write write) {
     boolean converted = true;
-    BitSet changed = source.writeCheckedRow(cells, row, replace);
-    for (CellGroup group : groups) {
-      RefusalException failure = failures.get(group);
-      boolean groupChanged = insert || group.containsAny(changed);
-      if (failure != null && group.isTargetWritten(cells)) {
+    BitSet[] written = findWrittenSlots(cells);
+    BitSet changed = source.writeCheckedRow(cells, write.row(), write.replace());
+    for (int i = 0; i < written.length; i++) {
+      CellGroup group = groups.get(i);
+      RefusalException unreadable = write.findUnreadableCause(group);
+      boolean groupChanged = write.insert() || group.containsAny(changed);
+      if (unreadable != null && group.isTargetWritten(cells)) {
         // The source cells are an earlier attempt's, so the write must replace all or none.
         List<String> names = group.getInputNames(Direction.UP);
-        groupChanged = replace || names.stream().allMatch(row::contains);
-        if (!groupChanged && names.stream().anyMatch(row::contains)) {
-          throw failure;
+        groupChanged = write.replace() || names.stream().allMatch(write.row()::contains);
+        if (!groupChanged && names.stream().anyMatch(write.row()::contains)) {
+          throw unreadable;
         }
       }
       if (!groupChanged) {
-        converted &= failure == null;
+        group.markWritten(cells, written[i]);
+        converted &= !write.failures().containsKey(group);
         continue;
       }
       try {
-        group.applySourceChange(cells);
+        if (write.insert() || unreadable != null) {
+          group.replaceOutputs(cells, Direction.UP);
+        } else {
+          group.applyChange(cells, Direction.UP, changed, written[i], targetWritable);
+        }
       } catch (RefusalException e) {
         // A defective plan must not stop the old application, so the row stays unconverted for
         // backfill to report. Once verification may have run, no new such row can be admitted.
-        if (targetWritable && failures.isEmpty()) {
+        if (targetWritable
+            && unreadable == null
+            && (group.isTargetWritten(cells)
+                || write.failures().values().stream().allMatch(Failure::readable))) {
           throw e;
         }
         group.removeOutputs(cells, Direction.UP);
@@ -247,65 +296,52 @@ public final class TableMapper implements RecordMapper {
     return converted;
   }
 
-  private void writeTarget(
-      Cells cells,
-      Row row,
-      boolean replace,
-      boolean insert,
-      Map<CellGroup, RefusalException> failures) {
-    failures.forEach(
-        (group, failure) -> {
-          // The client cannot have read these columns, so only naming them all replaces them.
-          if (!group.getInputNames(Direction.DOWN).stream().allMatch(row::contains)) {
-            throw failure;
-          }
-        });
+  /** Applies a target-shape write, and returns whether the record is now converted. */
+  private boolean writeTarget(Cells cells, Write write) {
+    for (CellGroup group : write.failures().keySet()) {
+      // The client cannot have read these columns, so only naming them all replaces them.
+      RefusalException unreadable = write.findUnreadableCause(group);
+      if (unreadable != null && !write.namesAllTargets(group)) {
+        throw unreadable;
+      }
+    }
     // Release 0.1.0 accepted such rows, and they must stay writable.
     boolean wasInvalid = !contracted && source.violatesConstraint(cells);
-    boolean[] wasWritten = new boolean[groups.length];
-    for (int i = 0; i < groups.length; i++) {
-      wasWritten[i] = groups[i].isTargetWritten(cells);
-    }
-    BitSet changed = target.writeCheckedRow(cells, row, replace);
+    BitSet[] written = findWrittenSlots(cells);
+    BitSet changed = target.writeCheckedRow(cells, write.row(), write.replace());
     if (contracted) {
       removeSource(cells);
-      return;
+      return true;
     }
-    for (int i = 0; i < groups.length; i++) {
-      CellGroup group = groups[i];
-      if (insert || group.containsAny(changed) || failures.containsKey(group)) {
-        group.markTargetWritten(cells);
-        group.deriveOutputs(cells, Direction.DOWN);
-      } else if (wasWritten[i]) {
-        group.markTargetWritten(cells); // The write may have omitted the null that had the mark.
+    boolean converted = true;
+    for (int i = 0; i < written.length; i++) {
+      CellGroup group = groups.get(i);
+      // Naming an added column chooses its value. For a translated column, that would hide a loss.
+      if (write.insert()
+          || write.findUnreadableCause(group) != null
+          || (group.isAddedColumn() && !write.replace() && write.namesAllTargets(group))) {
+        group.replaceOutputs(cells, Direction.DOWN);
+      } else if (group.containsAny(changed)) {
+        group.applyChange(cells, Direction.DOWN, changed, written[i], true);
+      } else {
+        group.markWritten(cells, written[i]);
+        converted &= !write.failures().containsKey(group);
       }
     }
     if (!wasInvalid) {
       source.enforceAfterTargetWrite(cells, droppedSlots);
     }
+    return converted;
   }
 
-  private void convertCells(Cells cells) {
-    Map<CellGroup, RefusalException> failures = tryConvertCells(cells);
-    if (!failures.isEmpty()) {
-      throw failures.values().iterator().next();
-    }
+  private BitSet[] findWrittenSlots(Cells cells) {
+    BitSet[] slots = new BitSet[groups.size()];
+    Arrays.setAll(slots, i -> groups.get(i).findWrittenSlots(cells));
+    return slots;
   }
 
-  /** Converts each group that can be translated, and returns the others' failures in plan order. */
-  private Map<CellGroup, RefusalException> tryConvertCells(Cells cells) {
-    Map<CellGroup, RefusalException> failures = Map.of();
-    if (!isConverted(cells)) {
-      for (CellGroup group : groups) {
-        try {
-          group.deriveOutputs(cells, group.getDerivationDirection(cells));
-        } catch (RefusalException e) {
-          failures = new LinkedHashMap<>(failures);
-          failures.put(group, e);
-        }
-      }
-    }
-    return failures;
+  private Map<CellGroup, Failure> tryConvertCells(Cells cells) {
+    return isConverted(cells) ? Map.of() : converter.convertCells(cells);
   }
 
   private Cells loadCells(byte @Nullable [] record) {
@@ -317,21 +353,12 @@ public final class TableMapper implements RecordMapper {
   /** Returns {@code record} with the source values that reads get, which outlive a discard. */
   private byte[] storeSource(byte[] record) {
     Cells cells = Cells.load(index, record);
-    for (CellGroup group : groups) {
-      try {
-        refreshSource(cells, group);
-      } catch (RefusalException _) {
-        // The earlier attempt's value is the only one that the source shape ever had.
-      }
+    if (!isConverted(cells)) {
+      // If no known plan translates a value, the stored one is all that the source shape has had.
+      var _ = converter.refreshOutputs(cells, Direction.DOWN);
     }
+    groups.forEach(group -> group.clearSourceTombstones(cells));
     return cells.encode(cells.getVersion(), cells.getAttempt()).toByteArray();
-  }
-
-  /** Derives the group's source cells again if an earlier attempt derived them. */
-  private void refreshSource(Cells cells, CellGroup group) {
-    if (!isConverted(cells) && group.isTargetWritten(cells)) {
-      group.deriveOutputs(cells, Direction.DOWN);
-    }
   }
 
   private void removeSource(Cells cells) {
@@ -351,7 +378,7 @@ public final class TableMapper implements RecordMapper {
   }
 
   private boolean isConverted(Cells cells) {
-    return groups.length == 0 || cells.getAttempt() == attempt;
+    return groups.isEmpty() || cells.getAttempt() == attempt;
   }
 
   private boolean isSource(String shape) {
@@ -359,6 +386,17 @@ public final class TableMapper implements RecordMapper {
       throw new RefusalException(ErrorCode.BAD_REQUEST, "unknown shape '" + shape + "'");
     }
     return shape.equals(source.getName());
+  }
+
+  private static void requireRowLimit(Cells cells, ShapeView view, String writtenShape) {
+    if (view.exceedsRowLimit(cells)) {
+      throw new RefusalException(
+          ErrorCode.TOO_LARGE,
+          "the row exceeds the limit of "
+              + Limits.ROW_BYTES_MAX
+              + " bytes"
+              + (view.getName().equals(writtenShape) ? "" : " in shape " + view.getName()));
+    }
   }
 
   private static ByteWriter requireBoundedSize(ByteWriter record) {

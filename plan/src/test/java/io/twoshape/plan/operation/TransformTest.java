@@ -235,7 +235,8 @@ class TransformTest {
             current.migration().target(),
             Migration.Stage.DUAL,
             Map.of(),
-            0);
+            0,
+            List.of());
     Table table =
         new Table(
             1, "t", baseline.key(), baseline.shape(), released, List.of(), current.nextColumnId());
@@ -243,9 +244,12 @@ class TransformTest {
     RecordMapper mapper = RecordMappers.create(table);
     byte[] record = mapper.put(null, "v1", Row.of("text", "Cher"), 1);
     assertThat(mapper.read(record, "v2").get("result")).isEqualTo("Cher NULL_VALUE");
-    assertThatThrownBy(() -> RecordMappers.create(plan.amend(table, 3)).read(record, "v2"))
+    RecordMapper amended = RecordMappers.create(plan.amend(table, 3));
+    assertThatThrownBy(() -> amended.rewrite(record))
         .hasMessageContaining("join() requires strings; to skip nulls")
         .hasMessageNotContaining("Cher");
+    assertThatThrownBy(() -> amended.put(null, "v1", Row.of("text", "Cher"), 2))
+        .hasMessageContaining("join() requires strings; to skip nulls");
   }
 
   /** The other overloads take any value, as those of ==, in and dyn do, or only dispatch. */

@@ -29,7 +29,6 @@ class OrdinarySavesTest {
     "postal_code, 97301-1234",
     "street, 112 Elm St",
     "street, 4800 Martin Luther King Jr Boulevard",
-    "unit, behind the old shed",
     "city, West Salem",
     "region, Oregon",
     "country, USA"
@@ -58,6 +57,17 @@ class OrdinarySavesTest {
           {'unit':'by the shed','postal_code':'97301'} | by the shed, OR 97301
           # The translator finds another field.
           {'street':'1 Elm St','city':'Salem','region':'OR','postal_code':'97301'} | 1 Elm St Apt 4, Salem, OR 97301
+          # The translator gives the value to another field, or to none.
+          {'street':'410 Alder St','city':'Portland','region':'OR','postal_code':'97205'} | 410 Alder St, Portland, OR USA
+          {'street':'410 Alder St','city':'Portland','region':'OR','postal_code':'97205'} | 410 Alder St, Portland, OR 97205 leave at rear dock
+          {'street':'410 Alder St','city':'Portland','region':'OR','country':'USA'} | 410 Alder St, Portland, OR, 97205
+          {'street':'410 Alder St','city':'Portland','postal_code':'97205'} | 410 Alder St, Portland, Maine
+          {'street':'410 Alder St','unit':'Apt 4','city':'Portland','region':'OR'} | 410 Alder St, Beaverton, Portland, OR
+          {'street':'1 Elm St','unit':'by the shed','city':'Salem','region':'OR','postal_code':'97301'} | 1 Elm St, by the shed, Salem, OR USA
+          {'street':'1 Elm St','unit':'by the shed','city':'Salem','region':'OR','postal_code':'97301'} | 1 Elm St, by the old shed, Salem, OR 97301
+          {'street':'Lindenweg 4','city':'Bonn','postal_code':'53111','country':'DE'} | Lindenweg 4, 53111 Bonn bitte klingeln, DE
+          {'street':'Lindenweg 4','city':'Bonn','postal_code':'53111','country':'DE'} | Lindenweg 4 bei Meier, 53111 Bonn, DE
+          {'street':'27 Albion Road','city':'Leeds','postal_code':'LS1 5AT'} | 27 Albion Road, Leeds, West Yorkshire
           # The text is a replacement.
           {'city':'Salem'} | unknown
           """)

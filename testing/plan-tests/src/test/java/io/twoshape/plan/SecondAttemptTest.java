@@ -16,6 +16,7 @@ import io.twoshape.core.schema.RecordMapper;
 import io.twoshape.core.schema.Table;
 import io.twoshape.plan.input.InvalidInputException;
 import io.twoshape.plan.record.RecordSplitter;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,9 +82,11 @@ class SecondAttemptTest {
   }
 
   @Test
-  void failedDownNeverServesTheValueOfAnEarlierAttempt() {
+  void failedDownNeverServesAStoredValueIfTheEarlierPlanIsUnknown() {
     RecordMapper mapper =
-        RecordMappers.create(createTransform("cents / (cents - 500)").amend(defective, 6));
+        RecordMappers.create(
+            storeAsEarlierRelease(
+                createTransform("cents / (cents - 500)").amend(defective, 6), Map.of("cel", 2)));
 
     assertThatThrownBy(() -> mapper.read(mapper.patch(writtenCents, "v1", Row.EMPTY, 8), "v1"))
         .hasFieldOrPropertyWithValue("code", ErrorCode.TRANSLATION_FAILED);
@@ -130,28 +133,49 @@ class SecondAttemptTest {
         .hasMessageContaining("postal-address");
   }
 
-  private static Object deriveUnit(Map<String, Integer> translatorVersions) {
-    Table table = Examples.SPLIT_ADDRESS.attach(Examples.SHIPMENTS, 2);
+  @Test
+  void attemptThatAnEarlierReleaseBeganKeepsItsConversion() {
+    String split = "split_column: {column: location, into: [aisle, bin], separator: '-'}";
+    StoredRow row =
+        new StoredRow(StoredRow.parseTable("location text"))
+            .runPlan(split)
+            .putRow("v2", "{'aisle':'A-7','bin':'shelf 12'}")
+            .putRow("v1", "{'location':'A-7-shelf 13'}")
+            .runPlan(split.replace("'-'", "'/'"));
+
+    row.setTable(storeAsEarlierRelease(row.getTable(), Map.of()));
+
+    row.rewriteRecord().assertRow("v1", "{'location':'A-7/shelf 13'}");
+  }
+
+  private static Table storeAsEarlierRelease(Table table, Map<String, Integer> translatorVersions) {
+    Migration current = table.migration();
     Migration migration =
         new Migration(
             "plan",
-            Examples.SPLIT_ADDRESS.text(),
+            current.planText(),
             "",
-            2,
-            table.migration().target(),
+            current.attempt(),
+            current.target(),
             Stage.DUAL,
             translatorVersions,
-            0);
+            0,
+            List.of());
+    return new Table(
+        1,
+        table.name(),
+        table.key(),
+        table.shape(),
+        migration,
+        table.retiredShapes(),
+        table.nextColumnId());
+  }
+
+  private static Object deriveUnit(Map<String, Integer> translatorVersions) {
     RecordMapper mapper =
         RecordMappers.create(
-            new Table(
-                1,
-                table.name(),
-                table.key(),
-                table.shape(),
-                migration,
-                table.retiredShapes(),
-                table.nextColumnId()));
+            storeAsEarlierRelease(
+                Examples.SPLIT_ADDRESS.attach(Examples.SHIPMENTS, 2), translatorVersions));
     Row row = Row.of("address", "2210 State Highway No 35, Wall, NJ 07719");
     return mapper.read(mapper.put(null, "v1", row, 7), "v2").get("unit");
   }

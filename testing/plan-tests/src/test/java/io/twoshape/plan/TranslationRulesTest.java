@@ -165,7 +165,7 @@ class TranslationRulesTest {
         "limit");
     byte[] largest =
         BASELINE.put(null, "v1", Row.of("address", "x".repeat(Limits.ROW_BYTES_MAX - 4)), 1);
-    assertThat(DUAL.inspect(DUAL.rewrite(largest))).isEqualTo(Finding.UNPARSED);
+    assertThat(DUAL.inspect(DUAL.rewrite(largest))).isEqualTo(Finding.TOO_LARGE);
   }
 
   private static void assertGuardsUnparsedText(RecordMapper mapper, byte[] record, String text) {

@@ -123,7 +123,7 @@ final class DigestScan {
       case UNPARSED -> unparsedCount++;
       case SHAPES_DISAGREE ->
           inconsistent = inconsistent.addRow(key.decodeUtf8(), "its shapes disagree");
-      case NEEDS_REWRITE -> {
+      case NEEDS_REWRITE, TOO_LARGE -> {
         if (!source.rolledBack) {
           addUnconvertedRow(source, key.decodeUtf8(), record);
         }

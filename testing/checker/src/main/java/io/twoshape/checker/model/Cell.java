@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.core.row.Values;
+import io.twoshape.plan.operation.Direction;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -13,18 +14,23 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hash 0 for an absent column and for nothing else
  * @param value kept only for a column that a plan translates
- * @param written whether a client changed the cell's operation in its plan's target shape
+ * @param writtenAsSource whether it is not derived by the plan that starts from its shape
+ * @param writtenAsTarget whether it is not derived by the plan that leads to its shape
  */
-record Cell(int hash, @Nullable Object value, boolean written) {
-  static final Cell ABSENT = new Cell(0, null, false);
+record Cell(int hash, @Nullable Object value, boolean writtenAsSource, boolean writtenAsTarget) {
+  static final Cell ABSENT = new Cell(0, null);
 
   /** The output of a failed translation. Its value equals no other. */
-  static final Cell FAILED = new Cell(-1, Optional.empty(), false);
+  static final Cell FAILED = new Cell(-1, Optional.empty());
 
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
+  Cell(int hash, @Nullable Object value) {
+    this(hash, value, false, false);
+  }
+
   static Cell of(@Nullable Object value) {
-    return new Cell(hashValue(value), value, false);
+    return new Cell(hashValue(value), value);
   }
 
   static int hashValue(@Nullable Object value) {
@@ -54,9 +60,18 @@ record Cell(int hash, @Nullable Object value, boolean written) {
     return false;
   }
 
-  /** Returns this cell with the flag set to {@code isWritten}. */
-  Cell withWritten(boolean isWritten) {
-    return written != isWritten ? new Cell(hash, value, isWritten) : this;
+  /** Returns the flag of this cell as an input of {@code direction}. */
+  boolean isWritten(Direction direction) {
+    return direction == Direction.UP ? writtenAsSource : writtenAsTarget;
+  }
+
+  Cell withWritten(Direction direction, boolean written) {
+    if (isWritten(direction) == written || equals(FAILED)) {
+      return this;
+    }
+    return direction == Direction.UP
+        ? new Cell(hash, value, written, writtenAsTarget)
+        : new Cell(hash, value, writtenAsSource, written);
   }
 
   boolean isPresent() {

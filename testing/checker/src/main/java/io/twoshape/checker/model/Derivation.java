@@ -1,6 +1,5 @@
 package io.twoshape.checker.model;
 
-import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.schema.Shape;
 import io.twoshape.plan.Plan;
 import io.twoshape.plan.operation.Direction;
@@ -8,15 +7,12 @@ import io.twoshape.plan.operation.PlanOperation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Derives one shape of a row from an adjacent one, in one direction of one plan. */
 final class Derivation {
-  private record BoundOperation(PlanOperation operation, int[] inputIndexes, int[] outputIndexes) {}
-
-  private final Direction direction;
   private final List<BoundOperation> operations = new ArrayList<>();
 
   // For each output column, the input column that it copies, or -1 if an operation produces it.
@@ -24,7 +20,6 @@ final class Derivation {
   private final int[] undefinedIndexes;
 
   Derivation(Plan plan, Direction direction, Shape input, Shape output) {
-    this.direction = direction;
     copiedIndexes = findIndexes(input, output.getColumnNames());
     undefinedIndexes =
         IntStream.range(0, copiedIndexes.length)
@@ -37,7 +32,13 @@ final class Derivation {
         copiedIndexes[outputIndexes[0]] = inputIndexes[0];
         continue;
       }
-      operations.add(new BoundOperation(operation, inputIndexes, outputIndexes));
+      operations.add(
+          new BoundOperation(
+              operation,
+              operation.findPartialDependencies().orElse(null),
+              direction,
+              inputIndexes,
+              outputIndexes));
       for (int index : outputIndexes) {
         copiedIndexes[index] = -1;
       }
@@ -46,7 +47,7 @@ final class Derivation {
 
   /**
    * Returns the output shape after a write produced {@code input}. The previous cells are null for
-   * an insert. Downward, it also sets the {@link Cell#written} flags of {@code input}.
+   * an insert. It also sets the {@link Cell#isWritten} flags of {@code input}.
    */
   Cell[] deriveCells(
       Cell[] input, Cell @Nullable [] previousInput, Cell @Nullable [] previousOutput) {
@@ -54,37 +55,28 @@ final class Derivation {
         previousOutput == null ? new Cell[copiedIndexes.length] : previousOutput.clone();
     copyUntouchedCells(input, output);
     for (BoundOperation bound : operations) {
-      // Translation loses information, so unchanged inputs keep their outputs.
-      boolean changed =
-          previousInput == null || Cell.hasDifference(previousInput, input, bound.inputIndexes());
-      if (changed && (previousInput == null || !tryCarryEdit(bound, input, output))) {
-        translateCells(bound, input, output);
-      }
-      if (direction == Direction.DOWN) {
-        for (int index : bound.inputIndexes()) {
-          input[index] =
-              input[index].withWritten(
-                  changed || (previousInput != null && previousInput[index].written()));
-        }
+      if (previousInput == null) {
+        bound.replaceOutputs(input, output);
+      } else {
+        bound.applyChange(previousInput, input, output);
       }
     }
     return output;
   }
 
-  /** Returns {@code previousOutput} with every value that was not written translated again. */
-  Cell[] deriveAgain(Cell[] input, Cell[] previousOutput) {
-    Cell[] output = previousOutput.clone();
-    if (direction == Direction.UP) {
-      copyUntouchedCells(input, output); // An earlier plan's expand may have changed them.
-    }
+  /** Downward, marks the added columns of {@code input} that {@code patch} names as written. */
+  void markAddedColumns(Cell[] input, Supplier<Cell[]> patch) {
     for (BoundOperation bound : operations) {
-      if (direction == Direction.UP
-          ? !isWritten(previousOutput, bound.outputIndexes())
-          : isWritten(input, bound.inputIndexes())) {
-        translateCells(bound, input, output);
+      if (bound.outputIndexes().length == 0 && patch.get()[bound.inputIndexes()[0]].isPresent()) {
+        bound.replaceOutputs(input, new Cell[0]);
       }
     }
-    return output;
+  }
+
+  /** Upward, translates every value of either shape that was not written again, in place. */
+  void deriveAgain(Cell[] source, Cell[] target) {
+    copyUntouchedCells(source, target); // An earlier plan's expand may have changed them.
+    operations.forEach(bound -> bound.deriveAgain(source, target));
   }
 
   /** Returns whether the output column at {@code outputIndex} has no counterpart in the input. */
@@ -118,65 +110,5 @@ final class Derivation {
 
   private static int[] findIndexes(Shape shape, List<String> names) {
     return names.stream().mapToInt(shape.getColumnNames()::indexOf).toArray();
-  }
-
-  private static boolean isWritten(Cell[] cells, int[] indexes) {
-    return Arrays.stream(indexes).anyMatch(index -> cells[index].written());
-  }
-
-  private static @Nullable Object[] readValues(Cell[] cells, int[] indexes) {
-    @Nullable Object[] values = new Object[indexes.length];
-    for (int i = 0; i < values.length; i++) {
-      values[i] = cells[indexes[i]].value();
-    }
-    return values;
-  }
-
-  /** Accepts the operation's proposal only if it changes one field and translates down exactly. */
-  private boolean tryCarryEdit(BoundOperation bound, Cell[] input, Cell[] output) {
-    if (direction == Direction.DOWN || !isWritten(output, bound.outputIndexes())) {
-      return false;
-    }
-    @Nullable Object[] texts = readValues(input, bound.inputIndexes());
-    @Nullable Object[] fields = readValues(output, bound.outputIndexes());
-    @Nullable Object[] edited = bound.operation().carryEdit(fields, texts);
-    if (edited == null
-        || !Arrays.equals(bound.operation().translate(Direction.DOWN, edited), texts)) {
-      return false;
-    }
-    int[] changedIndexes =
-        IntStream.range(0, fields.length)
-            .filter(i -> !Objects.equals(fields[i], edited[i]))
-            .toArray();
-    if (changedIndexes.length != 1) {
-      return false;
-    }
-    output[bound.outputIndexes()[changedIndexes[0]]] =
-        Cell.of(edited[changedIndexes[0]]).withWritten(true);
-    return true;
-  }
-
-  private void translateCells(BoundOperation bound, Cell[] input, Cell[] output) {
-    boolean anyPresent = false;
-    boolean anyFailed = false;
-    for (int index : bound.inputIndexes()) {
-      anyPresent |= input[index].isPresent();
-      anyFailed |= input[index].equals(Cell.FAILED);
-    }
-    @Nullable Object[] results = anyFailed ? null : tryTranslate(bound, input);
-    for (int i = 0; i < bound.outputIndexes().length; i++) {
-      output[bound.outputIndexes()[i]] =
-          results == null
-              ? Cell.FAILED
-              : anyPresent || results[i] != null ? Cell.of(results[i]) : Cell.ABSENT;
-    }
-  }
-
-  private @Nullable Object @Nullable [] tryTranslate(BoundOperation bound, Cell[] input) {
-    try {
-      return bound.operation().translate(direction, readValues(input, bound.inputIndexes()));
-    } catch (RefusalException e) {
-      return null;
-    }
   }
 }

@@ -41,6 +41,10 @@ public final class PlanChain {
                   findCells(row, plan.getTarget()),
                   findCells(row, plan.getSource()));
       cells[plan.getSource().getIndex()] = source;
+      if (i == depth - 1 && kind == Mutation.Kind.PATCH) {
+        plan.getDown()
+            .markAddedColumns(cells[shape.getIndex()], () -> shape.overlayColumns(null, columns));
+      }
       if (i > 0) {
         plans
             .get(i - 1)
@@ -88,8 +92,9 @@ public final class PlanChain {
           .forEach(
               index -> retained[names.indexOf(earlierNames.get(index))] = earlierTarget[index]);
     }
-    cells[plan.getSource().getIndex()] = plan.getDown().deriveAgain(retained, source);
-    cells[plan.getTarget().getIndex()] = plan.getUp().deriveAgain(source, retained);
+    cells[plan.getSource().getIndex()] = source.clone();
+    cells[plan.getTarget().getIndex()] = retained;
+    plan.getUp().deriveAgain(cells[plan.getSource().getIndex()], retained);
     for (PlanModel later : plans.subList(depth + 1, plans.size())) {
       cells[later.getTarget().getIndex()] =
           later.getUp().deriveCells(cells[later.getSource().getIndex()], null, null);

@@ -158,7 +158,7 @@ public final class ShapeModel {
       cells[columnIndex] =
           translated[columnIndex]
               ? Cell.of(Values.read(input))
-              : new Cell(ByteBuffer.wrap(columns).getInt(input.skip(Integer.BYTES)), null, false);
+              : new Cell(ByteBuffer.wrap(columns).getInt(input.skip(Integer.BYTES)), null);
     }
     return cells;
   }

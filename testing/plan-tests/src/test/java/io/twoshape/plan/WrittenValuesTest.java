@@ -1,0 +1,177 @@
+package io.twoshape.plan;
+
+import static io.twoshape.plan.StoredRow.parseTable;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twoshape.core.row.ErrorCode;
+import io.twoshape.core.row.Row;
+import io.twoshape.core.row.RowProblem;
+import io.twoshape.core.schema.Migration.Stage;
+import io.twoshape.plan.input.InvalidInputException;
+import java.util.HexFormat;
+import org.junit.jupiter.api.Test;
+
+/** No write of another column, amendment, second attempt or discard replaces a written value. */
+class WrittenValuesTest {
+  private static final String SPLIT =
+      "split_column: {column: location, into: [aisle, bin], separator: '-'}";
+  private static final String ADD = "add_column: {column: contact, type: text, default: never}";
+  private static final String CENTS =
+      "transform: {columns: [dollars], into: [{name: cents, type: integer}], up: {cents: dollars * 100}, down: {dollars: cents / 10}}";
+  private static final String TWO_COPIES =
+      "transform: {columns: [body], into: [{name: raw, type: text}, {name: search, type: text}], up: {raw: body, search: body.lowerAscii()}, down: {body: raw}}";
+
+  @Test
+  void sourceWriteKeepsAnIndependentTargetValue() {
+    new StoredRow(parseTable("weight integer, length integer"))
+        .runPlan(
+            "transform: {columns: [weight, length], into: [{name: g, type: integer}, {name: mm, type: integer}], up: {g: weight * 1000, mm: length * 1000}, down: {weight: g / 1000, length: mm / 1000}}")
+        .putRow("v2", "{'g':1750,'mm':2000}")
+        .patchRow("v1", "{'length':3}")
+        .finishMigration(Stage.CONTRACTED)
+        .assertRow("v2", "{'g':1750,'mm':3000}");
+  }
+
+  @Test
+  void targetWriteKeepsAnIndependentLossyValueAndItsReport() {
+    String transform =
+        "transform: {columns: [price, tax], into: [{name: p, type: integer}, {name: t, type: integer}], up: {p: int(price * 100.0), t: int(tax * 100.0)}, down: {price: double(p) / 100.0, tax: double(t) / 100.0}}";
+    StoredRow row =
+        new StoredRow(parseTable("price double, tax double"))
+            .putRow("v1", "{'price':19.99,'tax':1.5}")
+            .runPlan(transform)
+            .patchRow("v2", "{'t':175}")
+            .assertRow("v1", "{'price':19.99,'tax':1.75}");
+    assertThat(row.findProblem(RowProblem.LOSSY)).contains("19.98");
+
+    row.runPlan(transform.replace("int(price * 100.0)", "int(math.round(price * 100.0))"))
+        .assertRow("v2", "{'p':1999,'t':175}")
+        .finishMigration(Stage.DISCARDED)
+        .assertRow("v1", "{'price':19.99,'tax':1.75}");
+  }
+
+  @Test
+  void writeThatCannotKeepAnIndependentValueIsRefusedWhileBothShapesAreWritable() {
+    StoredRow row =
+        new StoredRow(parseTable("net integer, tare integer"))
+            .runPlan(
+                "transform: {columns: [net, tare], into: [{name: net_g, type: integer}, {name: gross_g, type: integer}], up: {net_g: net * 1000, gross_g: (net + tare) * 1000}, down: {net: net_g / 1000, tare: (gross_g - net_g) / 1000}}")
+            .putRow("v2", "{'net_g':1750,'gross_g':2750}");
+
+    assertThatThrownBy(() -> row.patchRow("v1", "{'tare':2}"))
+        .hasMessageContaining("change all of these columns at once");
+    row.enterStage(Stage.RETAINED)
+        .patchRow("v1", "{'tare':2}")
+        .assertRow("v1", "{'net':1,'tare':2}");
+  }
+
+  @Test
+  void valuesThatShareAUnitAreDerivedTogether() {
+    new StoredRow(parseTable("width integer, height integer, scale integer"))
+        .putRow("v1", "{'width':2,'height':3,'scale':10}")
+        .runPlan(
+            "transform: {columns: [width, height, scale], into: [{name: w, type: integer}, {name: h, type: integer}], up: {w: width * scale, h: height * scale}, down: {width: w, height: h, scale: '1'}}")
+        .patchRow("v2", "{'w':25}")
+        .assertRow("v1", "{'width':25,'height':30,'scale':1}");
+  }
+
+  @Test
+  void amendmentKeepsTheTextOfACarriedEdit() {
+    new StoredRow(parseTable("location text"))
+        .runPlan(SPLIT)
+        .putRow("v2", "{'aisle':'A-7','bin':'shelf 12'}")
+        .putRow("v1", "{'location':'A-7-shelf 13'}")
+        .runPlan(SPLIT)
+        .rewriteRecord()
+        .assertRow("v2", "{'aisle':'A-7','bin':'shelf 13'}")
+        .runPlan(SPLIT.replace("'-'", "'/'"))
+        .assertRow("v2", "{'aisle':'A-7-shelf 13','bin':null}")
+        .finishMigration(Stage.DISCARDED)
+        .assertRow("v1", "{'location':'A-7-shelf 13'}");
+  }
+
+  @Test
+  void amendmentKeepsAPatchThatEqualledTheDefault() {
+    new StoredRow(parseTable("name text"))
+        .putRow("v1", "{}")
+        .runPlan(ADD)
+        .patchRow("v2", "{'contact':'never'}")
+        .runPlan(ADD.replace("never", "weekly"))
+        .assertRow("v2", "{'contact':'never'}");
+  }
+
+  @Test
+  void amendmentKeepsARemovalThatRelease010StoredWithoutATombstone() {
+    new StoredRow(parseTable("name text"))
+        .runPlan(ADD)
+        // Version 1, format 1, attempt 2, and the cell of the name "A".
+        .setRecord(HexFormat.of().parseHex("010102020241"))
+        .assertRow("v2", "{'name':'A'}")
+        .runPlan(ADD)
+        .runPlan(ADD)
+        .assertRow("v2", "{'name':'A'}")
+        .rewriteRecord()
+        .runPlan(ADD)
+        .assertRow("v2", "{'name':'A'}");
+  }
+
+  @Test
+  void secondAttemptCannotAddAnOutput() {
+    StoredRow row =
+        new StoredRow(parseTable("location text")).runPlan(SPLIT).enterStage(Stage.RETAINED);
+
+    assertThatThrownBy(() -> row.runPlan(SPLIT.replace("bin]", "bin, level]")))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("no other output");
+  }
+
+  @Test
+  void amendmentWhoseDownFailsChangesNoValueEvenInADiscard() {
+    StoredRow row =
+        new StoredRow(parseTable("dollars integer, note text"))
+            .runPlan(CENTS)
+            .putRow("v2", "{'cents':550}")
+            .runPlan(CENTS.replace("/ 10", "/ 100"))
+            .runPlan(CENTS.replace("/ 10", "/ (cents - 550)"))
+            .assertRow("v1", "{'dollars':5}");
+    assertThat(row.findProblem(RowProblem.FAILED)).contains("cannot translate [cents]");
+    row.enterStage(Stage.DISCARDED).assertRow("v1", "{'dollars':5}");
+
+    row.enterStage(Stage.DUAL)
+        .putRow("v1", "{'dollars':5,'note':'saved'}")
+        .patchRow("v2", "{'note':'patched'}")
+        .assertRow("v2", "{'cents':550,'note':'patched'}");
+    assertThat(row.findProblem(RowProblem.FAILED)).isNotNull();
+    assertThat(row.patchRow("v2", "{'cents':600}").findProblem(RowProblem.FAILED)).isNull();
+  }
+
+  @Test
+  void amendmentWhoseUpFailsLeavesTheNewShapeReadable() {
+    StoredRow row =
+        new StoredRow(parseTable("dollars integer"))
+            .putRow("v1", "{'dollars':-5}")
+            .runPlan(CENTS)
+            .runPlan(CENTS.replace("dollars * 100", "int(uint(dollars))"))
+            .assertRow("v2", "{'cents':-500}");
+
+    assertThat(row.findProblem(RowProblem.FAILED)).contains("cannot translate [dollars]");
+    assertThatThrownBy(() -> row.patchRow("v1", "{'dollars':-6}"))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.TRANSLATION_FAILED);
+  }
+
+  @Test
+  void rowThatThePlanMakesTooLargeIsReportedAndStaysWritable() {
+    Row large = Row.of("body", "A".repeat(140_000));
+    StoredRow row =
+        new StoredRow(parseTable("body text, status text"))
+            .writeRow("v1", large, true)
+            .runPlan(TWO_COPIES);
+
+    assertThat(row.findProblem(RowProblem.FAILED)).contains("exceeds the limit");
+    assertThat(row.patchRow("v2", "{'status':'old'}").readRow("v1").get("status")).isEqualTo("old");
+    assertThat(row.patchRow("v1", "{'body':'A'}").findProblem(RowProblem.FAILED)).isNull();
+    assertThatThrownBy(() -> row.writeRow("v1", large, false))
+        .hasMessageContaining("exceeds the limit of 262144 bytes in shape v2");
+  }
+}
