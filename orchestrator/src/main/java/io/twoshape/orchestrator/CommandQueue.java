@@ -1,7 +1,6 @@
 package io.twoshape.orchestrator;
 
 import io.twoshape.core.runtime.EventLoop;
-import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandRequest;
 import io.twoshape.orchestrator.api.CommandResult;
 import io.twoshape.orchestrator.log.Change;
@@ -9,13 +8,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** The callers that wait for a command's result. */
 final class CommandQueue {
   private static final int WAITER_COUNT_MAX = 256;
-  private static final int NAME_LENGTH_MAX = 256;
 
   private static final class Waiter {
     final CommandRequest request;
@@ -50,16 +49,9 @@ final class CommandQueue {
       Duration timeout,
       Consumer<CommandResult> onResult) {
     Waiter waiter = new Waiter(request, onResult);
-    if (request.id().length() > NAME_LENGTH_MAX
-        || request.operator().length() > NAME_LENGTH_MAX
-        || (request.command() instanceof Command.Cancel cancel
-            && cancel.requestId() != null
-            && cancel.requestId().length() > NAME_LENGTH_MAX)) {
-      answerWaiter(
-          waiter,
-          new CommandResult.Refused(
-              "the request id or the operator name exceeds " + NAME_LENGTH_MAX + " characters",
-              true));
+    Optional<String> problem = RequestValidator.findProblem(request);
+    if (problem.isPresent()) {
+      answerWaiter(waiter, new CommandResult.Refused(problem.get(), true));
     } else if (Math.max(waiters.size(), unaccepted.size()) >= WAITER_COUNT_MAX) {
       answerWaiter(waiter, handler.describeWait(request));
     } else {

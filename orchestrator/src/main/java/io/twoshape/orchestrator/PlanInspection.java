@@ -43,6 +43,8 @@ record PlanInspection(@Nullable Table catalogTable, @Nullable RuntimeException r
     } catch (IllegalTransitionException | InvalidInputException e) {
       // Without a catalog, the step planner repeats these checks at the epoch that counts.
       return driver.getCapabilities().hasCatalog() ? new PlanInspection(null, e) : NONE;
+    } catch (RuntimeException e) {
+      return new PlanInspection(null, e);
     }
   }
 

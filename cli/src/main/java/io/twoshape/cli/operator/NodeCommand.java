@@ -168,8 +168,15 @@ public final class NodeCommand {
       description = "Drain a live or dead node, and remove it from the cluster permanently.")
   void removeNode(@Mixin IdOption node) {
     ClusterDirectory cluster = openDirectory();
-    new ControlSession(directory.getPath())
-        .runCommand(new RemoveNode(cluster.getConfig().getNode(node.id).id()));
+    ControlSession session = new ControlSession(directory.getPath());
+    // A node that was added through the HTTP API is not in cluster.json.
+    if (cluster.getConfig().nodes().stream().noneMatch(entry -> entry.id() == node.id)
+        && session.getClient().getStatus().nodes().stream()
+            .anyMatch(health -> health.node().id() == node.id)) {
+      session.runCommand(new RemoveNode(node.id));
+      return;
+    }
+    session.runCommand(new RemoveNode(cluster.getConfig().getNode(node.id).id()));
     LocalCluster.attach(directory.getPath()).killNode(node.id);
     cluster.removeNode(node.id);
   }

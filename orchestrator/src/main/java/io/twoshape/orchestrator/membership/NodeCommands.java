@@ -1,11 +1,13 @@
 package io.twoshape.orchestrator.membership;
 
+import com.google.common.net.InetAddresses;
 import io.twoshape.core.cluster.ClusterMembership;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.driver.ClusterManager;
 import io.twoshape.core.driver.DatabaseDriver;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandRefusedException;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -36,8 +38,12 @@ public final class NodeCommands {
       throw new CommandRefusedException(
           "node id " + node.id() + " must be positive and never used by a removed node");
     }
+    checkAddress(node);
     for (NodeInfo other : membership.nodes()) {
-      boolean sameAddress = other.host().equals(node.host()) && other.port() == node.port();
+      boolean sameAddress =
+          other.host().equalsIgnoreCase(node.host())
+              && !Collections.disjoint(
+                  List.of(other.port(), other.httpPort()), List.of(node.port(), node.httpPort()));
       if (other.id() == node.id() ? !other.equals(node) : sameAddress) {
         throw new CommandRefusedException(
             "node " + other.id() + " already exists at " + other.host() + ":" + other.port());
@@ -45,6 +51,20 @@ public final class NodeCommands {
     }
     return membership.createNextVersion(
         appendDistinct(membership.nodes(), node), membership.placement());
+  }
+
+  private static void checkAddress(NodeInfo node) {
+    if (!NodeInfo.isHostName(node.host()) && !InetAddresses.isInetAddress(node.host())) {
+      throw new CommandRefusedException(
+          "the host of node " + node.id() + " is neither a host name nor an IP address");
+    }
+    if (!NodeInfo.isPort(node.port())
+        || !NodeInfo.isPort(node.httpPort())
+        || node.port() == node.httpPort()) {
+      throw new CommandRefusedException(
+          "port %d and http_port %d must differ, and be between 1 and 65535"
+              .formatted(node.port(), node.httpPort()));
+    }
   }
 
   /** Repeating a removal succeeds, so that an interrupted command can still update cluster.json. */

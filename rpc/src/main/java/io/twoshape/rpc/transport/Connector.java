@@ -41,7 +41,8 @@ final class Connector {
     resolver.resolveHost(
         target.host(),
         address -> {
-          if (address.isEmpty()) {
+          // Release 0.2.0 could commit a node with any port to the control log.
+          if (address.isEmpty() || !NodeInfo.isPort(target.port())) {
             reportEnd.run();
           } else if (tlsContext == null && !address.get().isLoopbackAddress()) {
             group.listener.onRejected(

@@ -6,7 +6,6 @@ import io.twoshape.core.cluster.Site;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -20,8 +19,6 @@ public record Topology(
     DatabaseConfig database, List<NodeInfo> nodes, NodeSettings settings, boolean tlsOnLoopback) {
   public static final int DEFAULT_SHARD_COUNT = 64;
   public static final int DEFAULT_FIRST_PORT = 7400;
-
-  private static final Pattern HOST_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9.-]{0,240}");
 
   /**
    * Returns a node on the first two ports from {@code firstPort} that {@code others} leave free on
@@ -54,7 +51,7 @@ public record Topology(
   }
 
   static void checkHost(String host) {
-    if (!HOST_NAME.matcher(host).matches() && !NetUtil.isValidIpV6Address(host)) {
+    if (!NodeInfo.isHostName(host) && !NetUtil.isValidIpV6Address(host)) {
       throw new ConfigurationException("'" + host + "' is neither a host name nor an IP address");
     }
   }
