@@ -342,6 +342,7 @@ components:
         allow_saturated: {type: boolean, description: "advance, rollback"}
         accept_loss: {type: boolean, description: advance}
         decide_at: {enum: [source, target], description: "advance, rollback"}
+        abandon_move: {type: boolean, description: detach}
         table: {type: string, description: discard}
         request_id: {type: string, description: cancel}
         rows_per_second_max: {type: integer, description: throttle}

@@ -98,7 +98,11 @@ final class CommandHandler {
           replaceGoal(request, planner.resolveTarget(goal), inspection.requireAccepted());
       case Command.Verify _ -> {
         WorkState verifying = work.planVerification();
-        yield acknowledgeRequest(request, List.of(verifying), "done", verifying.verificationId());
+        yield acknowledgeRequest(
+            request,
+            List.of(verifying, pacing.withPause(pacing.paused(), verifying.verificationId())),
+            "done",
+            verifying.verificationId());
       }
       case Command.Cancel cancel -> planCancellation(request, cancel.requestId());
       case Command.Pause _ -> planPause(request, true);
@@ -106,10 +110,9 @@ final class CommandHandler {
       case Command.Throttle(long rate) when rate < 0 ->
           throw new CommandRefusedException("the row rate " + rate + " is negative");
       case Command.Throttle(long rate) ->
-          acknowledgeRequest(request, new Change.Pacing(pacing.paused(), rate, pacing.priority()));
+          acknowledgeRequest(request, pacing.withLimits(rate, pacing.priority()));
       case Command.Prioritize(WorkPriority priority) ->
-          acknowledgeRequest(
-              request, new Change.Pacing(pacing.paused(), pacing.rowsPerSecondMax(), priority));
+          acknowledgeRequest(request, pacing.withLimits(pacing.rowsPerSecondMax(), priority));
       case Command.NodeCommand command ->
           acknowledgeRequest(
               request,
@@ -225,9 +228,7 @@ final class CommandHandler {
 
   /** A later goal is not paused, so that an operator can pause and then roll back. */
   private List<Change> planPause(CommandRequest request, boolean paused) {
-    Change pacing =
-        new Change.Pacing(
-            paused, state.getPacing().rowsPerSecondMax(), state.getPacing().priority());
+    Change pacing = state.getPacing().withPause(paused, 0);
     Goal goal = state.getGoal();
     String outcome = paused ? "paused background work " : "resumed background work ";
     List<Change> changes = new ArrayList<>(List.of(pacing));

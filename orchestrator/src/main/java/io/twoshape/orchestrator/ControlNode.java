@@ -51,6 +51,7 @@ public final class ControlNode {
   private final EventLoop loop;
   private final NodeDirectory directory;
   private final DatabaseDriver driver;
+  private final GoalDeadline goalDeadline;
   private final ControlLog log;
   private final RaftGroup group;
 
@@ -74,6 +75,7 @@ public final class ControlNode {
     this.loop = loop;
     this.directory = directory;
     this.driver = driver;
+    goalDeadline = new GoalDeadline(loop);
     ClusterMembership initial = bootstrapConfig.membership();
     log = new ControlLog(initial, loop, disk, new LogListener());
     publishState();
@@ -191,6 +193,7 @@ public final class ControlNode {
   }
 
   private void publishState() {
+    goalDeadline.observeGoal(log.getState().getGoal());
     ClusterMembership membership = getMembership();
     if (!membership.equals(publishedMembership)) {
       publishedMembership = membership;
@@ -217,7 +220,14 @@ public final class ControlNode {
       orchestrator =
           new Orchestrator(
               new LeaderContext(
-                  log.getState(), settings, loop, group, directory, driver, driver.getShards()),
+                  log.getState(),
+                  settings,
+                  loop,
+                  group,
+                  directory,
+                  driver,
+                  driver.getShards(),
+                  goalDeadline),
               bootstrapConfig.tables());
       orchestrator.startTerm(term);
     }

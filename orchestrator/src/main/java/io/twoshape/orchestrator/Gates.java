@@ -15,10 +15,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 
 /** Lists the gates of each step. Dry runs, status and the goal runner all read this one list. */
 final class Gates {
   private static final int LISTED_APP_SERVER_COUNT_MAX = 10;
+  private static final Set<String> WORK_GATE_NAMES = Set.of("backfill", "verification", "lossless");
 
   private final LeaderContext context;
   private final EpochTracker epochs;
@@ -76,16 +78,7 @@ final class Gates {
               List.of(voterMoves.createVotersGate(command), createStandbyPurgeGate());
           default -> List.<Gate>of();
         });
-    gates.addAll(
-        context
-            .driver()
-            .listGates(
-                new DatabaseDriver.GateQuery(
-                    step.transition(),
-                    step.from(),
-                    step.to(),
-                    command instanceof Command.PhaseChange change && change.force(),
-                    command instanceof Command.Start start && start.allowLowDisk())));
+    gates.addAll(listDriverGates(step, command));
     if (command instanceof Command.Advance advance && phase == Phase.CONTRACT) {
       gates.add(work.getLosslessGate().createGate(advance.acceptLoss(), gates));
     }
@@ -94,6 +87,10 @@ final class Gates {
 
   /** Returns why the gates of {@code step} cannot open without a repair by the operator. */
   Optional<String> findFault(Step step) {
+    if (step.transition() instanceof Transition.Expand
+        || (step.transition() instanceof Transition.Detach && !createStandbyPurgeGate().open())) {
+      return work.findPausedPurge();
+    }
     WorkState current = context.state().getWork();
     if (!requiresVerification(step)) {
       return Optional.empty();
@@ -103,6 +100,25 @@ final class Gates {
         .filter(_ -> current.verificationId() == 0)
         .map(fault -> fault + "; repair the cause and run 'migrate verify'")
         .or(work.getLosslessGate()::findFault);
+  }
+
+  /** Returns whether {@code step} has a closed gate that background work may have to open. */
+  boolean awaitsWork(Step step, Command.PhaseChange command) {
+    return evaluateGates(step, command).gates().stream()
+            .anyMatch(gate -> !gate.open() && WORK_GATE_NAMES.contains(gate.name()))
+        || !listDriverGates(step, command).stream().allMatch(Gate::open);
+  }
+
+  private List<Gate> listDriverGates(Step step, Command.Goal command) {
+    return context
+        .driver()
+        .listGates(
+            new DatabaseDriver.GateQuery(
+                step.transition(),
+                step.from(),
+                step.to(),
+                command instanceof Command.PhaseChange change && change.force(),
+                command instanceof Command.Start start && start.allowLowDisk()));
   }
 
   private static boolean requiresVerification(Step step) {

@@ -93,10 +93,11 @@ final class GoalRunner {
     return nextStep == null && planningRefusal == null;
   }
 
-  /** Ends {@code goal} early. It has not failed if its last step is already committed. */
+  /** Ends {@code goal} early. It has succeeded only if its last epoch is active. */
   List<Change> stopGoal(Goal goal, String cause) {
     if (hasCommittedLastStep()) {
-      return goal.finishWith(createDoneResult(goal));
+      return goal.finishWith(
+          epochs.isActive() ? createDoneResult(goal) : createPendingResult(cause));
     }
     String blocker =
         Optional.ofNullable(evaluateNextStep())
@@ -106,8 +107,19 @@ final class GoalRunner {
     return goal.finishWith(
         new CommandResult.Refused(
             "%s %s, and no further step will run%s"
-                .formatted(cause, context.describePhaseAndSite(), blocker),
+                .formatted(cause, context.describePhaseAndSite(), blocker + describeAborts()),
             false));
+  }
+
+  /** Returns whether a goal that was given after a pause waits for background work. */
+  boolean isAwaitingPausedWork() {
+    Goal goal = state.getGoal();
+    return state.getPacing().paused()
+        && goal != null
+        && !goal.paused()
+        && nextStep != null
+        && goal.command() instanceof Command.PhaseChange change
+        && gates.awaitsWork(nextStep, change);
   }
 
   boolean isAwaitingPreflight() {
@@ -164,8 +176,9 @@ final class GoalRunner {
     if (planningRefusal != null) {
       return goal.finishWith(planningRefusal);
     }
-    if (goal.isExpired(context.loop().currentTimeMillis())) {
-      return abandonGoal(goal, "timed out");
+    GoalDeadline.State deadline = context.goalDeadline().getState(goal);
+    if (deadline != GoalDeadline.State.RUNNING) {
+      return deadline == GoalDeadline.State.EXPIRED ? abandonGoal(goal, "timed out") : List.of();
     }
     if (step == null) {
       return epochs.isActive() ? goal.finishWith(createDoneResult(goal)) : List.of();
@@ -225,7 +238,8 @@ final class GoalRunner {
   private List<Change> takeStep(Goal goal, Step step) {
     boolean forward =
         step.transition() instanceof Transition.Advance
-            || step.transition() instanceof Transition.Expand;
+            || step.transition() instanceof Transition.CreateTables
+            || step.startsAttempt();
     boolean supersedable = forward && !step.to().sealed() && step.to().phase() != Phase.CONTRACT;
     List<Change> changes =
         new ArrayList<>(
@@ -240,6 +254,10 @@ final class GoalRunner {
     } else if (step.transition() instanceof Transition.Amend amend) {
       Change.Scope scope = Objects.requireNonNull(state.getScope());
       changes.add(new Change.Scope(amend.table(), scope.targetSite(), scope.replicatedBefore()));
+    } else if (step.transition() instanceof Transition.Detach
+        && Transitions.isMigrating(step.to())) {
+      // No later step may seal, or start the stream again.
+      changes.add(new Change.Scope(Objects.requireNonNull(state.getScope()).table(), null, false));
     }
     return changes;
   }
@@ -254,18 +272,37 @@ final class GoalRunner {
     return changes;
   }
 
+  private CommandResult createPendingResult(String cause) {
+    return new CommandResult.Refused(
+        "%s %s, with epoch %d committed but still pending: %s. It takes effect on each shard as soon as it can; see 'migrate status'"
+            .formatted(
+                cause,
+                context.describePhaseAndSite(),
+                state.getEpoch().number(),
+                epochs.createActiveGate().reason()),
+        false);
+  }
+
+  private String describeAborts() {
+    return abortCount == 0
+        ? ""
+        : state.getHistory().reversed().stream()
+            .filter(entry -> entry.cutover() != null)
+            .findFirst()
+            .map(
+                entry ->
+                    "; aborted cutover attempts: "
+                        + abortCount
+                        + "; the last decision was to "
+                        + entry.action())
+            .orElse("");
+  }
+
   private CommandResult createDoneResult(Goal goal) {
     Epoch epoch = state.getEpoch();
     String message =
-        "epoch %s is %s: phase %s, primary site %s"
-            .formatted(
-                epoch.number(),
-                epochs.isActive() ? "active" : "committed",
-                epoch.phase(),
-                epoch.primarySite());
-    if (!epochs.isActive()) {
-      message += "; it is still pending: " + epochs.createActiveGate().reason();
-    }
+        "epoch %s is active: phase %s, primary site %s"
+            .formatted(epoch.number(), epoch.phase(), epoch.primarySite());
     if (goal.command() instanceof Command.Detach && Transitions.isPurging(epoch)) {
       message += "; site " + epoch.primarySite().getOther() + " keeps its unpurged copy";
     }

@@ -24,7 +24,8 @@ record LeaderContext(
     RaftGroup group,
     NodeDirectory directory,
     DatabaseDriver driver,
-    ShardDriver shards) {
+    ShardDriver shards,
+    GoalDeadline goalDeadline) {
   /** The history's name for what no operator asked for. */
   static final String AUTOMATIC_OPERATOR = "orchestrator";
 

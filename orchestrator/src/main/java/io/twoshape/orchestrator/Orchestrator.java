@@ -1,5 +1,6 @@
 package io.twoshape.orchestrator;
 
+import com.google.common.base.CharMatcher;
 import io.twoshape.core.driver.ClusterManager;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.epoch.Transition;
@@ -85,7 +86,13 @@ final class Orchestrator {
             tracer,
             this::makeProgress,
             this::requestPoll);
-    seals = new SealDecider(context, epochs, tracer, this::proposeChanges);
+    seals =
+        new SealDecider(
+            context,
+            epochs,
+            tracer,
+            new DrainTimeouts(context, epochs, mirrorGate),
+            this::proposeChanges);
     commands = new CommandQueue(context.loop(), new CommandHandler(context, goals, work, members));
     statusBuilder = new StatusBuilder(context, epochs, goals, gates, work);
     usage = new UsageRecorder(context);
@@ -93,6 +100,7 @@ final class Orchestrator {
   }
 
   void startTerm(long term) {
+    context.goalDeadline().startTerm();
     context.shards().startTerm(term, this::onStatus);
     context.driver().getClusterManager().ifPresent(ClusterManager::startTerm);
     seals.abortInheritedSeal();
@@ -125,6 +133,7 @@ final class Orchestrator {
       Consumer<CommandResult> onResult) {
     commands.addRequest(request, inspection, timeout, onResult);
     goals.recordPoll(request.id());
+    context.goalDeadline().recordPoll(request);
     makeProgress();
   }
 
@@ -178,6 +187,7 @@ final class Orchestrator {
   private void makeProgress() {
     cutoverGates.observeEpoch(epochs.isActive());
     mirrorGate.updateMirroring(goals::evaluateNextStep);
+    work.setAwaited(goals.isAwaitingPausedWork());
     if (context.getEpoch().sealed()) {
       // Commands wait for the decision, so nothing can delay or reinterpret it.
       seals.handOverIfDrained();
@@ -253,7 +263,7 @@ final class Orchestrator {
             "proposed for epoch {} by {}: {}",
             entry.epoch().number(),
             entry.operator(),
-            entry.action());
+            CharMatcher.javaIsoControl().replaceFrom(entry.action(), '?'));
       }
     }
   }

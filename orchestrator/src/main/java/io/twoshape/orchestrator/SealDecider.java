@@ -21,6 +21,7 @@ final class SealDecider {
   private final LeaderContext context;
   private final EpochTracker epochs;
   private final CutoverTracer tracer;
+  private final DrainTimeouts drainTimeouts;
   private final Consumer<List<Change>> proposer;
   private EventLoop.Timer deadline = () -> {};
   private long observedEpoch;
@@ -30,10 +31,12 @@ final class SealDecider {
       LeaderContext context,
       EpochTracker epochs,
       CutoverTracer tracer,
+      DrainTimeouts drainTimeouts,
       Consumer<List<Change>> proposer) {
     this.context = context;
     this.epochs = epochs;
     this.tracer = tracer;
+    this.drainTimeouts = drainTimeouts;
     this.proposer = proposer;
     observedEpoch = context.getEpoch().number();
   }
@@ -56,7 +59,7 @@ final class SealDecider {
     handoverProposed = false;
     deadline.cancel();
     if (epoch.sealed()) {
-      Duration timeout = context.settings().drainTimeout();
+      Duration timeout = drainTimeouts.startSeal();
       deadline =
           context
               .loop()

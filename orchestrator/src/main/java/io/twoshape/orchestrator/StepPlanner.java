@@ -1,5 +1,6 @@
 package io.twoshape.orchestrator;
 
+import com.google.common.base.Ascii;
 import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.IllegalTransitionException;
@@ -21,6 +22,8 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Turns a goal into transitions. Methods throw {@link IllegalTransitionException} for an illegal
@@ -29,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 final class StepPlanner {
   /** Every shard logs each epoch, and every client may fetch it. */
   private static final int EPOCH_BYTES_MAX = 1 << 20;
+
+  private static final int REASON_LENGTH_MAX = 8192;
+  private static final Logger LOG = LoggerFactory.getLogger(StepPlanner.class);
 
   private final ControlState state;
 
@@ -44,15 +50,25 @@ final class StepPlanner {
     this.catalogTable = catalogTable;
   }
 
-  /** Runs {@code action}, and maps a failed validation to {@code onRefused}. */
+  /**
+   * Runs {@code action}, which changes nothing, and maps any exception to {@code onRefused}. One
+   * that escaped would stop every leader that gets the request or inherits the goal.
+   */
   static <T> T catchRefusal(Supplier<T> action, Function<CommandResult.Refused, T> onRefused) {
     try {
       return action.get();
     } catch (IllegalTransitionException | CommandRefusedException | InvalidInputException e) {
       return onRefused.apply(
-          new CommandResult.Refused(
-              String.valueOf(e.getMessage()), e instanceof InvalidInputException));
+          createRefusal(String.valueOf(e.getMessage()), e instanceof InvalidInputException));
+    } catch (RuntimeException e) {
+      LOG.error("a command could not be planned", e);
+      return onRefused.apply(createRefusal("the command could not be planned: " + e, false));
     }
+  }
+
+  /** The control log stores the reason, which may quote the request. */
+  private static CommandResult.Refused createRefusal(String reason, boolean badInput) {
+    return new CommandResult.Refused(Ascii.truncate(reason, REASON_LENGTH_MAX, "..."), badInput);
   }
 
   /** Names the target phase, so that the goal keeps its meaning as the phase changes. */
@@ -83,6 +99,11 @@ final class StepPlanner {
           planPath(
               new Transition.Rollback(movesSite, scope != null && scope.replicatedBefore()),
               Objects.requireNonNull(rollback.to()));
+      case Command.Detach detach
+          when movesSite && Transitions.isMigrating(epoch) && !detach.abandonMove() ->
+          throw new IllegalTransitionException(
+              epoch,
+              "the cutover and its rollback need the standby site until contract; to give them up, pass --yes (abandon_move in the HTTP API)");
       case Command.Detach _ -> List.of(new Step(new Transition.Detach(), epoch));
       case Command.Discard discard ->
           List.of(new Step(new Transition.Discard(discard.table()), epoch));

@@ -49,7 +49,7 @@ final class WorkReporter {
             sumCounts(rewrites, ShardStatus.Rewrite::scannedCount),
             sumCounts(shards, shard -> shard.work().tableRowCount()));
     String throttleReason =
-        pacing.paused()
+        scheduler.isPaused()
             ? "paused by the operator"
             : shards.stream()
                 .map(shard -> shard.work().throttleReason())

@@ -14,14 +14,19 @@ import io.twoshape.orchestrator.api.Status;
 import io.twoshape.orchestrator.log.Change;
 import io.twoshape.orchestrator.log.ControlState;
 import io.twoshape.orchestrator.log.WorkState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Starts backfill, verification and purge, and commits their results. */
 final class WorkScheduler {
+  /** A gate that needs only a round trip opens sooner, and must not start a site copy. */
+  private static final Duration PAUSE_SUSPENSION_DELAY = Duration.ofMillis(500);
+
   private final LeaderContext context;
   private final ControlState state;
   private final ShardBarrier rewritten;
@@ -31,6 +36,8 @@ final class WorkScheduler {
   private final TreeMap<Integer, String> rewriteFailures = new TreeMap<>();
   private WorkState.@Nullable Verdict firstMismatch;
   private long rewriteId;
+  private long lastUnawaitedNanos;
+  private boolean pauseSuspended;
 
   WorkScheduler(LeaderContext context) {
     this.context = context;
@@ -39,6 +46,7 @@ final class WorkScheduler {
     replicated = new ShardBarrier(context.getShardCount());
     verified = new ShardBarrier(context.getShardCount());
     losslessGate = new LosslessGate(context);
+    lastUnawaitedNanos = context.loop().nanoTime();
   }
 
   /**
@@ -73,6 +81,38 @@ final class WorkScheduler {
     rewritten.setId(rewriteId);
     replicated.setId(rewriteId);
     verified.setId(work.verificationId());
+    publishOrder();
+  }
+
+  /** Suspends a pause while a command that was given after it waits for background work. */
+  void setAwaited(boolean awaited) {
+    long nowNanos = context.loop().nanoTime();
+    lastUnawaitedNanos = awaited ? lastUnawaitedNanos : nowNanos;
+    boolean suspended = nowNanos - lastUnawaitedNanos >= PAUSE_SUSPENSION_DELAY.toNanos();
+    if (suspended != pauseSuspended) {
+      pauseSuspended = suspended;
+      publishOrder();
+    }
+  }
+
+  /** A purge deletes data, so no command overrides its pause. */
+  Optional<String> findPausedPurge() {
+    return state.getPacing().paused() && Transitions.isPurging(state.getEpoch())
+        ? Optional.of("this command must follow the purge, which is paused; run 'migrate resume'")
+        : Optional.empty();
+  }
+
+  boolean isPaused() {
+    long verificationId = state.getWork().verificationId();
+    return state.getPacing().paused()
+        && (Transitions.isPurging(state.getEpoch())
+            || !(pauseSuspended
+                || (verificationId != 0
+                    && verificationId == state.getPacing().exemptVerificationId())));
+  }
+
+  private void publishOrder() {
+    WorkState work = state.getWork();
     Change.Pacing pacing = state.getPacing();
     context
         .shards()
@@ -82,7 +122,7 @@ final class WorkScheduler {
                 work.tableId(),
                 rewriteId,
                 work.verificationId(),
-                pacing.paused(),
+                isPaused(),
                 (double) pacing.rowsPerSecondMax() / context.getShardCount(),
                 pacing.priority(),
                 work.lossFenceId(),
@@ -148,6 +188,10 @@ final class WorkScheduler {
       throw new IllegalTransitionException(epoch, "verification needs phase backfill or later");
     }
     WorkState work = state.getWork();
+    Optional<String> pausedPurge = findPausedPurge();
+    if (pausedPurge.isPresent()) {
+      throw new IllegalTransitionException(epoch, pausedPurge.get());
+    }
     if (Transitions.isPurging(epoch) && work.rewriteId() == 0) {
       throw new IllegalTransitionException(
           epoch, "verification must follow the purge, which has not started");
@@ -217,7 +261,8 @@ final class WorkScheduler {
               + context.getShardCount()
               + " shards are being verified again, for a replica that was restarted, rebuilt or skipped; waiting for shard "
               + first.shard()
-              + (throttleReason.isEmpty() ? "" : ": " + throttleReason));
+              + (throttleReason.isEmpty() ? "" : ": " + throttleReason)
+              + describeSilentStandby());
     }
     return new Gate("verification", verdict.isClean(), verdict.formatResult());
   }
@@ -250,7 +295,19 @@ final class WorkScheduler {
   }
 
   private String describePause() {
-    return state.getPacing().paused() ? "; background work is paused" : "";
+    return isPaused() ? "; background work is paused" : describeSilentStandby();
+  }
+
+  private String describeSilentStandby() {
+    Site standbySite = state.getEpoch().primarySite().getOther();
+    boolean silent =
+        state.getEpoch().replicating()
+            && context.listStatuses(standbySite.getOther()).stream()
+                .anyMatch(
+                    status ->
+                        !status.replication().peerReachable()
+                            && context.shards().getStatus(standbySite, status.shard()) == null);
+    return silent ? "; if site " + standbySite + " is gone, 'migrate detach' abandons it" : "";
   }
 
   private boolean observeRewrite(ShardStatus status) {

@@ -95,7 +95,7 @@ class CommandOutcomeTest {
   }
 
   @Test
-  void cutoverThatIsDecidedIsNeitherCancelledNorTimedOut() {
+  void cutoverThatIsDecidedIsReportedAsPendingAndNotAsCancelled() {
     cluster.migrateTo(Phase.READ_FLIP);
     store.getShard(Site.B, 1).stallsAt = epoch -> epoch.primarySite() == Site.B;
     CommandRequest request = cluster.startRequest(createRequest(CUTOVER, 0, 5000));
@@ -106,10 +106,14 @@ class CommandOutcomeTest {
 
     assertThat(cluster.awaitResult(request))
         .isInstanceOfSatisfying(
-            CommandResult.Done.class,
-            done ->
-                assertThat(done.message())
-                    .contains("primary site b", "pending", "waiting for shard 1"));
+            CommandResult.Refused.class,
+            refused ->
+                assertThat(refused.reason())
+                    .contains(
+                        "primary site b", "committed but still pending", "waiting for shard 1")
+                    .doesNotContain("cancelled"));
+    store.releaseShards();
+    cluster.waitUntil(() -> store.countWritableShards(Site.B) == ScriptedStore.SHARD_COUNT);
   }
 
   @Test

@@ -184,10 +184,12 @@ class CommandTest {
 
     cluster.getLeader().process.crash();
 
-    CommandRequest advance = cluster.assertBlocked(new Command.Advance(null, true), "backfill");
+    cluster.runForSeconds(3);
+    assertThat(cluster.getStatus().blocker()).startsWith("backfill: 0 of 8");
     assertThat(cluster.getStatus().work().throttleReason()).contains("paused");
     cluster.runCommand(new Command.Resume());
-    cluster.assertDone(advance);
+    cluster.runForSeconds(1);
+    assertThat(cluster.getStatus().blocker()).isEmpty();
     assertThat(cluster.store.workOrders.getLast().rowsPerSecondMax()).isEqualTo(100);
     assertThat(cluster.store.workOrders.getLast().priority()).isEqualTo(WorkPriority.SPEED);
     assertThat(cluster.getStatus().work().priority()).isEqualTo(WorkPriority.SPEED);

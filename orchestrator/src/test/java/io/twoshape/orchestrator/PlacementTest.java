@@ -8,6 +8,7 @@ import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandRequest;
 import io.twoshape.orchestrator.api.HistoryEntry;
+import io.twoshape.orchestrator.api.Status;
 import io.twoshape.store.control.ControlMessage;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -197,5 +198,17 @@ class PlacementTest {
                     .filter(replicas -> replicas.getFirst().equals(placement.getFirst().getFirst()))
                     .count())
         .toList();
+  }
+
+  @Test
+  void drainedControlNodeStaysLiveWithoutAVote() {
+    cluster.runCommand(new Command.DrainNode(3));
+    cluster.runForSeconds(2);
+
+    cluster.awaitVoters(1, 2);
+    assertThat(cluster.getStatus().nodes()).allMatch(Status.NodeHealth::live);
+    assertThat(cluster.members.get(2).node.getLeaderId()).isPositive();
+    cluster.runCommand(new Command.RemoveNode(3));
+    assertThat(cluster.getLeader().node.getGroupStatus().membership().contains(3)).isFalse();
   }
 }

@@ -45,6 +45,14 @@ final class Confirmation {
         confirmed);
   }
 
+  static void confirmDetach(Status status, boolean confirmed) {
+    requireAnswer(
+        "Detach ends this migration's site move. Site %s stays primary in every phase, and neither a cutover nor a rollback can switch to site %s."
+            .formatted(status.primarySite(), status.primarySite().getOther()),
+        "detach",
+        confirmed);
+  }
+
   private static void requireAnswer(String warning, String step, boolean confirmed) {
     System.err.println(warning);
     if (confirmed) {

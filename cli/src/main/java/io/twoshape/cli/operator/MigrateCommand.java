@@ -230,9 +230,23 @@ public final class MigrateCommand {
   @Command(
       name = "detach",
       description =
-          "After contract, end the stream to the old site, which can then be switched off.")
-  void detachSite(@Mixin StepOptions step) {
-    runGoal(new Detach(), step, false);
+          "End the stream to the standby site, which can then be switched off, or is lost.")
+  void detachSite(
+      @Option(
+              names = {"-y", "--yes"},
+              description = "Skip the confirmation that a running site move needs.")
+          boolean yes,
+      @Mixin StepOptions step) {
+    Status status = openSession().getClient().getStatus();
+    boolean abandonsMove =
+        status.migration() != null
+            && status.migration().targetSite() != null
+            && status.phase() != Phase.BASELINE
+            && status.phase() != Phase.CONTRACT;
+    if (abandonsMove && !step.dryRun) {
+      Confirmation.confirmDetach(status, yes);
+    }
+    runGoal(new Detach(abandonsMove), step, false);
   }
 
   @Command(name = "discard", description = "After a rollback to baseline, delete the new shape.")

@@ -10,6 +10,7 @@ import io.twoshape.cli.support.TestCluster;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.rpc.emulation.LinkConditions;
 import io.twoshape.server.Json;
 import io.twoshape.server.config.NodeEntry;
 import io.twoshape.server.disk.UncheckedIo;
@@ -189,8 +190,12 @@ class MigrationIT {
 
     assertThat(cluster.runCommand(0, "migrate advance --to contract --dry-run").output())
         .contains("CLOSED", "read-flip", "contract");
+    // The command suspends the pause, but no backfill runs without the standby.
+    var cut = LinkConditions.Cut.between(cluster.getStoreIds(Site.A), cluster.getStoreIds(Site.B));
+    cluster.nodes().setLinkConditions(new LinkConditions(0, 0, 0, cut));
     assertThat(cluster.runCommand(1, "migrate advance --timeout 1s").errors())
         .contains("timed out in phase backfill");
+    cluster.nodes().setLinkConditions(LinkConditions.NONE);
     cluster.runCommand(1, "migrate detach");
     cluster.runCommand(1, "migrate discard --force");
     cluster.runCommand(2, "migrate advance --to nowhere");

@@ -68,8 +68,7 @@ public final class Transitions {
       requireState(current, isPurging(current), "no purge is running");
       return replaceTables(current, current.tables().stream().map(Table::finishMigration).toList());
     } else if (transition instanceof Transition.Detach) {
-      requireState(
-          current, !isMigrating(current), "a rollback needs the standby site until contract");
+
       requireState(current, current.replicating(), "no standby site is attached");
       return createSuccessor(current, current.phase(), false, current.tables());
     }
@@ -138,6 +137,7 @@ public final class Transitions {
       Epoch current, Phase phase, boolean movesSite, boolean replicating) {
     if (movesSite
         && EnumSet.of(current.phase(), phase).equals(EnumSet.of(READ_FLIP, SITE_CUTOVER))) {
+      requireState(current, replicating, "no standby site is attached");
       return new Epoch(
           current.number() + 1,
           current.phase(),

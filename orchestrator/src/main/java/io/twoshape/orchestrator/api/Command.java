@@ -25,7 +25,7 @@ public sealed interface Command {
       case Amend amend -> "migrate amend " + amend.fileName();
       case Rollback rollback -> "migrate rollback" + formatOptions(rollback);
       case Verify _ -> "migrate verify";
-      case Detach _ -> "migrate detach";
+      case Detach detach -> "migrate detach" + (detach.abandonMove() ? " --yes" : "");
       case Discard discard ->
           "migrate discard"
               + (discard.table() == null ? "" : " --table " + discard.table())
@@ -156,9 +156,18 @@ public sealed interface Command {
   @Tag(4)
   record Verify() implements Command {}
 
-  /** Ends the stream to the standby site after contract. */
+  /**
+   * Ends the stream to the standby site.
+   *
+   * @param abandonMove confirms that a running migration gives up its cutover and the way back, and
+   *     continues at the current primary site
+   */
   @Tag(5)
-  record Detach() implements Goal {}
+  record Detach(@Since(3) boolean abandonMove) implements Goal {
+    public Detach() {
+      this(false);
+    }
+  }
 
   /**
    * Deletes the target shape of a migration that was rolled back to baseline.

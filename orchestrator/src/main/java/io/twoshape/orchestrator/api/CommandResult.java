@@ -11,7 +11,8 @@ public sealed interface CommandResult {
   record Done(EpochSummary epoch, String message) implements CommandResult {}
 
   /**
-   * The command was illegal, failed, or was cancelled or replaced.
+   * The command was illegal, failed, was cancelled or replaced, or ended with its last epoch still
+   * pending.
    *
    * @param badInput whether the cause is the command's own content, such as an invalid plan
    */

@@ -54,10 +54,26 @@ public sealed interface Change
   record Scope(Table table, @Nullable Site targetSite, boolean replicatedBefore)
       implements Change {}
 
-  /** The operator's limits on background work. */
+  /**
+   * The operator's limits on background work.
+   *
+   * @param exemptVerificationId a verification that was requested during the pause, or 0
+   */
   @Tag(4)
-  record Pacing(boolean paused, long rowsPerSecondMax, @Since(2) WorkPriority priority)
-      implements Change {}
+  record Pacing(
+      boolean paused,
+      long rowsPerSecondMax,
+      @Since(2) WorkPriority priority,
+      @Since(3) long exemptVerificationId)
+      implements Change {
+    public Pacing withPause(boolean newPaused, long newExemptVerificationId) {
+      return new Pacing(newPaused, rowsPerSecondMax, priority, newExemptVerificationId);
+    }
+
+    public Pacing withLimits(long newRowsPerSecondMax, WorkPriority newPriority) {
+      return new Pacing(paused, newRowsPerSecondMax, newPriority, exemptVerificationId);
+    }
+  }
 
   /** The counts of cutovers. */
   @Tag(5)

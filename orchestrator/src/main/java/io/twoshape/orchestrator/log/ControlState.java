@@ -23,7 +23,7 @@ public final class ControlState {
   private final List<HistoryEntry> history = new ArrayList<>();
   private final LinkedHashMap<ShapeUsage.Key, Change.Usage> usages = new LinkedHashMap<>();
   private Change.EpochChange epoch = new Change.EpochChange(Epoch.INITIAL, false);
-  private Change.Pacing pacing = new Change.Pacing(false, 0, WorkPriority.LATENCY);
+  private Change.Pacing pacing = new Change.Pacing(false, 0, WorkPriority.LATENCY, 0);
   private Status.Cutovers switches = new Status.Cutovers(0, 0, 0);
   private WorkState work = new WorkState(0, 0, 0, 0, null, null, 0);
   private ClusterMembership membership;

@@ -1,7 +1,6 @@
 package io.twoshape.orchestrator.membership;
 
 import io.twoshape.core.cluster.NodeInfo;
-import io.twoshape.core.cluster.Site;
 import io.twoshape.orchestrator.log.ControlState;
 import io.twoshape.raft.GroupStatus;
 import io.twoshape.raft.Membership;
@@ -9,7 +8,6 @@ import io.twoshape.raft.RaftGroup;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * Keeps the control group's voters at {@link ControlState#getVoterSite}, and its other nodes as
@@ -69,13 +67,22 @@ public final class ControlVoters {
             .sorted()
             .toList();
     List<Integer> learners =
-        Stream.of(Site.values())
-            .flatMap(
-                site ->
-                    state.getMembership().getServingNodeIds(NodeInfo.Role.CONTROL, site).stream())
-            .filter(id -> !voters.contains(id))
+        state.getMembership().nodes().stream()
+            .filter(node -> node.role() == NodeInfo.Role.CONTROL)
+            .map(NodeInfo::id)
+            .filter(id -> !voters.contains(id) && !mustLeave(id, currentVoters))
             .toList();
     return new Membership(voters, learners);
+  }
+
+  /**
+   * A drained voter first leaves the group, under the stricter rules for that. It then returns as a
+   * learner, so that the leader knows whether it runs.
+   */
+  private boolean mustLeave(int nodeId, List<Integer> currentVoters) {
+    return state.getMembership().removedNodeIds().contains(nodeId)
+        || (state.getMembership().drainingNodeIds().contains(nodeId)
+            && currentVoters.contains(nodeId));
   }
 
   private List<Integer> listCandidates() {

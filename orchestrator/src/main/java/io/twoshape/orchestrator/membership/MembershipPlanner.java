@@ -6,6 +6,7 @@ import io.twoshape.core.driver.ClusterManager;
 import io.twoshape.core.driver.DatabaseDriver;
 import io.twoshape.core.runtime.NodeDirectory;
 import io.twoshape.orchestrator.log.ControlState;
+import io.twoshape.raft.Membership;
 import io.twoshape.raft.RaftGroup;
 import java.util.List;
 import java.util.Optional;
@@ -71,7 +72,9 @@ public final class MembershipPlanner {
       return 0;
     }
     if (node.role() == NodeInfo.Role.CONTROL) {
-      return controlGroup.getStatus().membership().contains(nodeId) ? 1 : 0;
+      Membership members = controlGroup.getStatus().membership();
+      boolean removed = state.getMembership().removedNodeIds().contains(nodeId);
+      return (removed ? members.contains(nodeId) : members.voters().contains(nodeId)) ? 1 : 0;
     }
     return driver.getClusterManager().orElseThrow().countRemainingShards(node);
   }

@@ -77,6 +77,8 @@ class AmendmentScheduleTest extends ScriptedCluster {
     harness.runCommand(new Command.Pause());
     harness.runCommand(AMEND);
     Submission contract = submitAdvance(Phase.CONTRACT);
+    runMillis(300);
+    harness.runCommand(new Command.Pause());
     runMillis(3000);
     assertThat(getStatus().nextStep().gates())
         .filteredOn(gate -> !gate.open())
