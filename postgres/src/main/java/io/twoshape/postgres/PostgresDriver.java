@@ -13,6 +13,7 @@ import io.twoshape.core.driver.WorkOrder;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
+import io.twoshape.core.epoch.Transitions;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.runtime.EventLoop;
@@ -221,6 +222,16 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
       return List.of(
           createGate(
               "conversion", "every row is converted", ShardSteering::listConversionBlockers));
+    }
+    if (transition instanceof Transition.Discard) {
+      int tableId = Transitions.findChangingTable(to).orElseThrow().id();
+      return List.of(
+          createGate(
+              "dependents",
+              "nothing depends on what discard removes",
+              steering ->
+                  steering.listCatalogBlockers(
+                      blockers -> blockers.discardByTableId().getOrDefault(tableId, List.of()))));
     }
     if (transition instanceof Transition.Advance && to.phase() == Phase.CONTRACT) {
       return List.of(

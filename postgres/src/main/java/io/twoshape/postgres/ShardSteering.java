@@ -13,12 +13,15 @@ import io.twoshape.postgres.replication.StreamMonitor;
 import io.twoshape.postgres.replication.StreamSetup;
 import io.twoshape.postgres.steering.BlockerMonitor;
 import io.twoshape.postgres.steering.EpochInstaller;
+import io.twoshape.postgres.steering.ShapeMaintainer;
 import io.twoshape.postgres.steering.UsageMonitor;
 import io.twoshape.postgres.steering.UsageTotals;
+import io.twoshape.postgres.term.Orders;
 import io.twoshape.postgres.term.Reconciler;
 import io.twoshape.postgres.term.Shard;
 import io.twoshape.postgres.term.ShardTerm;
 import io.twoshape.postgres.work.BulkWorker;
+import io.twoshape.postgres.work.PendingContract;
 import io.twoshape.postgres.work.QueueWorker;
 import io.twoshape.postgres.work.ReverificationWorker;
 import java.time.Duration;
@@ -50,8 +53,10 @@ final class ShardSteering {
 
   ShardSteering(ShardTerm term, UsageTotals usage) {
     this.term = term;
-    bulkWorker = new BulkWorker(term, this::isStreaming);
-    queueWorker = new QueueWorker(term, bulkWorker::getProgress);
+    ShardTerm workTerm =
+        new ShardTerm(term.shard(), term.term(), this::getWorkOrders, term.onChange());
+    bulkWorker = new BulkWorker(workTerm, this::isStreaming);
+    queueWorker = new QueueWorker(workTerm, bulkWorker::getProgress);
     streamSetup =
         new StreamSetup(term, () -> bulkWorker.getProgress().isScanned(term.orders().get()));
     blockerMonitor = new BlockerMonitor(term);
@@ -74,6 +79,7 @@ final class ShardSteering {
         new UsageMonitor(term, usages -> usage.addSample(term.shard().index(), usages));
     reconcilers =
         Streams.<Reconciler>concat(
+                term.shard().listSites().stream().map(site -> new ShapeMaintainer(workTerm, site)),
                 installers.values().stream(),
                 Stream.of(streamSetup, bulkWorker, queueWorker, blockerMonitor, usageMonitor),
                 Stream.of(cutoverMonitor, standbyGuard, reverification),
@@ -200,6 +206,15 @@ final class ShardSteering {
         .orElse(
             List.of(
                 "the catalog of shard " + term.shard().index() + " has not been read recently"));
+  }
+
+  private Orders getWorkOrders() {
+    Orders orders = term.orders().get();
+    return Objects.requireNonNull(installers.get(orders.epoch().primarySite()))
+            .findProblem()
+            .isPresent()
+        ? PendingContract.rewindOrders(orders)
+        : orders;
   }
 
   private boolean isStreaming() {

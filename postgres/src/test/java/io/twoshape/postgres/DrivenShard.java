@@ -270,7 +270,7 @@ final class DrivenShard implements AutoCloseable {
     }
   }
 
-  private String describeBlockers(Transition transition) {
+  String describeBlockers(Transition transition) {
     return loop
         .call(
             () ->

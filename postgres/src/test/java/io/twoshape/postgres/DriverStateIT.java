@@ -20,6 +20,12 @@ final class DriverStateIT extends ShapeFixture {
         """);
     migrateTo(Phase.DUAL_SHAPE, ADDRESS_TABLE, readAddressPlan());
     assertRefused(oldApp, "UPDATE twoshape.epochs SET script = ''", "permission denied");
+    assertRefused(oldApp, "SELECT twoshape.enqueue_row(2, '{}', NULL)", "does not exist");
+    assertRefused(oldApp, "SELECT twoshape.enqueue_row(2, '{}', NULL, NULL)", "permission denied");
+    assertRefused(
+        oldApp,
+        "CREATE TEMP TABLE own (LIKE t); CREATE TRIGGER own BEFORE INSERT ON own FOR EACH ROW EXECUTE FUNCTION twoshape_table_1.translate_row()",
+        "permission denied");
     assertRefused(oldApp, "TABLE twoshape.queue", "permission denied");
     assertRefused(oldApp, "CREATE TABLE twoshape.extra ()", "permission denied");
     assertRefused(

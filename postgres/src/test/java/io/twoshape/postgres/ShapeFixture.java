@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.epoch.Transition;
 import io.twoshape.postgres.sql.SqlSession;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,6 +26,13 @@ abstract class ShapeFixture {
       "CREATE TABLE t (id int PRIMARY KEY, weight bigint, note text); INSERT INTO t VALUES (1, 5)";
   static final String ADDRESS_TABLE =
       "CREATE TABLE t (id int PRIMARY KEY, address text); INSERT INTO t VALUES (1, '1 Elm St, Boston, MA 02108')";
+
+  static final String PARTITIONED_TABLE =
+      """
+      CREATE TABLE t (id int PRIMARY KEY, weight bigint, address text) PARTITION BY RANGE (id);
+      CREATE TABLE t_low PARTITION OF t FOR VALUES FROM (0) TO (100); CREATE TABLE t_high PARTITION OF t FOR VALUES FROM (100) TO (200);
+      INSERT INTO t VALUES (1, 5, '1 Elm St, Boston, MA 02108')
+      """;
 
   @AutoClose final DrivenShard shard = new DrivenShard();
   final SqlSession oldApp = shard.connect(Site.A, "app", "public");
@@ -60,6 +68,29 @@ abstract class ShapeFixture {
 
   final String describePlanBlockers(String plan) {
     return String.join("\n", shard.inspectPlan(plan).blockers());
+  }
+
+  final void discardShape() {
+    shard.applyTransition(new Transition.Discard(null));
+    shard.finishPurge();
+  }
+
+  final void awaitRefinement() {
+    awaitCondition("NOT EXISTS (TABLE twoshape.queue)");
+  }
+
+  /** Waits until a statement that contains {@code function} waits for a lock. */
+  final void awaitLockWait(String function) {
+    awaitCondition(
+        "EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type = 'Lock' AND query ~ '"
+            + function
+            + "')");
+  }
+
+  private void awaitCondition(String condition) {
+    try (SqlSession admin = shard.connect(Site.A, "admin", "public")) {
+      shard.waitUntil(() -> admin.queryBoolean("SELECT " + condition));
+    }
   }
 
   final void awaitProblem(String expectedText) {

@@ -51,8 +51,8 @@ final class TwoShapesIT {
             sql_up: {price: price * 100}
             sql_down: {price: price / 100.0}
         """);
-    assertThatThrownBy(() -> newApp.execute("SELECT * FROM items"))
-        .hasMessageContaining("not available before");
+    assertThat(newApp.queryTexts("SELECT DISTINCT (head, name, price) FROM items"))
+        .containsExactly("(a,\"Ada King\",125)");
     assertThatThrownBy(() -> newApp.execute("DELETE FROM items"))
         .hasMessageContaining("cannot delete from view");
     shard.advanceTo(Phase.DUAL_SHAPE);
@@ -120,8 +120,10 @@ final class TwoShapesIT {
     oldApp.execute("UPDATE items SET code = 'y' WHERE id = 8");
     shard.commitTransition(new Transition.Advance(false));
     shard.waitUntil(() -> shard.listProblems().toString().contains("not converted"));
-    assertThatThrownBy(() -> newApp.execute("SELECT * FROM items"))
-        .hasMessageContaining("not available before");
+    assertThatThrownBy(() -> newApp.execute("SELECT * FROM items WHERE id = 8"))
+        .hasMessageContaining("malformed");
+    assertThatThrownBy(() -> newApp.execute("UPDATE items SET code = 1"))
+        .hasMessageContaining("cannot update view");
     oldApp.execute("UPDATE items SET code = '8' WHERE id = 8");
     shard.awaitEpoch(Site.A);
     assertThatThrownBy(() -> oldApp.execute("UPDATE items SET code = 'z' WHERE id = 9"))
@@ -192,8 +194,7 @@ final class TwoShapesIT {
     shard.finishPurge();
     assertThat(oldApp.queryTexts(query)).containsExactly("50", "9", "3");
     assertThat(listLeftovers()).isEmpty();
-    assertThat(oldApp.queryTexts("SELECT nspname FROM pg_namespace WHERE nspname = 'items_v2'"))
-        .isEmpty();
+    assertThatThrownBy(() -> newApp.execute(query)).hasMessageContaining("does not exist");
   }
 
   @Test
@@ -264,7 +265,6 @@ final class TwoShapesIT {
             "index public.by_code",
             "constraint items_code_check",
             "view public.codes",
-            "not a constant",
             "public.events has no primary key",
             "public.cache is unlogged",
             "public.totals");

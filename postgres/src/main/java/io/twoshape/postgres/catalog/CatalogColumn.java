@@ -35,6 +35,10 @@ public record CatalogColumn(String name, String type, boolean nullable, String d
     };
   }
 
+  public boolean hasDefault() {
+    return !defaultValue.equals("NULL");
+  }
+
   public String quoteName() {
     return Sql.quoteName(name);
   }

@@ -60,6 +60,26 @@ public record CatalogTable(
     return readTable(session, names.getFirst());
   }
 
+  /**
+   * Returns the table, not a partition, whose triggers call the driver's functions in {@code
+   * functionSchema}.
+   */
+  public static Optional<CatalogTable> findByTriggers(SqlSession session, String functionSchema) {
+    return session
+        .queryTexts(
+            "SELECT tgrelid::regclass FROM pg_trigger WHERE tgfoid IN ((SELECT to_regproc(?)), (SELECT to_regproc(?))) AND tgparentid = 0 AND tgnargs = 0 ORDER BY tgrelid LIMIT 1",
+            functionSchema + ".translate_row",
+            functionSchema + ".count_write")
+        .stream()
+        .map(name -> readTable(session, name))
+        .findFirst();
+  }
+
+  /** Returns a literal of type regclass. */
+  public String formatId() {
+    return Sql.quoteText(quoteName()) + "::regclass";
+  }
+
   public String quoteName() {
     return Sql.quoteName(schema) + "." + Sql.quoteName(name);
   }

@@ -91,6 +91,7 @@ public final class DriverSchema {
         Sql.loadScript("stream"),
         Sql.loadScript("cutover"),
         Sql.loadScript("functions"),
+        Sql.loadScript("shapes"),
         Sql.loadScript("privileges"));
   }
 
@@ -131,7 +132,7 @@ public final class DriverSchema {
     ControlRow control = rows.getFirst();
     if (!control.identity().equals(expectedIdentity)) {
       throw new DatabaseException(
-          "the database belongs to %s, not to %s; correct the topology or, if that cluster has no migration in progress and is gone, run DROP SCHEMA twoshape CASCADE"
+          "the database belongs to %s, not to %s; correct the topology or, if that cluster is gone and has contracted or discarded every migration, run DROP SCHEMA twoshape CASCADE"
               .formatted(control.identity(), expectedIdentity));
     }
     return Optional.of(control);

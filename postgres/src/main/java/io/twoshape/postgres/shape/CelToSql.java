@@ -15,6 +15,7 @@ import io.twoshape.postgres.sql.Sql;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,9 +43,14 @@ final class CelToSql {
 
   private final YamlNode position;
   private final Map<String, ColumnType> inputTypes;
+  private final Consumer<String> onOverload;
 
-  /** Errors are reported at {@code position}. */
-  CelToSql(YamlNode position, Map<String, ColumnType> inputTypes) {
+  /**
+   * Errors are reported at {@code position}. {@code onOverload} receives the signature of each
+   * compiled call.
+   */
+  CelToSql(YamlNode position, Map<String, ColumnType> inputTypes, Consumer<String> onOverload) {
+    this.onOverload = onOverload;
     this.position = position;
     this.inputTypes = inputTypes;
   }
@@ -121,6 +127,7 @@ final class CelToSql {
         if (overload == null) {
           throw createRefusal(signature);
         }
+        onOverload.accept(signature);
         Object[] values = arguments.stream().map(Expression::requireValue).toArray();
         yield castValue(overload.template().formatted(values), overload.resultType(), false);
       }

@@ -16,9 +16,12 @@ import io.twoshape.postgres.catalog.CatalogColumn;
 import io.twoshape.postgres.sql.Sql;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Compiles a {@link Translation} to one expression per output, over the plan's column names. */
@@ -57,21 +60,49 @@ final class OperationToSql {
           transform.getExpressions(direction).stream()
               .map(sql -> "(" + sql.asText() + "\n)")
               .toList();
-      case Transform transform -> compileCel(translation, transform, direction);
+      case Transform transform -> compileCel(translation, transform, direction, _ -> {});
       case AddColumn _, DropColumn _, RenameColumn _ ->
           throw new IllegalArgumentException(
               "operation " + translation.index() + " translates nothing");
     };
   }
 
+  /** Compiles the operation's {@code recoverSourceValues}, which decides whether a row is lossy. */
+  static List<String> compileRecovery(Translation translation) {
+    return translation.operation() instanceof MergeColumns merge
+        ? splitText(
+            Sql.quoteName(merge.getTargets().getFirst().name()),
+            merge.getSeparator(),
+            translation.sources().size(),
+            "NULL")
+        : compileOutputs(translation, Direction.DOWN);
+  }
+
+  /**
+   * Returns whether the operation's CEL counts or orders characters, which depends on the
+   * database's encoding.
+   */
+  static boolean requiresUtf8(Translation translation) {
+    Set<String> signatures = new HashSet<>();
+    if (translation.operation() instanceof Transform transform) {
+      for (Direction direction : Direction.values()) {
+        var _ = compileCel(translation, transform, direction, signatures::add);
+      }
+    }
+    return signatures.stream().anyMatch(signature -> signature.matches("(size|_[<>]=?_)\\[text.*"));
+  }
+
   private static List<String> compileCel(
-      Translation translation, Transform transform, Direction direction) {
+      Translation translation,
+      Transform transform,
+      Direction direction,
+      Consumer<String> onOverload) {
     Map<String, ColumnType> inputTypes = new LinkedHashMap<>();
     Streams.forEachPair(
         transform.getInputNames(direction).stream(),
         translation.getInputs(direction).stream(),
         (name, column) -> inputTypes.put(name, getPlanType(translation, column)));
-    CelToSql compiler = new CelToSql(transform.getPosition(), inputTypes);
+    CelToSql compiler = new CelToSql(transform.getPosition(), inputTypes, onOverload);
     return Streams.zip(
             transform.getTrees(direction).stream(),
             translation.getOutputs(direction).stream(),

@@ -12,6 +12,7 @@ import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Tests a plan against one database, without changing it. */
 public record PlanTrial(SqlSession session, ShapeLayout layout) {
@@ -49,19 +50,29 @@ public record PlanTrial(SqlSession session, ShapeLayout layout) {
               + layout.stored().quoteName()
               + " needs a primary key of built-in types; add one");
     }
-    List<String> installed = ShapeScripts.readInstallation(session, layout.table());
+    if (layout.listTranslations().isEmpty() && !layout.listDropsWithDefault().isEmpty()) {
+      listBoundFunctions("insert|merge|copy")
+          .forEach(
+              name ->
+                  blockers.add(
+                      "the inserts of function "
+                          + name
+                          + " could be taken for those of the new shape; let it follow the search_path, or give the dropped column its default in the table instead of the plan"));
+    }
+    Optional<Installation> installed = Installation.findInstalled(session, layout.table());
     String viewSchema = layout.getViewSchema();
     if (viewSchema.length() > ShapeLayout.NAME_LENGTH_MAX || viewSchema.startsWith("pg_")) {
       blockers.add(
           "the new shape's schema cannot be named " + viewSchema + "; choose a shorter 'to'");
-    } else if (!installed.contains(viewSchema)
+    } else if (!installed.map(Installation::viewSchema).equals(Optional.of(viewSchema))
         && session.queryBoolean(
-            "SELECT EXISTS (SELECT FROM pg_namespace WHERE nspname = ?)", viewSchema)) {
+            // A discarded shape's name is free again.
+            "SELECT EXISTS (SELECT FROM pg_namespace WHERE nspname = ? AND NOT EXISTS (SELECT FROM pg_views WHERE schemaname = nspname AND viewname = ? AND definition ~ 'twoshape.refuse_retired_shape'))",
+            viewSchema,
+            layout.stored().name())) {
       blockers.add("the new shape's schema " + viewSchema + " already exists; choose another 'to'");
     }
-    if (installed.isEmpty()
-        && layout.stored().columns().stream()
-            .anyMatch(column -> column.name().startsWith(ShapeLayout.COLUMN_PREFIX))) {
+    if (installed.isEmpty() && !layout.listAddedColumns().isEmpty()) {
       blockers.add(
           "the prefix "
               + ShapeLayout.COLUMN_PREFIX
@@ -74,31 +85,70 @@ public record PlanTrial(SqlSession session, ShapeLayout layout) {
    * Returns what contract would drop or break. The application may add such objects at any time.
    */
   public List<String> listDependents() {
-    List<String> retiredNames = new ArrayList<>(layout.table().shape().getColumnNames());
-    retiredNames.removeAll(layout.migration().target().getColumnNames());
+    List<String> changedNames =
+        layout.plan().operations().stream()
+            .flatMap(operation -> operation.getInputNames(Direction.UP).stream())
+            .toList();
+    List<Translation> translations = layout.listTranslations();
+    List<String> blockers =
+        new ArrayList<>(
+            session.queryTexts(
+                Sql.loadScript("table-blockers"),
+                layout.stored().quoteName(),
+                layout.getViewSchema(),
+                layout.listReplacedColumns().stream().map(CatalogColumn::name).toList(),
+                translations.stream()
+                    .flatMap(translation -> translation.sources().stream())
+                    .map(CatalogColumn::name)
+                    .toList(),
+                changedNames,
+                changedNames.stream()
+                    .filter(layout.migration().target().getColumnNames()::contains)
+                    .toList(),
+                layout.listDropsWithDefault().stream()
+                    .filter(_ -> translations.isEmpty())
+                    .map(drop -> drop.getInputNames(Direction.UP).getFirst())
+                    .toList(),
+                !layout.plan().operations().stream().allMatch(PlanOperation::sharesCell)));
+    blockers.addAll(
+        session.queryTexts(Sql.loadScript("subscriptions"), layout.stored().quoteName()));
+    blockers.addAll(listDependents(translations.stream().map(Translation::origin).toList()));
+    return blockers;
+  }
+
+  /** Returns what would keep a discard from dropping the view and the added columns. */
+  public List<String> listDiscardBlockers() {
+    return listDependents(layout.listAddedColumns());
+  }
+
+  private List<String> listDependents(List<CatalogColumn> columns) {
     return session.queryTexts(
-        Sql.loadScript("table-blockers"),
+        Sql.loadScript("dependents"),
+        Installation.findInstalled(session, layout.table())
+            .map(Installation::viewSchema)
+            .orElse(layout.getViewSchema()),
+        ShapeLayout.getUnqualifiedName(layout.table()),
         layout.stored().quoteName(),
-        layout.listReplacedColumns().stream().map(CatalogColumn::name).toList(),
-        layout.listTranslations().stream()
-            .flatMap(translation -> translation.sources().stream())
-            .map(CatalogColumn::name)
-            .toList(),
-        retiredNames);
+        columns.stream().map(CatalogColumn::name).toList());
   }
 
   /** Returns the functions that seem to name the table in a way that ignores a caller's shape. */
   public List<String> listBoundFunctions() {
+    return listBoundFunctions("");
+  }
+
+  private List<String> listBoundFunctions(String sourcePattern) {
     return session.queryTexts(
         """
         SELECT oid::regprocedure FROM pg_proc, regexp_replace(?, '\\W', '.', 'g') AS schema, regexp_replace(?, '\\W', '.', 'g') AS name
         WHERE pronamespace::regnamespace::text !~ '^(pg_|information_schema$|twoshape)'
           AND (prosrc ~* ('\\m' || schema || '"?\\."?' || name || '\\M')
-            OR prosrc ~* ('\\m' || name || '\\M') AND proconfig::text ~ 'search_path' AND strpos(proconfig::text, ?) = 0)
+            OR prosrc ~* ('\\m' || name || '\\M') AND proconfig::text ~ 'search_path' AND strpos(proconfig::text, ?) = 0) AND prosrc ~* ?
         """,
         layout.stored().schema(),
         layout.stored().name(),
-        layout.getViewSchema());
+        layout.getViewSchema(),
+        sourcePattern);
   }
 
   /**
@@ -136,7 +186,27 @@ public record PlanTrial(SqlSession session, ShapeLayout layout) {
         });
   }
 
+  /**
+   * An insert through the view computes a replaced column's default before the trigger can fill it.
+   */
+  private void requireOmissible(PlanOperation operation, CatalogColumn source) {
+    try {
+      session.execute("SELECT NULL::" + source.type());
+    } catch (DatabaseException e) {
+      throw e.getSqlState().startsWith("23")
+          ? operation
+              .getPosition()
+              .createError(
+                  "the domain %s of column %s rejects null, so inserts in the new shape would fail; give the column a default, or move NOT NULL from the domain to the column"
+                      .formatted(source.type(), source.name()))
+          : e;
+    }
+  }
+
   private void checkColumns(PlanOperation operation) {
+    layout.listSources(operation).stream()
+        .filter(source -> !operation.sharesCell() && !source.hasDefault())
+        .forEach(source -> requireOmissible(operation, source));
     if (operation instanceof DropColumn drop && drop.getDefaultValue() != null) {
       runScript(
           operation,
@@ -180,8 +250,26 @@ public record PlanTrial(SqlSession session, ShapeLayout layout) {
 
   /**
    * An expression must give the same result in every session, as that of a generated column does.
+   * PostgreSQL does not check the implicit cast to that column's type.
    */
   private void requireImmutable(Translation translation) {
+    String encoding = session.queryTexts("SHOW server_encoding").getFirst();
+    if (encoding.equals("SQL_ASCII") && translation.isDeferred()) {
+      throw translation
+          .operation()
+          .getPosition()
+          .createError(
+              "a Java translator cannot decode the text of a database that has SQL_ASCII; use 'sql_up' and 'sql_down'");
+    }
+    if (!encoding.equals("UTF8") && OperationToSql.requiresUtf8(translation)) {
+      throw translation
+          .operation()
+          .getPosition()
+          .createError(
+              "CEL's size and order of text need the encoding UTF8, and the database has "
+                  + encoding
+                  + "; use 'sql_up' and 'sql_down'");
+    }
     for (Direction direction : Direction.values()) {
       Streams.forEachPair(
           OperationToSql.compileOutputs(translation, direction).stream(),
@@ -189,7 +277,7 @@ public record PlanTrial(SqlSession session, ShapeLayout layout) {
           (expression, output) ->
               runScript(
                   translation.operation(),
-                  "CREATE TABLE %s.sample (%s, twoshape_output %s GENERATED ALWAYS AS (%s) STORED); DROP TABLE %1$s.sample"
+                  "CREATE TABLE %s.sample (%s, twoshape_output %s GENERATED ALWAYS AS (CAST((%s) AS %3$s)) STORED); DROP TABLE %1$s.sample"
                       .formatted(
                           SCHEMA,
                           translation.formatParameters(direction),

@@ -1,24 +1,30 @@
 package io.twoshape.postgres.shape;
 
 import com.google.common.base.Ascii;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Streams;
+import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.schema.Migration;
 import io.twoshape.core.schema.Table;
 import io.twoshape.plan.Plan;
 import io.twoshape.plan.operation.AddColumn;
 import io.twoshape.plan.operation.ColumnDeclaration;
 import io.twoshape.plan.operation.Direction;
+import io.twoshape.plan.operation.DropColumn;
 import io.twoshape.plan.operation.PlanOperation;
 import io.twoshape.postgres.catalog.CatalogColumn;
 import io.twoshape.postgres.catalog.CatalogTable;
 import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /**
@@ -30,15 +36,84 @@ public record ShapeLayout(Table table, Migration migration, Plan plan, CatalogTa
 
   static final int NAME_LENGTH_MAX = 63;
 
+  /** Several threads of each shard read the layout every second, and compiling CEL is slow. */
+  private static final Cache<Table, Plan> PLANS =
+      CacheBuilder.newBuilder().maximumSize(100).build();
+
   /** Reads the layout of {@code table}, whose migration must not have been contracted. */
   public static ShapeLayout read(SqlSession session, Table table) {
+    return findByTriggers(session, table)
+        .orElseGet(
+            () ->
+                createLayout(
+                    table,
+                    CatalogTable.resolveTable(
+                        session,
+                        table.name(),
+                        formatShapeSchema(table.name(), table.shape().name()))));
+  }
+
+  /**
+   * Returns the layouts of the tables that have two shapes in this database, which include
+   * rolled-back ones.
+   */
+  public static List<ShapeLayout> listInstalled(SqlSession session, Epoch epoch) {
+    return epoch.tables().stream()
+        .filter(Table::hasTwoReadableShapes)
+        .flatMap(table -> findByTriggers(session, table).stream())
+        .toList();
+  }
+
+  /** The plan's name for the table can become ambiguous after expand. */
+  static Optional<ShapeLayout> findByTriggers(SqlSession session, Table table) {
+    return CatalogTable.findByTriggers(session, formatFunctionSchema(table))
+        .map(stored -> createLayout(table, stored));
+  }
+
+  private static ShapeLayout createLayout(Table table, CatalogTable stored) {
     Migration migration = Objects.requireNonNull(table.migration());
     return new ShapeLayout(
         table,
         migration,
-        Plan.restore(table, migration),
-        CatalogTable.resolveTable(
-            session, table.name(), formatShapeSchema(table.name(), table.shape().name())));
+        PLANS.asMap().computeIfAbsent(table, _ -> Plan.restore(table, migration)),
+        stored);
+  }
+
+  /** Returns whether the table has this release's triggers and view for its attempt and stage. */
+  public boolean isInstalled(SqlSession session) {
+    return Installation.findInstalled(session, table)
+        .equals(Optional.of(Installation.createExpected(this)));
+  }
+
+  /** Returns the layout once {@link #isInstalled}, which background work must wait for. */
+  public static Optional<ShapeLayout> findInstalled(SqlSession session, Table table) {
+    return findByTriggers(session, table).filter(layout -> layout.isInstalled(session));
+  }
+
+  static String getUnqualifiedName(Table table) {
+    return table.name().substring(table.name().indexOf('.') + 1);
+  }
+
+  public TranslationFunctions createFunctions(Translation translation) {
+    return new TranslationFunctions(formatFunctionSchema(table), translation);
+  }
+
+  /**
+   * Returns the target whose default is one of the {@link WriterMarks}. It is stored before the
+   * origin.
+   */
+  CatalogColumn getMarkedTarget(Translation translation) {
+    List<Integer> ids =
+        translation.operation().getTargets().stream().map(this::getColumnId).toList();
+    return translation.targets().get(ids.indexOf(Collections.min(ids)));
+  }
+
+  List<DropColumn> listDropsWithDefault() {
+    return plan.operations().stream()
+        .filter(DropColumn.class::isInstance)
+        .map(DropColumn.class::cast)
+        .filter(drop -> drop.getDefaultValue() != null)
+        .toList();
   }
 
   /** Returns the schema that an application puts first in its search_path to use a shape. */
@@ -56,7 +131,7 @@ public record ShapeLayout(Table table, Migration migration, Plan plan, CatalogTa
   }
 
   public String quoteViewName() {
-    return Sql.quoteName(getViewSchema()) + "." + Sql.quoteName(stored.name());
+    return Sql.quoteName(getViewSchema()) + "." + Sql.quoteName(getUnqualifiedName(table));
   }
 
   public List<Translation> listTranslations() {
@@ -98,6 +173,13 @@ public record ShapeLayout(Table table, Migration migration, Plan plan, CatalogTa
             stored.formatSource(),
             stored.formatKeyMatch("queue.key"),
             formatUnconvertedCondition());
+  }
+
+  /** Returns the columns that discard drops. */
+  List<CatalogColumn> listAddedColumns() {
+    return stored.columns().stream()
+        .filter(column -> column.name().startsWith(COLUMN_PREFIX))
+        .toList();
   }
 
   /** Returns the source columns that contract drops. */

@@ -24,6 +24,18 @@ public record Translation(
     List<CatalogColumn> sources,
     List<CatalogColumn> targets,
     CatalogColumn origin) {
+  // These origins tell the trigger who wrote a row. The first attempt is 2.
+  static final int VIEW_INSERT_ORIGIN = -1;
+  static final int TABLE_INSERT_ORIGIN = 1;
+
+  /** In an update: the driver has split the source. */
+  public static final int REFINED_ORIGIN = 0;
+
+  /**
+   * In an update: the driver has carried an edit of the source into targets that a client wrote.
+   */
+  public static final int CARRIED_ORIGIN = 1;
+
   /** Returns whether the trigger stores text unparsed, and a Java translator splits it later. */
   public boolean isDeferred() {
     return operation instanceof SplitColumn;

@@ -1,5 +1,6 @@
 package io.twoshape.postgres.shape;
 
+import com.google.common.collect.Streams;
 import io.twoshape.plan.operation.Direction;
 import io.twoshape.postgres.catalog.CatalogColumn;
 import io.twoshape.postgres.sql.Sql;
@@ -11,23 +12,80 @@ import java.util.stream.Stream;
 
 /** The functions of one {@link Translation}, which live in {@code schema}. */
 public record TranslationFunctions(String schema, Translation translation) {
+  private static final String RECOVERY = "recover";
+  private static final String DERIVATION = "derive";
+
   /** Returns the script that creates the functions. */
   String formatCreation() {
     StringBuilder script = new StringBuilder();
     for (Direction direction : Direction.values()) {
-      List<String> expressions = OperationToSql.compileOutputs(translation, direction);
-      for (int index = 0; index < expressions.size(); index++) {
-        // This form binds its names now, and the planner inlines it into its callers.
-        script.append(
-            "CREATE FUNCTION %s(%s) RETURNS %s LANGUAGE sql STABLE RETURN %s;\n"
-                .formatted(
-                    formatName(direction, index),
-                    translation.formatParameters(direction),
-                    translation.getOutputs(direction).get(index).type(),
-                    expressions.get(index)));
-      }
+      script.append(
+          formatFunctions(
+              direction.name(), direction, OperationToSql.compileOutputs(translation, direction)));
     }
-    return script + formatInspectionFunction();
+    // A column's name may be that of a variable of PL/pgSQL, such as found.
+    Translation renamed =
+        new Translation(
+            translation.index(),
+            translation.operation(),
+            renameColumns(translation.sources(), "source_"),
+            renameColumns(translation.targets(), "target_"),
+            translation.origin());
+    return script
+        + formatFunctions(RECOVERY, Direction.DOWN, OperationToSql.compileRecovery(translation))
+        + new TranslationFunctions(schema, renamed).formatInspectionFunction();
+  }
+
+  /**
+   * Creates a function from a row of {@code table} to each target. Unlike a column, a row has no
+   * collation to pass on.
+   */
+  String formatDerivationFunctions(String table) {
+    return translation.targets().stream()
+        .map(
+            target ->
+                "CREATE FUNCTION %s(stored %s) RETURNS %s LANGUAGE plpgsql STABLE COST 1 AS %s;\n"
+                    .formatted(
+                        formatName(DERIVATION, translation.targets().indexOf(target)),
+                        table,
+                        target.type(),
+                        Sql.quoteText(
+                            "BEGIN %s RETURN stored.%s; END"
+                                .formatted(
+                                    formatAssignments(Direction.UP, "stored", "stored"),
+                                    target.quoteName()))))
+        .collect(Collectors.joining());
+  }
+
+  /** Returns an expression that computes {@code target} from the sources of row {@code alias}. */
+  String formatDerivation(CatalogColumn target, String alias) {
+    return formatName(DERIVATION, translation.targets().indexOf(target)) + "(" + alias + ".*)";
+  }
+
+  /** This form binds its names now, and the planner inlines it into its callers. */
+  private String formatFunctions(String prefix, Direction direction, List<String> expressions) {
+    return Streams.mapWithIndex(
+            expressions.stream(),
+            (expression, index) ->
+                "CREATE FUNCTION %s(%s) RETURNS %s LANGUAGE sql STABLE RETURN %s;\n"
+                    .formatted(
+                        formatName(prefix, index),
+                        translation.formatParameters(direction),
+                        translation.getOutputs(direction).get((int) index).type(),
+                        expression))
+        .collect(Collectors.joining());
+  }
+
+  private static List<CatalogColumn> renameColumns(List<CatalogColumn> columns, String prefix) {
+    return columns.stream()
+        .map(
+            column ->
+                new CatalogColumn(
+                    prefix + columns.indexOf(column),
+                    column.type(),
+                    column.nullable(),
+                    column.defaultValue()))
+        .toList();
   }
 
   /**
@@ -56,11 +114,16 @@ public record TranslationFunctions(String schema, Translation translation) {
    * Returns statements that compute the outputs in {@code output} from the inputs in {@code input}.
    */
   String formatAssignments(Direction direction, String input, String output) {
+    return formatAssignments(direction.name(), direction, input, output);
+  }
+
+  private String formatAssignments(
+      String prefix, Direction direction, String input, String output) {
     StringBuilder statements = new StringBuilder();
     List<CatalogColumn> outputs = translation.getOutputs(direction);
     for (int index = 0; index < outputs.size(); index++) {
       String call =
-          formatName(direction, index)
+          formatName(prefix, index)
               + "("
               + CatalogColumn.formatReferences(input, translation.getInputs(direction))
               + ")";
@@ -109,10 +172,14 @@ public record TranslationFunctions(String schema, Translation translation) {
         """
             .formatted(
                 stored + "." + translation.origin().quoteName(),
-                listInspectedColumns().stream().map(declare).collect(Collectors.joining("; ")),
+                listInspectedColumns().stream()
+                    .map(
+                        column ->
+                            declare.apply(column) + " := " + stored + "." + column.quoteName())
+                    .collect(Collectors.joining("; ")),
                 formatAssignments(Direction.DOWN, stored, "computed"),
                 formatAssignments(Direction.UP, stored, "computed"),
-                formatAssignments(Direction.DOWN, "computed", "computed"),
+                formatAssignments(RECOVERY, Direction.DOWN, "computed", "computed"),
                 formatDifference(translation.sources(), stored, "computed"),
                 // Only Java can check a refined row.
                 translation.isDeferred()
@@ -129,9 +196,8 @@ public record TranslationFunctions(String schema, Translation translation) {
         .toList();
   }
 
-  private String formatName(Direction direction, int outputIndex) {
+  private String formatName(String prefix, long outputIndex) {
     return "%s.%s_%s_%s"
-        .formatted(
-            schema, direction.name().toLowerCase(Locale.ROOT), translation.index(), outputIndex);
+        .formatted(schema, prefix.toLowerCase(Locale.ROOT), translation.index(), outputIndex);
   }
 }

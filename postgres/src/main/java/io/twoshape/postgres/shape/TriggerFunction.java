@@ -1,12 +1,12 @@
 package io.twoshape.postgres.shape;
 
 import io.twoshape.plan.operation.Direction;
-import io.twoshape.plan.operation.DropColumn;
-import io.twoshape.plan.operation.PlanOperation;
-import io.twoshape.plan.spi.Translator;
+import io.twoshape.plan.operation.SplitAtSeparator;
 import io.twoshape.postgres.catalog.CatalogColumn;
 import io.twoshape.postgres.sql.Sql;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** Generates the one row trigger that keeps a table's shapes in agreement. */
 record TriggerFunction(ShapeLayout layout, Mode mode) {
@@ -16,7 +16,41 @@ record TriggerFunction(ShapeLayout layout, Mode mode) {
     RECORD_FAILURES,
     REFUSE_FAILURES,
     /** A write that would make its row lossy is refused too. */
-    REFUSE_LOSS
+    REFUSE_LOSS,
+    /** Contract has committed. Only the correction of an unconverted row is still accepted. */
+    REFUSE_SOURCE
+  }
+
+  static Mode selectMode(ShapeLayout layout, long lossFenceId) {
+    if (!layout.table().getWritableShapes().contains(layout.migration().target())) {
+      return Mode.RECORD_FAILURES;
+    }
+    if (lossFenceId == ShapeScripts.SOURCE_FENCE_ID) {
+      return Mode.REFUSE_SOURCE;
+    }
+    return lossFenceId == 0 ? Mode.REFUSE_FAILURES : Mode.REFUSE_LOSS;
+  }
+
+  /**
+   * Returns the condition that an insert is the second half of an update that moves its row to
+   * another partition.
+   */
+  static String formatMovedRow(ShapeLayout layout) {
+    return layout.stored().partitioned()
+        ? "(coalesce(current_setting('twoshape.moved_row', true), '') <> '' AND current_setting('twoshape.moved_row', true) = %s)"
+            .formatted(formatRowHash(layout))
+        : "false";
+  }
+
+  private static String formatRowHash(ShapeLayout layout) {
+    List<CatalogColumn> columns = new ArrayList<>(layout.stored().key());
+    columns.addAll(layout.listReplacedColumns());
+    for (Translation translation : layout.listTranslations()) {
+      columns.addAll(translation.targets());
+      columns.add(translation.origin());
+    }
+    return "hashtextextended(ROW(%s)::text COLLATE \"C\", 0)::text"
+        .formatted(CatalogColumn.formatReferences("NEW", columns));
   }
 
   /** Returns the condition that the session has selected the target shape. */
@@ -24,92 +58,187 @@ record TriggerFunction(ShapeLayout layout, Mode mode) {
     return Sql.quoteText(layout.getViewSchema()) + " = ANY (current_schemas(false))";
   }
 
+  /** The function runs as the driver's role, so that no other role needs access to the queue. */
   String formatCreation() {
     StringBuilder body =
-        new StringBuilder("DECLARE source_changed boolean; target_changed boolean;\nBEGIN\n");
-    layout.listTranslations().forEach(translation -> body.append(formatTranslation(translation)));
-    for (PlanOperation operation : layout.plan().operations()) {
-      if (operation instanceof DropColumn drop && drop.getDefaultValue() != null) {
-        body.append(
-            "IF TG_OP = 'INSERT' AND NOT %s AND %s THEN NEW.%s := %s; END IF;\n"
+        new StringBuilder(
+            """
+            DECLARE
+              source_changed boolean;
+              target_changed boolean;
+              key_changed boolean := TG_OP = 'UPDATE' AND %s;
+              is_moved boolean := TG_OP = 'INSERT' AND %s;
+              carried_fields text[];
+            BEGIN
+            """
                 .formatted(
-                    formatDifferenceFromDefaults(layout.listSources(drop)),
-                    formatTargetSession(layout),
-                    layout.listSources(drop).getFirst().quoteName(),
-                    Sql.quoteValue(drop.getDefaultValue())));
-      }
+                    TranslationFunctions.formatDifference(layout.stored().key(), "NEW", "OLD"),
+                    formatMovedRow(layout)));
+    layout
+        .listTranslations()
+        .forEach(
+            translation ->
+                body.append(formatDirection(translation))
+                    .append(formatSourceRules(translation))
+                    .append(formatTranslation(translation)));
+    if (layout.stored().partitioned()) {
+      body.append(
+          "IF key_changed OR is_moved THEN PERFORM set_config('twoshape.moved_row', CASE WHEN key_changed THEN %s ELSE '' END, true); END IF;\n"
+              .formatted(formatRowHash(layout)));
     }
-    return "CREATE OR REPLACE FUNCTION %s.translate_row() RETURNS trigger LANGUAGE plpgsql AS %s;\n"
+    return "CREATE OR REPLACE FUNCTION %s.translate_row() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS %s;\n"
         .formatted(
             ShapeLayout.formatFunctionSchema(layout.table()),
             Sql.quoteText(body + "RETURN NEW;\nEND"));
   }
 
   /**
-   * The changed columns give the direction. The session decides only an insert that sets neither
-   * side. An origin of 0 comes from the driver, with refined values.
+   * Finds the sides that the statement wrote: from {@link WriterMarks} and, in an update, from the
+   * changed columns. A moved row keeps both sides, as does a copy of one whose targets a client
+   * wrote.
    */
-  private String formatTranslation(Translation translation) {
-    TranslationFunctions functions =
-        new TranslationFunctions(ShapeLayout.formatFunctionSchema(layout.table()), translation);
+  private String formatDirection(Translation translation) {
     return """
+        source_changed := false;
+        target_changed := false;
         IF TG_OP = 'INSERT' THEN
-          source_changed := %3$s;
-          target_changed := %1$s IS NULL AND (num_nonnulls(%4$s) > 0 OR NOT source_changed AND %5$s);
-          source_changed := source_changed OR NOT target_changed;
-        ELSIF %1$s = 0 THEN
-          source_changed := false;
-          target_changed := false;
-          %1$s := %2$s;
+          IF NEW.%1$s = %7$s OR NEW.%1$s = %8$s AND num_nonnulls(%3$s) > 0 THEN
+            target_changed := true;
+          ELSIF NOT is_moved THEN
+            source_changed := CASE WHEN NEW.%1$s < 0 THEN %4$s <> 'valid' ELSE true END;
+          END IF;
+        ELSIF NEW.%1$s = %9$s AND OLD.%1$s IS DISTINCT FROM %9$s THEN
+          NEW.%1$s := %2$s;
+        ELSIF NEW.%1$s = %10$s AND OLD.%1$s IS DISTINCT FROM %10$s THEN
+          NEW.%1$s := -%2$s;
+          IF %4$s <> 'valid' THEN
+            RAISE 'the edited fields do not join to the text' USING ERRCODE = 'check_violation';
+          END IF;
+        ELSIF NEW.%1$s IS NULL AND OLD.%1$s < 0 AND NOT %6$s THEN
+          NEW.%1$s := OLD.%1$s;
+          source_changed := %4$s <> 'valid';
         ELSE
-          source_changed := %6$s;
-          target_changed := %7$s;
-          %1$s := OLD.%8$s;
+          source_changed := %5$s;
+          target_changed := %6$s;
+          NEW.%1$s := OLD.%1$s;
         END IF;
+        """
+        .formatted(
+            translation.origin().quoteName(),
+            layout.migration().attempt(),
+            CatalogColumn.formatReferences("NEW", translation.targets()),
+            layout.createFunctions(translation).formatInspection("NEW"),
+            TranslationFunctions.formatDifference(translation.sources(), "NEW", "OLD"),
+            TranslationFunctions.formatDifference(translation.targets(), "NEW", "OLD"),
+            Translation.VIEW_INSERT_ORIGIN,
+            Translation.TABLE_INSERT_ORIGIN,
+            Translation.REFINED_ORIGIN,
+            Translation.CARRIED_ORIGIN);
+  }
+
+  /** Refuses a change of the source, or carries it into the one target that it edits. */
+  private String formatSourceRules(Translation translation) {
+    String origin = translation.origin().quoteName();
+    if (mode == Mode.REFUSE_SOURCE) {
+      return "IF source_changed AND (TG_OP = 'INSERT' OR abs(OLD.%s) = %s) THEN PERFORM twoshape.refuse_retired_shape(%s); END IF;\n"
+          .formatted(
+              origin, layout.migration().attempt(), Sql.quoteText(layout.table().shape().name()));
+    }
+    if (!(translation.operation() instanceof SplitAtSeparator split)) {
+      return "";
+    }
+    List<CatalogColumn> targets = translation.targets();
+    return """
+        IF source_changed AND NOT target_changed AND OLD.%1$s < 0 THEN
+          carried_fields := twoshape.carry_edit(%2$s, ARRAY[%3$s], NEW.%4$s COLLATE "C");
+          IF carried_fields IS NOT NULL THEN
+            SELECT %5$s INTO %3$s;
+            source_changed := false;
+          END IF;
+        END IF;
+        """
+        .formatted(
+            origin,
+            Sql.quoteText(split.getSeparator()),
+            CatalogColumn.formatReferences("NEW", targets),
+            translation.sources().getFirst().quoteName(),
+            Sql.formatList(
+                targets, target -> "carried_fields[" + (targets.indexOf(target) + 1) + "]"));
+  }
+
+  private String formatTranslation(Translation translation) {
+    TranslationFunctions functions = layout.createFunctions(translation);
+    return """
         IF target_changed THEN
-          %9$s
+          %3$s
           %1$s := -%2$s;
           IF NOT source_changed THEN
-            %10$s
-          ELSIF %11$s = 'invalid' THEN
+            %4$s
+          ELSIF %5$s = 'invalid' THEN
             %1$s := %2$s;
-            IF %12$s OR %11$s <> 'valid' THEN
+            IF %6$s OR %5$s <> 'valid' THEN
               RAISE 'the write changes both shapes, and they disagree' USING ERRCODE = 'check_violation';
             END IF;
           END IF;
         ELSIF source_changed OR abs(%1$s) IS DISTINCT FROM %2$s THEN
-          %13$s
+          %7$s
         END IF;
+        %8$s
         """
         .formatted(
             "NEW." + translation.origin().quoteName(),
             layout.migration().attempt(),
-            formatDifferenceFromDefaults(translation.sources()),
-            CatalogColumn.formatReferences("NEW", translation.targets()),
-            formatTargetSession(layout),
-            TranslationFunctions.formatDifference(translation.sources(), "NEW", "OLD"),
-            TranslationFunctions.formatDifference(translation.targets(), "NEW", "OLD"),
-            translation.origin().quoteName(),
-            formatTargetChecks(translation),
+            TargetCheck.listChecks(translation).stream()
+                .map(TargetCheck::formatStatement)
+                .collect(Collectors.joining()),
             functions.formatAssignments(Direction.DOWN, "NEW", "NEW"),
             functions.formatInspection("NEW"),
             translation.isDeferred(),
-            formatConversion(functions));
+            formatConversion(functions),
+            translation.isDeferred() ? formatRequeue(translation) : formatLossCheck(functions));
+  }
+
+  /** The queue names a row by its key. */
+  private String formatRequeue(Translation translation) {
+    return """
+        IF key_changed AND OLD.%1$s > 0 AND NEW.%1$s > 0 AND OLD.%2$s IS NOT NULL THEN
+          PERFORM %3$s FROM (SELECT NULL UNION SELECT written_fields FROM twoshape.queue WHERE queue.key = %4$s) AS entries (written_fields);
+        END IF;
+        """
+        .formatted(
+            translation.origin().quoteName(),
+            translation.targets().getLast().quoteName(),
+            formatEnqueue("NULL", "written_fields"),
+            layout.stored().formatJsonKey("OLD"));
+  }
+
+  /** A new key could move a lossy row behind the scan that counts them. */
+  private String formatLossCheck(TranslationFunctions functions) {
+    return mode == Mode.REFUSE_LOSS
+        ? "IF (source_changed OR key_changed) AND %s <> 'valid' THEN RAISE 'the value cannot be recovered from the new shape, and contract has begun' USING ERRCODE = 'serialization_failure'; END IF;"
+            .formatted(functions.formatInspection("NEW"))
+        : "";
+  }
+
+  /**
+   * Refinement needs the fields that a client had written, to keep those that the edit left alone.
+   */
+  private String formatRefinementRequest(Translation translation) {
+    String source = translation.sources().getFirst().quoteName();
+    String writtenFields =
+        "CASE WHEN OLD.%s < 0 AND OLD.%s IS NOT NULL THEN jsonb_build_object('%s', jsonb_build_array(extract(epoch FROM clock_timestamp()), OLD.%2$s, %s)) END"
+            .formatted(
+                translation.origin().quoteName(),
+                source,
+                translation.index(),
+                CatalogColumn.formatReferences("OLD", translation.targets()));
+    return "IF NEW.%s IS NOT NULL THEN PERFORM %s; END IF;"
+        .formatted(source, formatEnqueue("NULL", writtenFields));
   }
 
   /** What a client wrote under an earlier attempt stays, and the other side is derived again. */
   private String formatConversion(TranslationFunctions functions) {
     Translation translation = functions.translation();
-    String followUp = "";
-    if (translation.isDeferred()) {
-      followUp =
-          "IF NEW.%s IS NOT NULL THEN %s END IF;"
-              .formatted(translation.sources().getFirst().quoteName(), formatEnqueue("NULL"));
-    } else if (mode == Mode.REFUSE_LOSS) {
-      followUp =
-          "IF %s = 'lossy' THEN RAISE 'the value cannot be recovered from the new shape, and contract has begun' USING ERRCODE = 'serialization_failure'; END IF;"
-              .formatted(functions.formatInspection("NEW"));
-    }
     String reason =
         "cannot translate %s: SQLSTATE "
             .formatted(translation.operation().getInputNames(Direction.UP));
@@ -137,65 +266,20 @@ record TriggerFunction(ShapeLayout layout, Mode mode) {
                 + functions.formatAssignments(Direction.DOWN, "NEW", "derived")
                 + "NEW := derived; END;",
             functions.formatAssignments(Direction.UP, "NEW", "NEW"),
-            followUp,
+            translation.isDeferred() ? formatRefinementRequest(translation) : "",
             mode == Mode.RECORD_FAILURES
-                ? "EXCEPTION WHEN OTHERS THEN "
-                    + formatEnqueue(Sql.quoteText(reason) + " || SQLSTATE")
+                ? "EXCEPTION WHEN OTHERS THEN PERFORM "
+                    + formatEnqueue(Sql.quoteText(reason) + " || SQLSTATE", "NULL")
+                    + ";"
                 : "");
   }
 
-  private String formatEnqueue(String failure) {
-    return "PERFORM twoshape.enqueue_row(%s, %s, %s);"
-        .formatted(layout.migration().attempt(), layout.stored().formatJsonKey("NEW"), failure);
-  }
-
-  private static String formatTargetChecks(Translation translation) {
-    List<CatalogColumn> targets = translation.targets();
-    List<String> names = translation.operation().getOutputNames(Direction.UP);
-    StringBuilder checks = new StringBuilder();
-    for (int index = 0; index < targets.size(); index++) {
-      if (!targets.get(index).nullable()) {
-        checks.append(
-            formatCheck(
-                "NEW." + targets.get(index).quoteName() + " IS NULL",
-                "column " + names.get(index) + " must not be null",
-                "not_null_violation"));
-      }
-    }
-    Translator translator = translation.operation().getTranslator().orElse(null);
-    if (translator != null) {
-      String unparsed = targets.getLast().quoteName();
-      String hasFields =
-          "num_nonnulls(%s) > 0"
-              .formatted(
-                  CatalogColumn.formatReferences("NEW", targets.subList(0, targets.size() - 1)));
-      checks.append(
-          formatCheck(
-              hasFields + " AND NEW." + unparsed + " IS NOT NULL",
-              "the split columns must be null while " + names.getLast() + " is not",
-              "check_violation"));
-      for (String field : translator.getRequiredFieldNames()) {
-        int index = translator.getFieldNames().indexOf(field);
-        checks.append(
-            formatCheck(
-                "%s AND OLD.%s IS NOT NULL AND coalesce(NEW.%s, '') = ''"
-                    .formatted(hasFields, unparsed, targets.get(index).quoteName()),
-                "a write that clears " + names.getLast() + " must supply " + names.get(index),
-                "check_violation"));
-      }
-    }
-    return checks.toString();
-  }
-
-  private static String formatCheck(String violation, String message, String errorCode) {
-    return "IF %s THEN RAISE USING MESSAGE = %s, ERRCODE = '%s'; END IF;\n"
-        .formatted(violation, Sql.quoteText(message), errorCode);
-  }
-
-  private static String formatDifferenceFromDefaults(List<CatalogColumn> columns) {
-    return "record_image_ne(ROW(%s), ROW(%s))"
+  private String formatEnqueue(String failure, String writtenFields) {
+    return "twoshape.enqueue_row(%s, %s, %s, %s)"
         .formatted(
-            CatalogColumn.formatReferences("NEW", columns),
-            Sql.formatList(columns, column -> "(" + column.defaultValue() + ")::" + column.type()));
+            layout.migration().attempt(),
+            layout.stored().formatJsonKey("NEW"),
+            failure,
+            writtenFields);
   }
 }

@@ -4,13 +4,19 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transitions;
+import io.twoshape.core.schema.Table;
+import io.twoshape.postgres.shape.ConversionChecks;
 import io.twoshape.postgres.shape.PlanTrial;
 import io.twoshape.postgres.shape.ShapeLayout;
+import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.postgres.term.Orders;
 import io.twoshape.postgres.term.Reconciler;
 import io.twoshape.postgres.term.ShardTerm;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +26,11 @@ public final class BlockerMonitor extends Reconciler {
   private static final Duration AGE_MAX = Duration.ofSeconds(10);
 
   /** Each blocker names its database and its remedy. */
-  public record Blockers(List<String> contract, List<String> boundFunctions, long nanos) {}
+  public record Blockers(
+      List<String> contract,
+      List<String> boundFunctions,
+      Map<Integer, List<String>> discardByTableId,
+      long nanos) {}
 
   private volatile @Nullable Blockers blockers;
 
@@ -37,38 +47,53 @@ public final class BlockerMonitor extends Reconciler {
   @Override
   protected Duration runStep(Orders orders) {
     Epoch epoch = orders.epoch();
-    if (!Transitions.isMigrating(epoch) || epoch.phase().compareTo(Phase.BACKFILL) < 0) {
+    boolean migrating = Transitions.isMigrating(epoch);
+    if (migrating
+        ? epoch.phase().compareTo(Phase.BACKFILL) < 0
+        : epoch.tables().stream().noneMatch(Table::isRolledBack)) {
       blockers = null;
       closeSessions();
       return INTERVAL;
     }
     Site primary = epoch.primarySite();
+    SqlSession session = getSession(primary);
     long startNanos = System.nanoTime();
-    Optional<PlanTrial> trial =
-        orders
-            .findMigratingTable()
-            .map(
-                table ->
-                    new PlanTrial(
-                        getSession(primary), ShapeLayout.read(getSession(primary), table)));
+    List<String> contract = new ArrayList<>();
+    List<String> boundFunctions = new ArrayList<>();
+    Table table = orders.findMigratingTable().orElse(null);
+    if (table != null) {
+      PlanTrial trial = new PlanTrial(session, ShapeLayout.read(session, table));
+      contract.addAll(trial.listDependents());
+      contract.addAll(new ConversionChecks(trial.layout()).listContractBlockers(session));
+      trial
+          .listBoundFunctions()
+          .forEach(
+              name ->
+                  boundFunctions.add(
+                      "function "
+                          + name
+                          + " would not find the table after contract; let it use the new shape's schema, or pass --force"));
+    }
+    Map<Integer, List<String>> discard = new HashMap<>();
+    if (!migrating) {
+      ShapeLayout.listInstalled(session, epoch)
+          .forEach(
+              layout ->
+                  discard.put(
+                      layout.table().id(),
+                      locateMessages(
+                          primary, new PlanTrial(session, layout).listDiscardBlockers())));
+    }
     blockers =
         new Blockers(
-            trial.stream()
-                .flatMap(each -> each.listDependents().stream())
-                .map(text -> term.shard().locateMessage(primary, text))
-                .toList(),
-            trial.stream()
-                .flatMap(each -> each.listBoundFunctions().stream())
-                .map(
-                    name ->
-                        term.shard()
-                            .locateMessage(
-                                primary,
-                                "function "
-                                    + name
-                                    + " would not find the table after contract; let it use the new shape's schema, or pass --force"))
-                .toList(),
+            locateMessages(primary, contract),
+            locateMessages(primary, boundFunctions),
+            discard,
             startNanos);
     return INTERVAL;
+  }
+
+  private List<String> locateMessages(Site site, List<String> messages) {
+    return messages.stream().map(text -> term.shard().locateMessage(site, text)).toList();
   }
 }

@@ -6,6 +6,7 @@ import io.twoshape.core.epoch.Phase;
 import io.twoshape.postgres.catalog.DriverSchema;
 import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.shape.ShapeScripts;
+import io.twoshape.postgres.shape.TableLock;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.postgres.term.Orders;
@@ -29,6 +30,7 @@ public final class EpochInstaller extends Reconciler {
   public record Report(long epoch, long refreshId, Duration roundTrip, long nanos) {}
 
   private final Site site;
+  private final TableLock tableLock = new TableLock();
   private volatile @Nullable Report report;
   private boolean termStarted;
   private boolean retired;
@@ -67,7 +69,7 @@ public final class EpochInstaller extends Reconciler {
       return POLL_INTERVAL;
     }
     if (primary) {
-      steerPrimary(epoch, inCutover);
+      tableLock.runTransaction(() -> steerPrimary(epoch, inCutover));
     } else if (!getSession(site)
         .queryBoolean("SELECT twoshape.confirm_epoch(?, ?)", term.term(), epoch.number())) {
       return epoch.sealed() ? Duration.ofMillis(1) : POLL_INTERVAL;
@@ -139,7 +141,7 @@ public final class EpochInstaller extends Reconciler {
       return;
     }
     ShapeScripts.Script script =
-        inCutover ? ShapeScripts.Script.EMPTY : ShapeScripts.planEpoch(session, epoch);
+        inCutover ? ShapeScripts.Script.EMPTY : ShapeScripts.planEpoch(session, epoch, tableLock);
     session.execute(
         "SELECT twoshape.install_epoch(?, ?, ?, ?, ?)",
         term.term(),

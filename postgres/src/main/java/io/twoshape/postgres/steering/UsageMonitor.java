@@ -26,22 +26,30 @@ public final class UsageMonitor extends Reconciler {
   /** The server's counters do not name their sessions. */
   private static final String WRITERS_NAME = "all writers";
 
-  /** A query through the view locks it as well as the table. */
+  /**
+   * A query through the view locks it as well as the table. A foreign key's check and a query
+   * through another view lock the table too, but they still work after contract.
+   */
   private static final String LOCK_HOLDERS =
       """
+      WITH shape (table_id, view_id) AS (SELECT to_regclass(?), to_regclass(?)),
+      locks AS (SELECT pid, mode, coalesce(pg_partition_root(relation), relation) AS relation FROM pg_locks
+                WHERE database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND mode IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock')),
+      related AS (SELECT unnest(ARRAY[conrelid, confrelid]) FROM shape JOIN pg_constraint ON contype = 'f' AND table_id IN (conrelid, confrelid)),
+      views AS (SELECT ev_class FROM shape JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = table_id
+                JOIN pg_rewrite ON classid = 'pg_rewrite'::regclass AND objid = oid),
+      holders AS (
+        SELECT pid, bool_or(relation = view_id) AS uses_view FROM shape, locks GROUP BY pid
+        HAVING bool_or(relation = view_id) OR bool_or(relation = table_id) AND NOT bool_or(relation IN (TABLE views))
+          AND (bool_or(relation = table_id AND mode = 'AccessShareLock') OR NOT bool_or(mode = 'RowExclusiveLock' AND relation <> table_id AND relation IN (TABLE related))))
       SELECT DISTINCT concat(usename, '@', coalesce(host(client_addr), 'local'), ' ' || nullif(application_name, '')), uses_view
-      FROM (SELECT pid, bool_or(relation <> table_id) AS uses_view
-            FROM pg_locks, to_regclass(?) AS table_id
-            WHERE relation IN (table_id, to_regclass(?)) AND mode IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock')
-            GROUP BY pid) AS holders
-      JOIN pg_stat_activity USING (pid) WHERE datname = current_database() AND usename IS NOT NULL AND application_name !~ '^(twoshape|pg_)'
+      FROM holders JOIN pg_stat_activity USING (pid) WHERE usename IS NOT NULL AND application_name !~ '^(twoshape|pg_)'
       """;
 
   private final Consumer<List<ShapeUsage>> onSample;
   private List<Long> writeCounts = List.of();
-  private long sampledEpoch;
   private @Nullable Site sampledSite;
-  private List<String> relationNames = List.of();
+  private List<ShapeLayout> layouts = List.of();
 
   /** {@code onSample} receives the use since the previous sample, on this monitor's thread. */
   public UsageMonitor(ShardTerm term, Consumer<List<ShapeUsage>> onSample) {
@@ -51,34 +59,49 @@ public final class UsageMonitor extends Reconciler {
 
   @Override
   protected Duration runStep(Orders orders) {
-    Table table = orders.findMigratingTable().orElse(null);
     Site site = orders.epoch().primarySite();
-    if (table == null || !DriverSchema.isCreated(getSession(site))) {
+    if (orders.epoch().tables().stream().noneMatch(Table::hasTwoReadableShapes)
+        || !DriverSchema.isCreated(getSession(site))) {
       closeSessions();
       onSample.accept(List.of());
       return INTERVAL;
     }
     SqlSession session = getSession(site);
-    if (sampledEpoch != orders.epoch().number()) {
-      ShapeLayout layout = ShapeLayout.read(session, table);
-      relationNames = List.of(layout.stored().quoteName(), layout.quoteViewName());
-      sampledEpoch = orders.epoch().number();
+    // A new epoch's table may have no triggers yet.
+    if (!layouts.stream()
+        .map(ShapeLayout::table)
+        .toList()
+        .equals(orders.epoch().tables().stream().filter(Table::hasTwoReadableShapes).toList())) {
+      layouts = ShapeLayout.listInstalled(session, orders.epoch());
     }
+    List<ShapeUsage> usages = new ArrayList<>();
+    layouts.forEach(layout -> usages.addAll(listReaders(session, layout)));
+    orders
+        .findMigratingTable()
+        .ifPresent(table -> usages.addAll(countWrites(session, site, table)));
+    onSample.accept(usages);
+    return INTERVAL;
+  }
+
+  private static List<ShapeUsage> listReaders(SqlSession session, ShapeLayout layout) {
+    return session.queryRows(
+        LOCK_HOLDERS,
+        row ->
+            new ShapeUsage(
+                row.getString(1),
+                layout.table().name(),
+                layout.table().getReadableShapes().get(row.getBoolean(2) ? 1 : 0).name(),
+                0,
+                1,
+                0,
+                0),
+        layout.stored().quoteName(),
+        layout.quoteViewName());
+  }
+
+  private List<ShapeUsage> countWrites(SqlSession session, Site site, Table table) {
     List<Shape> shapes = table.getReadableShapes();
-    List<ShapeUsage> usages =
-        new ArrayList<>(
-            session.queryRows(
-                LOCK_HOLDERS,
-                row ->
-                    new ShapeUsage(
-                        row.getString(1),
-                        table.name(),
-                        shapes.get(row.getBoolean(2) ? 1 : 0).name(),
-                        0,
-                        1,
-                        0,
-                        0),
-                relationNames.toArray()));
+    List<ShapeUsage> usages = new ArrayList<>();
     List<Long> counts =
         session.queryRows(
             "SELECT pg_stat_get_numscans(unnest('{twoshape.source_writes, twoshape.target_writes}'::regclass[]))",
@@ -99,7 +122,6 @@ public final class UsageMonitor extends Reconciler {
     }
     writeCounts = counts;
     sampledSite = site;
-    onSample.accept(usages);
-    return INTERVAL;
+    return usages;
   }
 }

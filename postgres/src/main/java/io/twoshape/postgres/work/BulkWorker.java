@@ -9,7 +9,9 @@ import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Transitions;
 import io.twoshape.postgres.catalog.DriverSchema;
 import io.twoshape.postgres.shape.ShapeLayout;
+import io.twoshape.postgres.shape.ShapeRepairs;
 import io.twoshape.postgres.shape.ShapeScripts;
+import io.twoshape.postgres.shape.TableLock;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.postgres.term.Orders;
@@ -34,6 +36,7 @@ public final class BulkWorker extends Reconciler {
   private record RunKey(long workId, long primarySince, String copyId) {}
 
   private final BooleanSupplier isStreaming;
+  private final TableLock tableLock = new TableLock();
   private volatile Progress progress = Progress.UNKNOWN;
   private volatile long rewriteId;
   private volatile ShardStatus.Verification verification = ShardStatus.Verification.NONE;
@@ -41,7 +44,7 @@ public final class BulkWorker extends Reconciler {
   private @Nullable RunKey runKey;
   private @Nullable VerificationRun run;
   private @Nullable ShapeLayout layout;
-  private long layoutEpoch;
+  private final LayoutCache layouts = new LayoutCache();
 
   public BulkWorker(ShardTerm term, BooleanSupplier isStreaming) {
     super(term, Duration.ofMinutes(5));
@@ -90,17 +93,29 @@ public final class BulkWorker extends Reconciler {
       return Duration.ofMillis(20);
     }
     progress = Progress.read(session);
-    if (layoutEpoch != epoch.number()) {
-      layout =
-          orders.findMigratingTable().map(table -> ShapeLayout.read(session, table)).orElse(null);
-      layoutEpoch = epoch.number();
+    ShapeLayout current =
+        orders
+            .findMigratingTable()
+            .flatMap(table -> layouts.findLayout(session, table))
+            .orElse(null);
+    if (current == null && orders.findMigratingTable().isPresent()) {
+      return IDLE_INTERVAL;
     }
+    if (current != null && layout != null && !current.stored().equals(layout.stored())) {
+      run = null;
+    }
+    layout = current;
     if (control.lossFenceId() != order.lossFenceId()) {
-      session.execute(
-          term.formatCommand(epoch)
-              + "SELECT twoshape.run_script(?); UPDATE twoshape.control SET loss_fence_id = ?",
-          layout == null ? "" : ShapeScripts.planLossFence(layout, order.lossFenceId() != 0),
-          order.lossFenceId());
+      tableLock.runTransaction(
+          () ->
+              session.execute(
+                  "UPDATE twoshape.control SET loss_fence_id = ?; "
+                      + term.formatFence(epoch)
+                      + "SELECT twoshape.run_script(?)",
+                  order.lossFenceId(),
+                  layout == null
+                      ? ""
+                      : ShapeScripts.planLossFence(layout, order.lossFenceId(), tableLock)));
     }
     if (order.paused()) {
       return IDLE_INTERVAL;
@@ -112,8 +127,12 @@ public final class BulkWorker extends Reconciler {
     if (order.rewriteId() != rewriteId) {
       if (Transitions.isPurging(epoch)) {
         purgeState(epoch);
+      } else if (order.rewriteId() != 0 && layout != null && !verification.mismatch().isEmpty()) {
+        // The mismatch may be a row that has passed no trigger.
+        session.execute(term.formatFence(epoch) + ShapeRepairs.RESTART_SCAN);
       }
       rewriteId = order.rewriteId();
+      return Duration.ZERO;
     }
     boolean verifying =
         order.verificationId() != 0
@@ -122,7 +141,7 @@ public final class BulkWorker extends Reconciler {
       verifyRound(
           orders, new RunKey(order.verificationId(), epoch.primarySince(), control.copyId()));
     } else if (!verifying
-        && order.lossFenceId() != 0
+        && order.lossFenceId() > 0
         && order.lossFenceId() != fencedLoss.fenceId()) {
       countLossRound(orders, new RunKey(order.lossFenceId(), epoch.primarySince(), ""));
     } else {
@@ -139,9 +158,10 @@ public final class BulkWorker extends Reconciler {
       getSession(site)
           .execute(
               fence
-                  + "UPDATE twoshape.progress SET attempt = ?, last_key = '{}', is_scanned = ?, scanned_count = 0, lost_race_count = 0",
+                  + "UPDATE twoshape.progress SET attempt = ?, last_key = '{}', is_scanned = ?, scanned_count = 0, lost_race_count = 0, verification_id = 0",
               current.migration().attempt(),
               current.listTranslations().isEmpty());
+      run = null;
       return 0;
     }
     RowConverter converter = new RowConverter(current, fence);

@@ -31,7 +31,11 @@ public final class ProblemRows {
                         + formatCondition(layout, translation, problem)
                         + " THEN "
                         + Sql.quoteText(describeProblem(translation, problem)))
-            .collect(Collectors.joining("", "CASE WHEN false THEN NULL", " END"));
+            .collect(
+                Collectors.joining(
+                    "",
+                    "CASE WHEN false THEN NULL",
+                    (problem == RowProblem.FAILED ? formatRejection(layout) : "") + " END"));
     List<String> start = List.of();
     do {
       KeyRange range = KeyRange.findNext(session, layout.stored(), start, RANGE_ROW_COUNT);
@@ -45,10 +49,17 @@ public final class ProblemRows {
     } while (!start.isEmpty());
   }
 
+  private static String formatRejection(ShapeLayout layout) {
+    return " WHEN %s AND %s IN (SELECT queue.key FROM twoshape.queue WHERE starts_with(queue.failure, %s)) THEN 'a constraint of the table rejects any update of this row'"
+        .formatted(
+            layout.formatUnconvertedCondition(),
+            layout.stored().formatJsonKey("t"),
+            Sql.quoteText(RowConverter.UPDATE_FAILURE));
+  }
+
   private static String formatCondition(
       ShapeLayout layout, Translation translation, RowProblem problem) {
-    TranslationFunctions functions =
-        new TranslationFunctions(ShapeLayout.formatFunctionSchema(layout.table()), translation);
+    TranslationFunctions functions = layout.createFunctions(translation);
     String state =
         "CASE WHEN t.%1$s < 0 OR t.%1$s = %2$s THEN %3$s ELSE %4$s END"
             .formatted(

@@ -15,12 +15,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Converts the rows of twoshape.queue, and finds out when the target shape may open. */
 public final class QueueWorker extends Reconciler {
   private static final Duration IDLE_INTERVAL = Duration.ofMillis(200);
   private static final Duration REFINEMENT_INTERVAL = Duration.ofMillis(10);
+  private static final Duration INSTALLATION_INTERVAL = Duration.ofMillis(50);
+  private static final Duration CONSTRAINT_INTERVAL = Duration.ofSeconds(1);
 
   /** Autovacuum comes only once a minute, and every poll would read the deleted entries. */
   private static final int VACUUM_ENTRY_COUNT = 5000;
@@ -30,8 +31,10 @@ public final class QueueWorker extends Reconciler {
 
   private final Supplier<Progress> progress;
   private volatile Readiness readiness = new Readiness(0, "");
-  private @Nullable ShapeLayout layout;
+  private final LayoutCache layouts = new LayoutCache();
   private int removedCount;
+  private List<String> constraintIds = List.of();
+  private long constraintsNanos = System.nanoTime();
 
   /** A transaction id that is later than every conversion; empty if there is none yet. */
   private String horizon = "";
@@ -60,13 +63,18 @@ public final class QueueWorker extends Reconciler {
     // The scan queues the rows that it skips, so its state is read before the queue.
     Progress scan = progress.get();
     if (epoch.sealed() || scan.attempt() != Objects.requireNonNull(table.migration()).attempt()) {
+      readiness = new Readiness(0, "");
       return REFINEMENT_INTERVAL;
     }
     SqlSession session = getSession(epoch.primarySite());
-    if (layout == null || !layout.table().equals(table)) {
-      layout = ShapeLayout.read(session, table);
+    ShapeLayout layout = layouts.findLayout(session, table).orElse(null);
+    if (layout == null) {
+      return INSTALLATION_INTERVAL;
+    }
+    if (readiness.epoch() != epoch.number()) {
       horizon = "";
     }
+    retryRejectedRows(session, layout, epoch);
     long startNanos = System.nanoTime();
     int entryCount =
         orders.work().paused() || layout.listTranslations().isEmpty()
@@ -93,6 +101,28 @@ public final class QueueWorker extends Reconciler {
             ? REFINEMENT_INTERVAL
             : IDLE_INTERVAL)
         .plusNanos(epoch.phase() == Phase.EXPAND ? 4 * (System.nanoTime() - startNanos) : 0);
+  }
+
+  /** The owner may drop the constraint that has rejected a row, instead of correcting the row. */
+  private void retryRejectedRows(SqlSession session, ShapeLayout current, Epoch epoch) {
+    if (System.nanoTime() - constraintsNanos < CONSTRAINT_INTERVAL.toNanos()) {
+      return;
+    }
+    List<String> constraints =
+        session.queryTexts(
+            "SELECT DISTINCT objid FROM twoshape.list_partition_tree(?::regclass) AS relation JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = relation ORDER BY 1",
+            current.stored().quoteName());
+    if (!constraints.equals(constraintIds)
+        && session.queryBoolean(
+            "SELECT EXISTS (SELECT FROM twoshape.queue WHERE starts_with(failure, ?))",
+            RowConverter.UPDATE_FAILURE)) {
+      session.execute(
+          term.formatFence(epoch)
+              + "UPDATE twoshape.queue SET failure = NULL WHERE starts_with(failure, ?)",
+          RowConverter.UPDATE_FAILURE);
+    }
+    constraintIds = constraints;
+    constraintsNanos = System.nanoTime();
   }
 
   private String checkReadiness(SqlSession session, ShapeLayout current, Epoch epoch) {

@@ -1,13 +1,19 @@
 package io.twoshape.postgres.work;
 
+import com.google.common.collect.Lists;
 import io.twoshape.postgres.catalog.CatalogColumn;
 import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.shape.Translation;
+import io.twoshape.postgres.shape.WrittenFields;
+import io.twoshape.postgres.sql.DatabaseException;
+import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,86 +28,176 @@ final class RowConverter {
   /** {@code lostRaceCount} of the rows were queued instead of converted. */
   record Counts(long rowCount, long lostRaceCount) {}
 
-  /** The table, location and xmin of a row's version, and its key. */
-  private static final int ID_COLUMN_COUNT = 4;
+  /**
+   * The start of the failure of a row that a constraint or the trigger keeps from being updated.
+   */
+  static final String UPDATE_FAILURE = "the table rejects an update of the row: SQLSTATE ";
+
+  /**
+   * The classes of data exceptions, constraint violations, exceeded limits and errors in functions.
+   */
+  private static final String ROW_ERROR_STATES = "(22|23|54|2F|38|39|P0).*";
+
+  /**
+   * A row's key, xmin and written fields. A table rewrite keeps the first two, but not the ctid.
+   */
+  private static final int ID_COLUMN_COUNT = 3;
 
   private static final int QUEUE_BATCH_SIZE = 200;
 
+  /**
+   * @param alternatives the row's values in a batch, the preferred ones first
+   */
+  private record RowUpdate(List<List<@Nullable String>> alternatives, List<String> entryIds) {}
+
   private final ShapeLayout layout;
+  private final String fence;
   private final List<Translation> deferred;
-  private final String selectList;
   private final String update;
 
   /** Every update runs after the statement {@code fence}, in the same transaction. */
   RowConverter(ShapeLayout layout, String fence) {
     this.layout = layout;
+    this.fence = fence;
     deferred = layout.listTranslations().stream().filter(Translation::isDeferred).toList();
-    selectList =
-        "SELECT t.tableoid, t.ctid, t.xmin, "
-            + layout.stored().formatJsonKey("t")
-            + deferred.stream()
-                .map(translation -> ", t." + translation.sources().getFirst().quoteName())
-                .collect(Collectors.joining());
     update = fence + formatUpdate();
   }
 
   Counts convertRange(SqlSession session, KeyRange range) {
-    String query =
-        selectList + " " + range.formatClauses() + " AND " + layout.formatUnconvertedCondition();
-    return updateRows(
-        session, session.queryRows(query, this::refineRow, range.listParameters()), List.of());
+    List<RowUpdate> rows =
+        session.queryRows(
+            formatSelectList("NULL::jsonb", "'{}'")
+                + " "
+                + range.formatClauses()
+                + " AND "
+                + layout.formatUnconvertedCondition(),
+            this::refineRow,
+            range.listParameters());
+    return new Counts(rows.size(), updateRows(session, rows));
   }
 
   /** Converts some queued rows, and returns how many entries that removed. */
   int convertQueuedRows(SqlSession session) {
-    List<String> entryIds = new ArrayList<>();
-    List<List<@Nullable String>> rows =
+    List<RowUpdate> rows =
         session.queryRows(
-            "%s, queue.id AS twoshape_entry FROM (SELECT * FROM twoshape.queue WHERE attempt = %s AND failure IS NULL LIMIT %s) AS queue LEFT JOIN LATERAL (SELECT tableoid, ctid, xmin, * FROM %s WHERE %s OFFSET 0) AS t ON true"
+            """
+            %s FROM (
+              SELECT key, array_agg(DISTINCT id) AS ids, jsonb_object_agg(name, value ORDER BY value -> 0) FILTER (WHERE name IS NOT NULL) AS written_fields
+              FROM (SELECT * FROM twoshape.queue WHERE attempt = %s AND failure IS NULL LIMIT %s) AS entries
+              LEFT JOIN jsonb_each(written_fields) AS translation (name, value) ON true GROUP BY key) AS queue
+            LEFT JOIN LATERAL (SELECT xmin, * FROM %s WHERE %s OFFSET 0) AS t ON true
+            """
                 .formatted(
-                    selectList,
+                    formatSelectList("queue.written_fields", "queue.ids"),
                     layout.migration().attempt(),
                     QUEUE_BATCH_SIZE,
                     layout.stored().formatSource(),
                     layout.stored().formatKeyMatch("queue.key")),
-            row -> {
-              entryIds.add(row.getString("twoshape_entry"));
-              return refineRow(row);
-            });
-    Counts counts =
-        updateRows(
-            session,
-            rows.stream().filter(row -> row.getFirst() != null).distinct().toList(),
-            entryIds);
-    return entryIds.size() - (int) counts.lostRaceCount();
+            this::refineRow);
+    return rows.stream().mapToInt(row -> row.entryIds().size()).sum()
+        - (int) updateRows(session, rows);
   }
 
-  private List<@Nullable String> refineRow(ResultSet row) throws SQLException {
-    List<@Nullable String> values = new ArrayList<>();
-    for (int column = 1; column <= ID_COLUMN_COUNT; column++) {
-      values.add(row.getString(column));
-    }
-    for (int index = 0; index < deferred.size(); index++) {
-      values.addAll(deferred.get(index).refineText(row.getString(ID_COLUMN_COUNT + 1 + index)));
-    }
-    return values;
+  private String formatSelectList(String writtenFields, String entryIds) {
+    return "SELECT %s, t.xmin, %s, %s::text[]"
+            .formatted(layout.stored().formatJsonKey("t"), writtenFields, entryIds)
+        + deferred.stream()
+            .map(
+                translation ->
+                    ", t.%s, ARRAY(SELECT jsonb_array_elements_text(%s -> '%s'))"
+                        .formatted(
+                            translation.sources().getFirst().quoteName(),
+                            writtenFields,
+                            translation.index()))
+            .collect(Collectors.joining());
   }
 
-  private Counts updateRows(
-      SqlSession session, List<List<@Nullable String>> rows, List<String> entryIds) {
-    if (rows.isEmpty() && entryIds.isEmpty()) {
-      return new Counts(0, 0);
+  /**
+   * If the table rejects a carried edit, the text is split anew; if it rejects that, the text stays
+   * unparsed.
+   */
+  private RowUpdate refineRow(ResultSet row) throws SQLException {
+    List<@Nullable String> carried = new ArrayList<>();
+    int column = 1;
+    while (column <= ID_COLUMN_COUNT) {
+      carried.add(row.getString(column++));
     }
-    int columnCount =
-        ID_COLUMN_COUNT
-            + deferred.stream().mapToInt(translation -> translation.targets().size()).sum();
+    List<String> entryIds = SqlSession.readTexts(row, column++);
+    List<@Nullable String> refined = new ArrayList<>(carried);
+    List<@Nullable String> unparsed = new ArrayList<>(carried);
+    for (Translation translation : deferred) {
+      String text = row.getString(column++);
+      // The time of the edit, the text before it, and the targets before it.
+      String[] written = (String[]) row.getArray(column++).getArray();
+      List<@Nullable String> split = translation.refineText(text);
+      Optional<List<@Nullable String>> edited =
+          text == null || written.length == 0
+              ? Optional.empty()
+              : new WrittenFields(
+                      translation.operation(),
+                      written[1],
+                      Arrays.<@Nullable String>asList(written).subList(2, written.length))
+                  .carryEdit(text);
+      addValues(
+          carried,
+          edited.isPresent() ? Translation.CARRIED_ORIGIN : Translation.REFINED_ORIGIN,
+          edited.orElse(split));
+      addValues(refined, Translation.REFINED_ORIGIN, split);
+      addValues(unparsed, Translation.REFINED_ORIGIN, translation.keepUnparsed(text));
+    }
+    return new RowUpdate(Stream.of(carried, refined, unparsed).distinct().toList(), entryIds);
+  }
+
+  private static void addValues(
+      List<@Nullable String> values, int origin, List<@Nullable String> targets) {
+    values.add(Integer.toString(origin));
+    values.addAll(targets);
+  }
+
+  /** Returns the number of rows that were queued again. Bisects a batch in which a row fails. */
+  private long updateRows(SqlSession session, List<RowUpdate> rows) {
+    if (rows.isEmpty()) {
+      return 0;
+    }
+    RowUpdate first = rows.getFirst();
     Object[] arrays =
         Stream.concat(
-                IntStream.range(0, columnCount)
-                    .mapToObj(index -> rows.stream().map(row -> row.get(index)).toList()),
-                Stream.of(entryIds))
+                IntStream.range(0, first.alternatives().getFirst().size())
+                    .mapToObj(
+                        index ->
+                            rows.stream()
+                                .map(row -> row.alternatives().getFirst().get(index))
+                                .toList()),
+                Stream.of(rows.stream().flatMap(row -> row.entryIds().stream()).toList()))
             .toArray();
-    return new Counts(rows.size(), session.queryLong(update, arrays));
+    try {
+      return session.queryLong(update, arrays);
+    } catch (DatabaseException e) {
+      if (!e.getSqlState().matches(ROW_ERROR_STATES)) {
+        throw e;
+      }
+      if (rows.size() > 1) {
+        return Lists.partition(rows, Math.ceilDiv(rows.size(), 2)).stream()
+            .mapToLong(half -> updateRows(session, half))
+            .sum();
+      }
+      if (first.alternatives().size() > 1) {
+        return updateRows(
+            session,
+            List.of(
+                new RowUpdate(
+                    first.alternatives().subList(1, first.alternatives().size()),
+                    first.entryIds())));
+      }
+      session.execute(
+          fence
+              + "DELETE FROM twoshape.queue WHERE id = ANY (?::uuid[]); SELECT twoshape.enqueue_row(?, ?::jsonb, ?, NULL)",
+          first.entryIds(),
+          layout.migration().attempt(),
+          first.alternatives().getFirst().getFirst(),
+          UPDATE_FAILURE + e.getSqlState());
+      return 0;
+    }
   }
 
   private String formatUpdate() {
@@ -110,35 +206,44 @@ final class RowConverter {
     int valueCount = 0;
     for (Translation translation : layout.listTranslations()) {
       String origin = translation.origin().quoteName();
-      String unlessWritten = "%1$s = CASE WHEN t." + origin + " < 0 THEN t.%1$s ELSE %2$s END";
-      assignments.add(
-          unlessWritten.formatted(origin, translation.isDeferred() ? "0" : "t." + origin));
-      for (CatalogColumn target :
-          translation.isDeferred() ? translation.targets() : List.<CatalogColumn>of()) {
+      if (!translation.isDeferred()) {
+        assignments.add(origin + " = t." + origin);
+        continue;
+      }
+      for (CatalogColumn column :
+          Stream.concat(Stream.of(translation.origin()), translation.targets().stream()).toList()) {
         valueNames.append(", value_").append(valueCount);
-        assignments.add(unlessWritten.formatted(target.quoteName(), "batch.value_" + valueCount++));
+        assignments.add(
+            "%1$s = CASE WHEN t.%2$s < 0 THEN t.%1$s ELSE batch.value_%3$s::%4$s END"
+                .formatted(column.quoteName(), origin, valueCount++, column.type()));
       }
     }
+    List<CatalogColumn> key = layout.stored().key();
     // The replica role skips the application's triggers. A crash that loses this commit also loses
     // the later one of the progress.
     return """
         SELECT set_config('session_replication_role', 'replica', false)
         WHERE current_setting('session_replication_role') <> 'replica' AND has_parameter_privilege('session_replication_role', 'SET');
         SET LOCAL synchronous_commit = off; SET LOCAL enable_hashjoin = off; SET LOCAL enable_mergejoin = off; SET LOCAL enable_seqscan = off;
-        WITH batch (table_id, location, version, key%1$s) AS (
-          SELECT * FROM unnest(?::oid[], ?::tid[], ?::xid[], ?::text[]%2$s)),
-        locked AS (SELECT batch.* FROM batch JOIN %3$s ON %4$s FOR NO KEY UPDATE OF t SKIP LOCKED),
-        updated AS (UPDATE %3$s SET %5$s FROM locked AS batch WHERE %4$s RETURNING batch.key),
+        WITH batch (key, version, written_fields%1$s) AS (
+          SELECT * FROM unnest(?::jsonb[], ?::xid[], ?::jsonb[]%2$s) AS item (key, version) WHERE version IS NOT NULL),
+        locked AS (SELECT batch.*, t.* FROM batch, LATERAL (
+          SELECT %8$s FROM %3$s WHERE %4$s AND t.xmin = batch.version FOR NO KEY UPDATE SKIP LOCKED) AS t (%9$s)),
+        updated AS (UPDATE %3$s SET %5$s FROM locked AS batch WHERE (%8$s) = (%9$s) RETURNING batch.key),
         dequeued AS (DELETE FROM twoshape.queue WHERE id = ANY (?::uuid[])),
-        queued AS (INSERT INTO twoshape.queue (attempt, key) SELECT %6$s, key::jsonb FROM (SELECT key FROM batch EXCEPT TABLE updated) AS skipped RETURNING 1)
-        SELECT count(*) FROM queued
+        queued AS (INSERT INTO twoshape.queue (attempt, key, written_fields) SELECT %6$s, key, written_fields FROM batch WHERE key NOT IN (TABLE updated) RETURNING 1)
+        SELECT count(*), twoshape.raise_if_present(coalesce(twoshape.find_disabled_trigger(%7$s), twoshape.find_fired_trigger(%7$s))) FROM queued
         """
         .formatted(
             valueNames,
             ", ?::text[]".repeat(valueCount),
             layout.stored().formatSource(),
-            "t.tableoid = batch.table_id AND t.ctid = batch.location AND t.xmin = batch.version",
+            layout.stored().formatKeyMatch("batch.key"),
             String.join(", ", assignments),
-            layout.migration().attempt());
+            layout.migration().attempt(),
+            layout.stored().formatId(),
+            CatalogColumn.formatReferences("t", key),
+            Sql.formatList(
+                key, column -> ShapeLayout.COLUMN_PREFIX + "key_" + key.indexOf(column)));
   }
 }

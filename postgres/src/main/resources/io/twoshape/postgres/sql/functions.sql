@@ -24,7 +24,35 @@ BEGIN
   RETURN CASE WHEN num_nonnulls(VARIADIC parts) > 0 THEN array_to_string(parts, separator) END;
 END $$;
 
-CREATE OR REPLACE FUNCTION twoshape.refuse_shape(shape text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+CREATE OR REPLACE FUNCTION twoshape.measure_common_prefix(first text, second text) RETURNS bigint LANGUAGE sql IMMUTABLE AS $$
+  SELECT coalesce(min(index) - 1, length(first)) FROM unnest(string_to_array(first, NULL), string_to_array(second, NULL)) WITH ORDINALITY AS pair (a, b, index)
+  WHERE a IS DISTINCT FROM b
+$$;
+
+-- PlanOperation.carryEdit for a split at a separator: the fields after an edit inside one of them, or null.
+CREATE OR REPLACE FUNCTION twoshape.carry_edit(separator text, fields text[], edited text) RETURNS text[] LANGUAGE plpgsql IMMUTABLE STRICT AS $$
+DECLARE
+  original text := twoshape.join_parts(separator, VARIADIC fields);
+  mark text := coalesce(substring(separator FROM '[^[:space:]](?:.*[^[:space:]])?'), separator);
+  carried text[];
+  prefix text;
+  suffix text;
+  value text;
 BEGIN
-  RAISE 'shape % is not available before phase dual-shape', shape USING ERRCODE = 'object_not_in_prerequisite_state';
+  FOR index IN 1 .. cardinality(fields) LOOP
+    prefix := coalesce(twoshape.join_parts(separator, VARIADIC fields[:index - 1]) || separator, '');
+    suffix := coalesce(separator || twoshape.join_parts(separator, VARIADIC fields[index + 1:]), '');
+    value := substr(edited, length(prefix) + 1, greatest(length(edited) - length(prefix || suffix), 0));
+    CONTINUE WHEN prefix || value || suffix <> edited OR value !~ '[^[:space:]]'
+      OR cardinality(string_to_array(value, mark)) > greatest(cardinality(string_to_array(fields[index], mark)), 1);
+    IF carried IS NOT NULL OR fields[index] IS NULL THEN
+      RETURN NULL;
+    END IF;
+    carried := fields;
+    carried[index] := value;
+  END LOOP;
+  RETURN CASE WHEN carried IS NOT NULL
+    AND 2 * (twoshape.measure_common_prefix(original, edited) + twoshape.measure_common_prefix(reverse(original), reverse(edited))) >= least(length(original), length(edited))
+    AND least(cardinality(string_to_array(edited, separator)), cardinality(fields)) <= greatest(num_nonnulls(VARIADIC fields), cardinality(string_to_array(original, separator)))
+  THEN carried END;
 END $$;

@@ -1,10 +1,20 @@
--- What stops a change of shape. Parameters: the table, and the columns that the plan replaces,
--- translates, and retires the names of.
-WITH plan (table_id, replaced, translated, retired) AS (SELECT ?::regclass, ?::name[], ?::name[], ?::name[]),
+-- What stops a change of shape. Parameters: the table; the view's schema; the columns that the plan replaces, translates, changes the meaning of,
+-- reuses the names of, and compares with their defaults; and whether it adds or drops any column.
+WITH plan (table_id, view_schema, replaced, translated, retired, reused, compared, changes_columns) AS (
+  SELECT ?::regclass, ?::name, ?::name[], ?::name[], ?::name[], ?::name[], ?::name[], ?::boolean),
 tables AS (SELECT table_id AS oid FROM plan UNION SELECT relid FROM plan, pg_partition_tree(table_id)),
 columns AS (SELECT pg_attribute.* FROM plan, tables JOIN pg_attribute ON attrelid = oid WHERE attname = ANY (replaced))
-SELECT format('role %I does not own table %s; run GRANT %s TO %1$I', current_user, table_id, relowner::regrole)
-FROM plan JOIN pg_class ON oid = table_id WHERE NOT pg_has_role(relowner, 'USAGE')
+SELECT format('role %I does not own table %s; run GRANT %s TO %1$I', current_user, tables.oid, relowner::regrole)
+FROM tables JOIN pg_class ON pg_class.oid = tables.oid WHERE NOT pg_has_role(relowner, 'USAGE')
+UNION
+SELECT format('contract could not reserve the name of table %s; run GRANT CREATE ON SCHEMA %I TO %s', table_id, nspname, relowner::regrole)
+FROM plan, tables JOIN pg_class ON pg_class.oid = tables.oid JOIN pg_namespace ON pg_namespace.oid = relnamespace
+WHERE NOT has_schema_privilege(relowner, relnamespace, 'CREATE') AND NOT pg_has_role(nspowner, 'USAGE')
+UNION
+SELECT format('contract would move several relations named %I to schema %I; rename one', relname, view_schema)
+FROM plan, pg_class WHERE oid IN (TABLE tables UNION SELECT indexrelid FROM pg_index WHERE indrelid IN (TABLE tables))
+  OR relnamespace = to_regnamespace(quote_ident(view_schema)) AND relkind <> 'v'
+GROUP BY relname, view_schema HAVING count(*) > 1
 UNION
 SELECT format('role %I cannot create schemas; run GRANT CREATE ON DATABASE %I TO %1$I', current_user, current_database())
 WHERE NOT has_database_privilege(current_database(), 'CREATE')
@@ -13,6 +23,7 @@ SELECT format('%s depends on column %I, which the plan replaces; drop it first',
 FROM columns JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = attrelid AND refobjsubid = attnum
 WHERE NOT EXISTS (SELECT FROM pg_attrdef WHERE classid = tableoid AND objid = oid AND adnum = attnum)
   AND NOT EXISTS (SELECT FROM pg_constraint WHERE classid = tableoid AND objid = oid AND contype = 'n')
+  AND NOT EXISTS (SELECT FROM pg_trigger WHERE classid = tableoid AND objid = oid AND tgname LIKE '~twoshape\_%')
 UNION
 SELECT format('column %I is generated; drop its expression first', attname) FROM columns WHERE attgenerated <> ''
 UNION
@@ -20,13 +31,43 @@ SELECT format('column %I has privileges of its own; grant them on the table inst
 UNION
 SELECT format('column %I has a default that is not a constant; drop it first', attname)
 FROM plan, columns JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
-WHERE attname = ANY (translated) AND attgenerated = ''
+WHERE attname = ANY (compared) AND attgenerated = ''
   AND pg_get_expr(adbin, adrelid) !~ '^(''([^'']|'''')*''|[0-9.]+|true|false|NULL)(::[\w ."\[\]]+)?$'
 UNION
-SELECT format('trigger %I mentions column %I, which contract removes; change function %s first', tgname, name, tgfoid::regproc)
+SELECT format('trigger %I mentions column %I, which the plan changes; change function %s first', tgname, name, tgfoid::regproc)
 FROM plan, unnest(retired) AS name, tables JOIN pg_trigger ON tgrelid = tables.oid JOIN pg_proc ON pg_proc.oid = tgfoid
 WHERE NOT tgisinternal AND pronamespace::regnamespace::text NOT LIKE 'twoshape%'
   AND prosrc || ' ' || replace(encode(tgargs, 'escape'), '\000', ' ') ~* ('\m' || regexp_replace(name, '\W', '.', 'g') || '\M')
+UNION
+-- A whole row as one argument or in a comparison still fits.
+SELECT format('trigger %I expands a whole row, whose columns the plan changes; name the columns in function %s first', tgname, tgfoid::regproc)
+FROM plan, tables JOIN pg_trigger ON tgrelid = tables.oid JOIN pg_proc ON pg_proc.oid = tgfoid,
+  regexp_replace(prosrc, '(row|json\w*|hstore)\s*\(\s*\w+\.\*\s*\)|\w+\.\*\s*(is\s+(not\s+)?distinct\s+from|[*<>!=]+)\s*\w+\.\*', '', 'gi') AS body
+WHERE changes_columns AND NOT tgisinternal AND pronamespace::regnamespace::text NOT LIKE 'twoshape%'
+  AND (body ~* '(\mnew|\mold|\$\d+)\s*\)?\s*\.\s*\*' OR num_nonnulls(tgoldtable, tgnewtable) > 0 AND body ~* '(\mselect|[,.])\s*\*')
+UNION
+SELECT format('function %s seems to use column %I of table %s, and would get the shape of its caller; give it a search_path with ALTER FUNCTION, or the new column another name',
+              oid::regprocedure, name, table_id)
+FROM plan, unnest(reused) AS name, pg_proc
+WHERE pronamespace::regnamespace::text !~ '^(pg_|information_schema$|twoshape)' AND coalesce(proconfig::text, '') !~ 'search_path'
+  AND prosrc ~* ('\m' || regexp_replace(name, '\W', '.', 'g') || '\M')
+  AND prosrc ~* (SELECT '(?<![.]"?)\m' || regexp_replace(relname, '\W', '.', 'g') || '\M' FROM pg_class WHERE oid = table_id)
+UNION
+SELECT format('function %s takes a row of table %s and mentions column %I, which the plan changes; change it first', oid::regprocedure, table_id, name)
+FROM plan, unnest(retired) AS name, pg_proc
+WHERE pronamespace::regnamespace::text NOT LIKE 'twoshape%' AND (SELECT reltype FROM pg_class WHERE oid = table_id) = ANY (proargtypes)
+  AND prosrc ~* ('\m' || regexp_replace(name, '\W', '.', 'g') || '\M')
+UNION
+SELECT format('%s holds rows of table %s, which would not be converted; give it another type first, such as jsonb', pg_describe_object(classid, objid, objsubid), tables.oid)
+FROM plan, tables JOIN pg_type ON typrelid = tables.oid JOIN pg_depend ON refclassid = 'pg_type'::regclass AND refobjid IN (pg_type.oid, typarray)
+WHERE replaced <> '{}' AND deptype = 'n' AND (classid = 'pg_type'::regclass OR EXISTS (SELECT FROM pg_class WHERE classid = tableoid AND oid = objid AND relkind <> 'v'))
+UNION
+SELECT 'the server does not count the writes in each shape; set track_counts = on' WHERE NOT current_setting('track_counts')::boolean
+UNION
+SELECT format('%s may read only some columns of table %s, and the view reads all; grant it SELECT on the table, or on a view of those columns instead',
+              CASE grantee WHEN 0 THEN 'PUBLIC' ELSE 'role ' || grantee::regrole END, table_id)
+FROM plan JOIN pg_attribute ON attrelid = table_id AND NOT attisdropped, aclexplode(attacl)
+WHERE privilege_type = 'SELECT' AND NOT has_table_privilege(grantee, table_id, 'SELECT')
 UNION
 SELECT format('backfill must not fire trigger %I; run GRANT SET ON PARAMETER session_replication_role TO %I', tgname, current_user)
 FROM plan, tables JOIN pg_trigger ON tgrelid = tables.oid

@@ -214,6 +214,39 @@ final class OperationToSqlIT {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {" ", ", ", "--"})
+  void carriedEditAgreesWithJava(String separator) {
+    PlanOperation split =
+        parseOperation(
+                "split_column: {column: t, into: [x, y, z], separator: '" + separator + "'}",
+                List.of(TEXT))
+            .operation();
+    List<String> values =
+        Arrays.asList(null, "", "a", "Salem", "b c", "Dock 4, Elm", "x--y", "d,e");
+    int carriedCount = 0;
+    for (int sample = 0; sample < 1000; sample++) {
+      String[] fields = {chooseItem(values), chooseItem(values), chooseItem(values)};
+      String[] editedFields = fields.clone();
+      editedFields[random.nextInt(3)] = chooseItem(values);
+      Object[] edited = split.translate(Direction.DOWN, editedFields);
+      Object[] carried = split.carryEdit(fields, edited);
+      Object[] splitAnew = split.translate(Direction.UP, edited);
+      carriedCount += carried == null ? 0 : 1;
+      assertThat(
+              session.queryRows(
+                  "SELECT unnest(coalesce(twoshape.carry_edit(?, ?::text[], ?), ?::text[]))",
+                  row -> row.getObject(1),
+                  separator,
+                  Arrays.asList(fields),
+                  edited[0],
+                  Arrays.asList(splitAnew)))
+          .as("%s edited to %s", Arrays.asList(fields), edited[0])
+          .containsExactly(carried == null ? splitAnew : carried);
+    }
+    assertThat(carriedCount).isGreaterThan(20);
+  }
+
   private String expandTemplate(String template, int depth) {
     return Pattern.compile("\\$([TIDB])")
         .matcher(template)

@@ -1,0 +1,124 @@
+package io.twoshape.postgres.shape;
+
+import io.twoshape.core.schema.Table;
+import io.twoshape.postgres.catalog.CatalogColumn;
+import io.twoshape.postgres.shape.ShapeScripts.Script;
+import io.twoshape.postgres.sql.Sql;
+import io.twoshape.postgres.sql.SqlSession;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Generates the DDL that makes the target shape the table. */
+record ContractScript(SqlSession session, ShapeLayout layout) {
+  /**
+   * The table and its partitions take the view's place, and their names are retired, whatever a
+   * straggler's role.
+   */
+  String formatChanges() {
+    List<String> actions = new ArrayList<>();
+    layout.listReplacedColumns().forEach(column -> actions.add("DROP " + column.quoteName()));
+    for (Translation translation : layout.listTranslations()) {
+      actions.add("DROP " + translation.origin().quoteName());
+      actions.add("ALTER " + layout.getMarkedTarget(translation).quoteName() + " DROP DEFAULT");
+      List<CatalogColumn> targets = translation.targets();
+      for (CatalogColumn target : targets) {
+        if (!target.nullable()) {
+          actions.add(
+              "ADD CONSTRAINT %s CHECK (%s IS NOT NULL) NOT VALID"
+                  .formatted(
+                      formatNotNullPrefix(layout.table()) + actions.size(), target.quoteName()));
+        }
+      }
+      if (translation.isDeferred()) {
+        actions.add(
+            "ADD CONSTRAINT %1$s CHECK (%1$s IS NULL OR num_nonnulls(%2$s) = 0) NOT VALID"
+                .formatted(
+                    targets.getLast().quoteName(),
+                    Sql.formatList(
+                        targets.subList(0, targets.size() - 1), CatalogColumn::quoteName)));
+      }
+    }
+    // Two renames may swap names, so each passes through a temporary one.
+    List<String> finalRenames = new ArrayList<>();
+    layout
+        .mapTargetNames()
+        .forEach(
+            (storedName, name) -> {
+              if (!storedName.equals(name)) {
+                String temporaryName = ShapeLayout.COLUMN_PREFIX + "renamed_" + finalRenames.size();
+                actions.add("RENAME " + Sql.quoteName(storedName) + " TO " + temporaryName);
+                finalRenames.add("RENAME " + temporaryName + " TO " + Sql.quoteName(name));
+              }
+            });
+    actions.addAll(finalRenames);
+    // The defaults that the owner has given the new shape.
+    actions.addAll(
+        session.queryTexts(
+            """
+        SELECT format('ALTER %I SET DEFAULT %s', attname, expression) FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum, pg_get_expr(adbin, adrelid) AS expression
+        WHERE adrelid = to_regclass(?) AND NOT starts_with(expression, 'COALESCE(NULL::')
+        """,
+            layout.quoteViewName()));
+    return formatRequiredFieldTriggers()
+        + actions.stream()
+            .map(action -> "ALTER TABLE " + layout.stored().quoteName() + " " + action + ";\n")
+            .collect(Collectors.joining())
+        + "SELECT twoshape.move_table(%s, %s, %s);\n"
+            .formatted(
+                layout.stored().formatId(),
+                Sql.quoteText(Sql.quoteName(layout.getViewSchema())),
+                Sql.quoteText(layout.table().shape().name()))
+        + formatDropIfEmpty(
+            ShapeLayout.formatShapeSchema(layout.table().name(), layout.table().shape().name()));
+  }
+
+  /**
+   * This rule compares two versions of a row, which no constraint can. A condition follows renamed
+   * columns.
+   */
+  private String formatRequiredFieldTriggers() {
+    List<String> triggers = new ArrayList<>();
+    for (Translation translation : layout.listTranslations()) {
+      for (TargetCheck check : TargetCheck.listRequiredFieldChecks(translation)) {
+        triggers.add(
+            "CREATE TRIGGER twoshape_required_%s_%s BEFORE UPDATE ON %s FOR EACH ROW WHEN (%s) EXECUTE FUNCTION twoshape.refuse_write(%s);\n"
+                .formatted(
+                    layout.migration().attempt(),
+                    triggers.size(),
+                    layout.stored().quoteName(),
+                    check.violation(),
+                    Sql.quoteText(check.message())));
+      }
+    }
+    return String.join("", triggers);
+  }
+
+  /** Once the purge has validated a check, SET NOT NULL needs no scan. */
+  static Script planNotNullColumns(SqlSession session, Table table, TableLock lock) {
+    return session
+        .queryRows(
+            """
+            SELECT conrelid::regclass, format('ALTER TABLE %s ALTER %I SET NOT NULL; ALTER TABLE %1$s DROP CONSTRAINT %3$I;', conrelid::regclass, attname, conname)
+            FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = conkey[1] WHERE starts_with(conname, ?) AND conislocal
+            """,
+            row ->
+                new Script(lock.formatLock(row.getString(1), row.getString(1)), row.getString(2)),
+            formatNotNullPrefix(table))
+        .stream()
+        .reduce(Script.EMPTY, Script::append);
+  }
+
+  private static String formatNotNullPrefix(Table table) {
+    return ShapeScripts.CONSTRAINT_PREFIX + "not_null_" + table.id() + "_";
+  }
+
+  private static String formatDropIfEmpty(String schema) {
+    return "DO "
+        + Sql.quoteText(
+            "BEGIN DROP SCHEMA IF EXISTS "
+                + Sql.quoteName(schema)
+                + "; EXCEPTION WHEN dependent_objects_still_exist THEN END")
+        + ";\n";
+  }
+}

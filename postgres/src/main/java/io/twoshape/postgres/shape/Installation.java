@@ -1,0 +1,68 @@
+package io.twoshape.postgres.shape;
+
+import com.google.common.base.Splitter;
+import com.google.common.hash.Hashing;
+import io.twoshape.core.schema.Table;
+import io.twoshape.postgres.catalog.CatalogColumn;
+import io.twoshape.postgres.catalog.CatalogTable;
+import io.twoshape.postgres.sql.SqlSession;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Describes a table's triggers and view. It is stored as the comment of their functions' schema.
+ *
+ * @param tableHash of the definitions that they were generated from; empty in format 1
+ */
+record Installation(long attempt, TriggerFunction.Mode mode, String viewSchema, String tableHash) {
+  static Installation createExpected(ShapeLayout layout) {
+    return new Installation(
+        layout.migration().attempt(),
+        TriggerFunction.selectMode(layout, 0),
+        layout.getViewSchema(),
+        computeTableHash(layout));
+  }
+
+  static Optional<Installation> findInstalled(SqlSession session, Table table) {
+    return session
+        .queryTexts(
+            "SELECT description FROM pg_description WHERE classoid = 'pg_namespace'::regclass AND objoid = to_regnamespace(?)",
+            ShapeLayout.formatFunctionSchema(table))
+        .stream()
+        .map(Installation::parseComment)
+        .findFirst();
+  }
+
+  boolean isTargetWritable() {
+    return mode != TriggerFunction.Mode.RECORD_FAILURES;
+  }
+
+  String formatComment() {
+    return attempt + " " + mode + " " + viewSchema + " " + tableHash;
+  }
+
+  private static String computeTableHash(ShapeLayout layout) {
+    CatalogTable stored = layout.stored();
+    List<CatalogColumn> columns = new ArrayList<>(stored.columns());
+    columns.removeAll(layout.listAddedColumns());
+    List<Object> definitions =
+        List.of(
+            stored.quoteName(),
+            columns.stream().map(CatalogColumn::name).toList(),
+            stored.key().stream().map(CatalogColumn::name).toList(),
+            layout.listReplacedColumns().stream()
+                .map(column -> List.of(column.type(), column.nullable(), column.defaultValue()))
+                .toList());
+    return Hashing.farmHashFingerprint64().hashUnencodedChars(definitions.toString()).toString();
+  }
+
+  private static Installation parseComment(String comment) {
+    List<String> words = Splitter.on(' ').splitToList(comment);
+    return new Installation(
+        Long.parseLong(words.get(0)),
+        TriggerFunction.Mode.valueOf(words.get(1)),
+        words.get(2),
+        words.size() > 3 ? words.get(3) : "");
+  }
+}

@@ -1,0 +1,91 @@
+package io.twoshape.postgres.shape;
+
+import io.twoshape.postgres.sql.Sql;
+import io.twoshape.postgres.sql.SqlSession;
+import java.util.Optional;
+
+/**
+ * Finds what a table's installation lacks after an upgrade, or after its owner's DDL. Each script
+ * is empty if nothing is due.
+ */
+public record ShapeRepairs(SqlSession session, ShapeLayout layout) {
+  /** A new scan converts the rows of an attached partition beyond this count. */
+  private static final int QUEUED_ROW_COUNT_MAX = 100_000;
+
+  /** Makes the conversion scan the table again, which also voids the verification. */
+  public static final String RESTART_SCAN = "UPDATE twoshape.progress SET attempt = 0;";
+
+  /**
+   * The view is gone after DROP COLUMN ... CASCADE, and its name then leads to the source shape.
+   */
+  public String planReinstallation(TableLock lock, long lossFenceId) {
+    return layout.isInstalled(session)
+            && session.queryBoolean("SELECT to_regclass(?) IS NOT NULL", layout.quoteViewName())
+        ? ""
+        : lock.formatLock(layout)
+            + new ShapeScripts(session, layout).formatInstallation(lossFenceId);
+  }
+
+  /** ENABLE TRIGGER leaves a trigger that the driver's own updates do not fire. */
+  public String planTriggerModes() {
+    return String.join(
+        "",
+        session.queryTexts(
+            """
+            SELECT format('ALTER TABLE ONLY %s ENABLE ALWAYS TRIGGER %I;', relation, tgname) FROM twoshape.list_partition_tree(?::regclass) AS relation
+            JOIN pg_trigger ON tgrelid = relation WHERE starts_with(tgname, '~twoshape_') AND tgenabled IN ('O', 'R')
+            """,
+            layout.stored().quoteName()));
+  }
+
+  /** Counts the writes to new partitions and, if {@code converts}, queues their rows. */
+  public String planNewPartitions(boolean converts) {
+    return String.join(
+        "",
+        session.queryRows(
+            "SELECT twoshape.list_new_partitions(?::regclass)",
+            row ->
+                (converts ? formatEnqueue(row.getString(1)) : "")
+                    + new TableTriggers(layout).formatPartitionCounter(row.getString(1)),
+            layout.stored().quoteName()));
+  }
+
+  public String planDetachedPartitions() {
+    return String.join(
+        "",
+        session.queryTexts(
+            """
+            SELECT format('DROP TRIGGER twoshape_count ON %s;', tgrelid::regclass) FROM pg_trigger
+            WHERE tgfoid = to_regproc(?) AND tgrelid NOT IN (SELECT twoshape.list_partition_tree(?::regclass))
+            """,
+            ShapeLayout.formatFunctionSchema(layout.table()) + ".count_write",
+            layout.stored().quoteName()));
+  }
+
+  /** Returns why some writes are not translated now, which only the table's owner can end. */
+  public Optional<String> findBypass() {
+    return Optional.ofNullable(
+        session
+            .queryTexts(
+                "SELECT coalesce(twoshape.find_disabled_trigger(?::regclass), ("
+                    + Sql.loadScript("subscriptions")
+                    + " LIMIT 1))",
+                layout.stored().quoteName(),
+                layout.stored().quoteName())
+            .getFirst());
+  }
+
+  private String formatEnqueue(String partition) {
+    return """
+        INSERT INTO twoshape.queue (attempt, key) SELECT %1$s, %2$s FROM (SELECT * FROM ONLY %3$s LIMIT %4$s) AS t WHERE %5$s;
+        SELECT twoshape.run_script(%6$s) WHERE EXISTS (SELECT FROM ONLY %3$s OFFSET %4$s);
+        """
+        .formatted(
+            layout.migration().attempt(),
+            layout.stored().formatJsonKey("t"),
+            partition,
+            QUEUED_ROW_COUNT_MAX,
+            layout.formatUnconvertedCondition(),
+            Sql.quoteText(RESTART_SCAN));
+  }
+}

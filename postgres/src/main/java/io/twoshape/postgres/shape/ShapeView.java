@@ -1,0 +1,105 @@
+package io.twoshape.postgres.shape;
+
+import io.twoshape.postgres.sql.Sql;
+import io.twoshape.postgres.sql.SqlSession;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Generates the DDL of the target shape's view and its schema. */
+record ShapeView(SqlSession session, ShapeLayout layout) {
+  /**
+   * Replaces the view in place, which keeps the objects that depend on it, unless its columns have
+   * changed. The view checks its caller's privileges and policies on the table, so every role may
+   * use it: a search_path silently skips a schema that its role may not use.
+   */
+  String formatCreation(boolean writable) {
+    String creation =
+        "CREATE OR REPLACE VIEW %s WITH (security_invoker) AS %s;"
+            .formatted(layout.quoteViewName(), formatQuery(writable));
+    return formatSchemaCreation()
+        + """
+        GRANT USAGE ON SCHEMA %1$s TO PUBLIC; GRANT CREATE ON SCHEMA %1$s TO CURRENT_USER;
+        DO %2$s;
+        GRANT SELECT, INSERT, UPDATE, DELETE ON %3$s TO PUBLIC;
+        SELECT twoshape.revoke_schema_privileges(%4$s, 'CREATE');
+        """
+            .formatted(
+                Sql.quoteName(layout.getViewSchema()),
+                Sql.quoteText(
+                    "BEGIN %1$s EXCEPTION WHEN invalid_table_definition THEN DROP VIEW %2$s; %1$s END"
+                        .formatted(creation, layout.quoteViewName())),
+                layout.quoteViewName(),
+                Sql.quoteText(Sql.quoteName(layout.getViewSchema())));
+  }
+
+  /** The schema gets the table at contract, so it has the table's owner. */
+  String formatSchemaCreation() {
+    return "CREATE SCHEMA IF NOT EXISTS %s AUTHORIZATION %s;\n"
+        .formatted(
+            Sql.quoteName(layout.getViewSchema()),
+            session
+                .queryTexts(
+                    "SELECT relowner::regrole FROM pg_class WHERE oid = "
+                        + layout.stored().formatId())
+                .getFirst());
+  }
+
+  /** Replaces the view in {@code schema} by one that always fails. */
+  static String formatRetirement(String schema, String name) {
+    return """
+        DROP VIEW IF EXISTS %s.%s;
+        SELECT twoshape.retire_name(oid, %s, nspowner, nspname) FROM pg_namespace WHERE nspname = %s;
+        """
+        .formatted(
+            Sql.quoteName(schema), Sql.quoteName(name), Sql.quoteText(name), Sql.quoteText(schema));
+  }
+
+  private String formatQuery(boolean writable) {
+    Map<String, String> expressions = new HashMap<>();
+    List<String> conditions = new ArrayList<>(List.of("true"));
+    for (Translation translation : layout.listTranslations()) {
+      String origin = "t." + translation.origin().quoteName();
+      if (!writable) {
+        translation
+            .targets()
+            .forEach(
+                target ->
+                    expressions.put(
+                        target.name(),
+                        "(CASE WHEN %1$s < 0 OR %1$s = %2$s THEN t.%3$s ELSE %4$s END)::%5$s"
+                            .formatted(
+                                origin,
+                                layout.migration().attempt(),
+                                target.quoteName(),
+                                layout.createFunctions(translation).formatDerivation(target, "t"),
+                                target.type())));
+      } else if (layout.stored().partitioned()) {
+        // The rows of an attached table have passed no trigger.
+        conditions.add(
+            "(%1$s <> %2$s OR twoshape.refuse_unconverted_row(%1$s))"
+                .formatted(origin, Translation.TABLE_INSERT_ORIGIN));
+      }
+    }
+    boolean restricted =
+        !session.queryBoolean(
+            "SELECT has_schema_privilege('public', ?, 'USAGE')", layout.stored().schema());
+    if (restricted) {
+      conditions.add("twoshape.require_schema_usage(" + layout.stored().formatId() + ")");
+    }
+    // A second FROM item makes the view read-only, and leaves the table's indexes usable.
+    return "SELECT %s FROM %s AS t%s WHERE %s%s"
+        .formatted(
+            Sql.formatList(
+                List.copyOf(layout.mapTargetNames().entrySet()),
+                names ->
+                    expressions.getOrDefault(names.getKey(), "t." + Sql.quoteName(names.getKey()))
+                        + " AS "
+                        + Sql.quoteName(names.getValue())),
+            layout.stored().quoteName(),
+            writable ? "" : ", (SELECT) AS read_only",
+            String.join(" AND ", conditions),
+            writable && restricted ? " WITH CHECK OPTION" : "");
+  }
+}

@@ -1,0 +1,91 @@
+package io.twoshape.postgres.shape;
+
+import io.twoshape.core.schema.Table;
+import io.twoshape.postgres.catalog.CatalogColumn;
+import io.twoshape.postgres.sql.Sql;
+import java.util.stream.Collectors;
+
+/** Generates the DDL that attaches functions to a migrating table's writes. */
+record TableTriggers(ShapeLayout layout) {
+  /**
+   * The name sorts last, so the trigger sees what the application's triggers have changed. It skips
+   * the standby's apply worker, whose rows already have both shapes.
+   */
+  String formatRowTrigger(String name, String events, String condition, String function) {
+    return """
+        CREATE OR REPLACE TRIGGER "~twoshape_%1$s" BEFORE %2$s ON %3$s FOR EACH ROW
+        WHEN (%4$s AND (current_query() IS NOT NULL OR current_setting('session_replication_role') <> 'replica'))
+        EXECUTE FUNCTION %5$s();
+        ALTER TABLE %3$s ENABLE ALWAYS TRIGGER "~twoshape_%1$s";
+        """
+        .formatted(name, events, layout.stored().quoteName(), condition, function);
+  }
+
+  /**
+   * The condition is always true. It keeps ALTER COLUMN TYPE from changing the sources without the
+   * targets.
+   */
+  String formatTranslationTrigger() {
+    String sources =
+        layout.listTranslations().stream()
+            .map(translation -> ", " + CatalogColumn.formatReferences("NEW", translation.sources()))
+            .collect(Collectors.joining());
+    return formatRowTrigger(
+        "translate",
+        "INSERT OR UPDATE",
+        "num_nonnulls(true" + sources + ") > 0",
+        ShapeLayout.formatFunctionSchema(layout.table()) + ".translate_row");
+  }
+
+  /** A statement that names a partition has the source shape, whatever its search_path. */
+  String formatCounter() {
+    return (layout.table().isRolledBack()
+            ? formatStoppedCounter(layout.table(), layout.getViewSchema())
+            : formatCounterFunction(
+                layout.table(),
+                layout.getViewSchema(),
+                "IF TG_NARGS = 0 AND %s THEN PERFORM FROM twoshape.target_writes; ELSE PERFORM FROM twoshape.source_writes; END IF;"
+                    .formatted(TriggerFunction.formatTargetSession(layout))))
+        + formatCountTrigger(layout.stored().quoteName(), "");
+  }
+
+  String formatPartitionCounter(String partition) {
+    return formatCountTrigger(partition, "'partition'");
+  }
+
+  /** All tables share the counters, so only the migrating one may use them. */
+  static String formatStoppedCounter(Table table, String viewSchema) {
+    return formatCounterFunction(table, viewSchema, "");
+  }
+
+  /** Until a dropped view is created again, the new version's search_path leads to the table. */
+  private static String formatCounterFunction(Table table, String viewSchema, String statements) {
+    String body =
+        """
+        BEGIN
+          IF %s = ANY (current_schemas(false)) AND to_regclass(%s) IS NULL THEN
+            RAISE 'the view of the new shape was dropped; retry' USING ERRCODE = 'object_not_in_prerequisite_state';
+          END IF;
+          %s
+          RETURN NULL;
+        END
+        """
+            .formatted(
+                Sql.quoteText(viewSchema),
+                Sql.quoteText(
+                    Sql.quoteName(viewSchema)
+                        + "."
+                        + Sql.quoteName(ShapeLayout.getUnqualifiedName(table))),
+                statements);
+    return "CREATE OR REPLACE FUNCTION %s.count_write() RETURNS trigger LANGUAGE plpgsql AS %s;\n"
+        .formatted(ShapeLayout.formatFunctionSchema(table), Sql.quoteText(body));
+  }
+
+  private String formatCountTrigger(String relation, String argument) {
+    return """
+        CREATE OR REPLACE TRIGGER twoshape_count BEFORE INSERT OR UPDATE OR DELETE ON %s FOR EACH STATEMENT
+        WHEN (NOT starts_with(current_setting('application_name'), 'twoshape ')) EXECUTE FUNCTION %s.count_write(%s);
+        """
+        .formatted(relation, ShapeLayout.formatFunctionSchema(layout.table()), argument);
+  }
+}

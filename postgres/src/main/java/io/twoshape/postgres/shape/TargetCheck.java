@@ -1,0 +1,68 @@
+package io.twoshape.postgres.shape;
+
+import io.twoshape.plan.operation.Direction;
+import io.twoshape.postgres.catalog.CatalogColumn;
+import io.twoshape.postgres.sql.Sql;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A rule for writes in the target shape. {@code violation} is a condition on OLD and NEW. */
+record TargetCheck(String violation, String message, String errorCode) {
+  static List<TargetCheck> listChecks(Translation translation) {
+    List<CatalogColumn> targets = translation.targets();
+    List<String> names = translation.operation().getOutputNames(Direction.UP);
+    List<TargetCheck> checks = new ArrayList<>();
+    for (int index = 0; index < targets.size(); index++) {
+      if (!targets.get(index).nullable()) {
+        checks.add(
+            new TargetCheck(
+                "NEW." + targets.get(index).quoteName() + " IS NULL",
+                "column " + names.get(index) + " must not be null",
+                "not_null_violation"));
+      }
+    }
+    if (translation.isDeferred()) {
+      checks.add(
+          new TargetCheck(
+              formatHasFields(targets)
+                  + " AND NEW."
+                  + targets.getLast().quoteName()
+                  + " IS NOT NULL",
+              "the split columns must be null while " + names.getLast() + " is not",
+              "check_violation"));
+    }
+    checks.addAll(listRequiredFieldChecks(translation));
+    return checks;
+  }
+
+  static List<TargetCheck> listRequiredFieldChecks(Translation translation) {
+    List<CatalogColumn> targets = translation.targets();
+    List<String> names = translation.operation().getOutputNames(Direction.UP);
+    return translation.operation().getTranslator().stream()
+        .flatMap(
+            translator ->
+                translator.getRequiredFieldNames().stream()
+                    .map(translator.getFieldNames()::indexOf))
+        .map(
+            index ->
+                new TargetCheck(
+                    "OLD.%1$s IS NOT NULL AND NEW.%1$s IS NULL AND %2$s AND coalesce(NEW.%3$s, '') = ''"
+                        .formatted(
+                            targets.getLast().quoteName(),
+                            formatHasFields(targets),
+                            targets.get(index).quoteName()),
+                    "a write that clears " + names.getLast() + " must supply " + names.get(index),
+                    "check_violation"))
+        .toList();
+  }
+
+  String formatStatement() {
+    return "IF %s THEN RAISE USING MESSAGE = %s, ERRCODE = '%s'; END IF;\n"
+        .formatted(violation, Sql.quoteText(message), errorCode);
+  }
+
+  private static String formatHasFields(List<CatalogColumn> targets) {
+    return "num_nonnulls(%s) > 0"
+        .formatted(CatalogColumn.formatReferences("NEW", targets.subList(0, targets.size() - 1)));
+  }
+}

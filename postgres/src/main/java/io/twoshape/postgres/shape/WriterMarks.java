@@ -1,0 +1,129 @@
+package io.twoshape.postgres.shape;
+
+import io.twoshape.plan.operation.DropColumn;
+import io.twoshape.postgres.catalog.CatalogColumn;
+import io.twoshape.postgres.sql.Sql;
+import java.util.List;
+
+/**
+ * Records in a new row's origin what its statement supplied. The values cannot tell: a supplied one
+ * may equal the default, or the stored one.
+ */
+record WriterMarks(ShapeLayout layout) {
+  /**
+   * Returns the DDL, which needs the view. Its triggers' names sort before that of the translation.
+   */
+  String formatCreation() {
+    StringBuilder script = new StringBuilder();
+    for (Translation translation : layout.listTranslations()) {
+      script.append(formatDefaults(translation)).append(formatInsertTrigger(translation));
+      if (layout.migration().floorEpoch() != 0) {
+        script.append(formatUpdateTrigger(translation));
+      }
+    }
+    List<DropColumn> drops = layout.listDropsWithDefault();
+    for (int index = 0; index < drops.size(); index++) {
+      script.append(formatDropTrigger(drops.get(index), index));
+    }
+    return script.toString();
+  }
+
+  /**
+   * The view has a default of its own for a target, so only an insert into the table evaluates the
+   * table's. That one sets a flag, which the origin's default reads and clears for the same row.
+   */
+  private String formatDefaults(Translation translation) {
+    CatalogColumn target = layout.getMarkedTarget(translation);
+    return """
+        ALTER TABLE %1$s ALTER %2$s SET DEFAULT CASE WHEN set_config(%3$s, 'on', true) IS NULL THEN NULL::%4$s END,
+          ALTER %5$s SET DEFAULT CASE WHEN current_setting(%3$s, true) = 'on' THEN %6$s + length(set_config(%3$s, '', true)) ELSE %7$s END;
+        SELECT twoshape.run_script(format('ALTER VIEW %%s ALTER %%I SET DEFAULT coalesce(NULL::%%s)', attrelid::regclass, attname, format_type(atttypid, atttypmod)))
+        FROM pg_attribute WHERE attrelid = to_regclass(%8$s) AND attname = %9$s AND NOT atthasdef;
+        """
+        .formatted(
+            layout.stored().quoteName(),
+            target.quoteName(),
+            Sql.quoteText("twoshape.table_insert_" + translation.index()),
+            target.type(),
+            translation.origin().quoteName(),
+            Translation.TABLE_INSERT_ORIGIN,
+            Translation.VIEW_INSERT_ORIGIN,
+            Sql.quoteText(layout.quoteViewName()),
+            Sql.quoteText(
+                translation
+                    .operation()
+                    .getTargets()
+                    .get(translation.targets().indexOf(target))
+                    .name()));
+  }
+
+  /** An insert into the table also skips a target's default if it sets that column to null. */
+  private String formatInsertTrigger(Translation translation) {
+    String origin = "NEW." + translation.origin().quoteName();
+    return formatTrigger(
+        "insert_" + translation.index(),
+        "INSERT",
+        "%s = %s AND num_nonnulls(%s) = 0"
+            .formatted(
+                origin,
+                Translation.VIEW_INSERT_ORIGIN,
+                CatalogColumn.formatReferences("NEW", translation.targets())),
+        "IF num_nonnulls(%s) > 0 AND NOT %s AND NOT %s THEN %s := NULL; END IF;"
+            .formatted(
+                CatalogColumn.formatReferences("NEW", translation.sources()),
+                TriggerFunction.formatTargetSession(layout),
+                formatViewLock(),
+                origin));
+  }
+
+  /** A source that an earlier attempt derived is derived again, unless the statement assigns it. */
+  private String formatUpdateTrigger(Translation translation) {
+    String origin = translation.origin().quoteName();
+    return formatTrigger(
+        "source_" + translation.index(),
+        "UPDATE OF " + Sql.formatList(translation.sources(), CatalogColumn::quoteName),
+        "OLD.%1$s < 0 AND OLD.%1$s <> -%2$s".formatted(origin, layout.migration().attempt()),
+        "NEW." + origin + " := NULL;");
+  }
+
+  /** A plan without a translation adds no origin, so there the session and the value decide. */
+  private String formatDropTrigger(DropColumn drop, int index) {
+    CatalogColumn column = layout.listSources(drop).getFirst();
+    String value = "NEW." + column.quoteName();
+    String omitted =
+        column.hasDefault()
+            ? "record_image_eq(ROW(%s), ROW((%s)::%s))"
+                .formatted(value, column.defaultValue(), column.type())
+            : "num_nulls(" + value + ") = 1";
+    String viewInsert =
+        layout.listTranslations().isEmpty()
+            ? "%s AND (%s OR strpos(lower(current_query()), %s) > 0 AND %s) AND NOT %s"
+                .formatted(
+                    omitted,
+                    TriggerFunction.formatTargetSession(layout),
+                    Sql.quoteText(layout.getViewSchema()),
+                    formatViewLock(),
+                    TriggerFunction.formatMovedRow(layout))
+            : "NEW."
+                + layout.listTranslations().getFirst().origin().quoteName()
+                + " = "
+                + Translation.VIEW_INSERT_ORIGIN;
+    return formatTrigger(
+        "set_default_" + index,
+        "INSERT",
+        "true",
+        "IF %s THEN %s := %s; END IF;"
+            .formatted(viewInsert, value, Sql.quoteValue(drop.getDefaultValue())));
+  }
+
+  private String formatViewLock() {
+    return "twoshape.has_write_lock(" + Sql.quoteText(layout.quoteViewName()) + ")";
+  }
+
+  private String formatTrigger(String name, String events, String condition, String statements) {
+    String function = ShapeLayout.formatFunctionSchema(layout.table()) + ".mark_" + name;
+    return "CREATE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql AS %s;\n"
+            .formatted(function, Sql.quoteText("BEGIN " + statements + " RETURN NEW; END"))
+        + new TableTriggers(layout).formatRowTrigger(name, events, condition, function);
+  }
+}

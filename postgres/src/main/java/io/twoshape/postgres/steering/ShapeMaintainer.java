@@ -1,0 +1,107 @@
+package io.twoshape.postgres.steering;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.schema.Table;
+import io.twoshape.postgres.catalog.DriverSchema;
+import io.twoshape.postgres.shape.ShapeLayout;
+import io.twoshape.postgres.shape.ShapeRepairs;
+import io.twoshape.postgres.shape.ShapeScripts;
+import io.twoshape.postgres.shape.TableLock;
+import io.twoshape.postgres.sql.DatabaseException;
+import io.twoshape.postgres.sql.SqlSession;
+import io.twoshape.postgres.term.Orders;
+import io.twoshape.postgres.term.Reconciler;
+import io.twoshape.postgres.term.ShardTerm;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Applies the {@link ShapeRepairs} of one database between epochs. DDL is not replicated, so each
+ * site has its own.
+ */
+public final class ShapeMaintainer extends Reconciler {
+  private static final Duration INTERVAL = Duration.ofMillis(500);
+  private static final Duration STANDBY_INTERVAL = Duration.ofSeconds(2);
+
+  private final Site site;
+  private final TableLock lock = new TableLock();
+  private boolean bypassed;
+
+  public ShapeMaintainer(ShardTerm term, Site site) {
+    super(term, Duration.ofSeconds(30));
+    this.site = site;
+  }
+
+  @Override
+  protected Duration runStep(Orders orders) {
+    Epoch epoch = orders.epoch();
+    boolean primary = epoch.primarySite() == site;
+    if (epoch.sealed()
+        || !(primary || epoch.replicating())
+        || epoch.tables().stream().noneMatch(Table::hasTwoReadableShapes)) {
+      closeSessions();
+      return INTERVAL;
+    }
+    if (primary) {
+      repairTables(getSession(site), epoch);
+      return INTERVAL;
+    }
+    // An open session would keep the owner from dropping an abandoned copy.
+    try (SqlSession session = getSession(site)) {
+      repairTables(session, epoch);
+    }
+    return STANDBY_INTERVAL;
+  }
+
+  private void repairTables(SqlSession session, Epoch epoch) {
+    DriverSchema.ControlRow control =
+        DriverSchema.readControlRow(session, term.shard().formatIdentity(site)).orElse(null);
+    if (control == null
+        || session.queryLong("SELECT max(number) FROM twoshape.epochs") != epoch.number()) {
+      return;
+    }
+    Consumer<String> runScript =
+        script -> {
+          if (!script.isEmpty()) {
+            session.execute(
+                term.formatFence(epoch)
+                    + ShapeScripts.formatUnchangedCheck("script_epoch", control.scriptEpoch())
+                    + ShapeScripts.formatUnchangedCheck("loss_fence_id", control.lossFenceId())
+                    + "SET LOCAL lock_timeout = '500ms'; SELECT twoshape.run_script(?)",
+                script);
+          }
+        };
+    for (ShapeLayout layout : ShapeLayout.listInstalled(session, epoch)) {
+      ShapeRepairs repairs = new ShapeRepairs(session, layout);
+      boolean converts =
+          epoch.primarySite() == site
+              && !layout.table().isRolledBack()
+              && !layout.listTranslations().isEmpty();
+      String triggerModes = repairs.planTriggerModes();
+      runScript.accept(
+          triggerModes + (converts && !triggerModes.isEmpty() ? ShapeRepairs.RESTART_SCAN : ""));
+      lock.runTransaction(
+          () ->
+              runScript.accept(
+                  repairs.planReinstallation(lock, converts ? control.lossFenceId() : 0)));
+      runScript.accept(repairs.planNewPartitions(converts));
+      runScript.accept(repairs.planDetachedPartitions());
+      if (converts) {
+        reportBypass(repairs.findBypass(), runScript);
+      }
+    }
+  }
+
+  private void reportBypass(Optional<String> bypass, Consumer<String> runScript) {
+    if (bypass.isPresent()) {
+      bypassed = true;
+      runScript.accept(
+          "UPDATE twoshape.progress SET verification_id = 0 WHERE verification_id <> 0");
+      throw new DatabaseException(bypass.get());
+    }
+    runScript.accept(bypassed ? ShapeRepairs.RESTART_SCAN : "");
+    bypassed = false;
+  }
+}

@@ -1,0 +1,137 @@
+-- The functions that a migrating table's views, triggers and DDL call.
+
+CREATE OR REPLACE FUNCTION twoshape.list_partition_tree(table_id regclass) RETURNS SETOF regclass LANGUAGE sql AS $$
+  SELECT table_id UNION SELECT relid FROM pg_partition_tree(table_id)
+$$;
+
+-- Only the row trigger, which runs as the driver's role, has the privileges for this.
+CREATE OR REPLACE FUNCTION twoshape.enqueue_row(attempt bigint, key jsonb, failure text, written_fields jsonb) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  -- The caller's snapshot may be older than the control row.
+  IF NOT EXISTS (SELECT FROM twoshape.control WHERE ended_attempt >= attempt) THEN
+    INSERT INTO twoshape.queue (attempt, key, failure, written_fields) VALUES ($1, $2, $3, $4);
+  END IF;
+END $$;
+
+-- The triggers of format 1 call a variant that any role can run.
+CREATE OR REPLACE FUNCTION twoshape.drop_public_enqueue() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_proc WHERE proname = 'translate_row' AND NOT prosecdef AND pronamespace::regnamespace::text ~ '^twoshape_') THEN
+    DROP FUNCTION IF EXISTS twoshape.enqueue_row(bigint, jsonb, text);
+  END IF;
+END $$;
+SELECT twoshape.drop_public_enqueue();
+
+-- The first lock blocks no client, and cancels autovacuum after deadlock_timeout. Clients queue behind the second.
+CREATE OR REPLACE FUNCTION twoshape.lock_table(table_id regclass, view_name text, timeout_ms int) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  SET LOCAL lock_timeout = '2s';
+  EXECUTE format('LOCK %s IN SHARE UPDATE EXCLUSIVE MODE', table_id);
+  PERFORM set_config('lock_timeout', timeout_ms::text, true);
+  -- Clients also lock the view before its table.
+  EXECUTE 'LOCK ' || concat_ws(', ', to_regclass(view_name), table_id);
+EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
+  RAISE 'lock timeout on table %; it is retried, and the oldest transaction that holds its lock is that of process %', table_id, (
+    SELECT pid FROM pg_locks JOIN pg_stat_activity USING (pid)
+    WHERE datname = current_database() AND granted AND coalesce(pg_partition_root(relation), relation) = table_id ORDER BY xact_start LIMIT 1)
+  USING ERRCODE = 'lock_not_available';
+END $$;
+
+-- Returns why some writes to the table are not translated, or null.
+CREATE OR REPLACE FUNCTION twoshape.find_disabled_trigger(table_id regclass) RETURNS text LANGUAGE sql AS $$
+  SELECT format(CASE WHEN tgenabled IS NULL
+                THEN 'writes to %s are not translated, because its trigger was dropped; roll back to expand, and run ''migrate amend'' with the same plan'
+                ELSE 'writes to %s are not translated; run ALTER TABLE %1$s ENABLE TRIGGER "~twoshape_translate"' END, relation)
+  FROM twoshape.list_partition_tree(table_id) AS relation LEFT JOIN pg_trigger ON tgrelid = relation AND tgname = '~twoshape_translate'
+  WHERE tgenabled IS DISTINCT FROM 'A' LIMIT 1
+$$;
+
+-- Returns why an update in this session would fire a trigger of the application, or null.
+CREATE OR REPLACE FUNCTION twoshape.find_fired_trigger(table_id regclass) RETURNS text LANGUAGE sql AS $$
+  SELECT format('backfill must not fire trigger %I; run GRANT SET ON PARAMETER session_replication_role TO %I', tgname, current_user)
+  FROM twoshape.list_partition_tree(table_id) AS relation JOIN pg_trigger ON tgrelid = relation
+  WHERE current_setting('session_replication_role') <> 'replica' AND NOT tgisinternal AND tgenabled = 'O' AND tgname !~ 'twoshape_' LIMIT 1
+$$;
+
+-- A partition inherits no statement trigger, so one without it is new.
+CREATE OR REPLACE FUNCTION twoshape.list_new_partitions(table_id regclass) RETURNS SETOF regclass LANGUAGE sql AS $$
+  SELECT relid FROM pg_partition_tree(table_id)
+  WHERE level > 0 AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relid AND tgname = 'twoshape_count')
+$$;
+
+CREATE OR REPLACE FUNCTION twoshape.raise_if_present(message text) RETURNS void LANGUAGE plpgsql STRICT AS $$
+BEGIN
+  RAISE '%', message USING ERRCODE = 'object_not_in_prerequisite_state';
+END $$;
+
+CREATE OR REPLACE FUNCTION twoshape.refuse_write() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE '%', TG_ARGV[0] USING ERRCODE = 'check_violation';
+END $$;
+
+-- The argument keeps the planner from calling it before it has a row.
+CREATE OR REPLACE FUNCTION twoshape.refuse_unconverted_row(origin bigint) RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE COST 1 AS $$
+BEGIN
+  RAISE 'a row of an attached partition is not converted yet; retry, or see ''migrate rows --failed''' USING ERRCODE = 'object_not_in_prerequisite_state';
+END $$;
+
+CREATE OR REPLACE FUNCTION twoshape.refuse_retired_shape(shape text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RAISE 'shape % of this table does not exist any more', shape USING ERRCODE = 'undefined_table';
+END $$;
+
+-- A view checks its caller's privileges on the table, but not on the table's schema.
+CREATE OR REPLACE FUNCTION twoshape.require_schema_usage(table_id regclass) RETURNS boolean
+LANGUAGE plpgsql STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF NOT (SELECT has_schema_privilege(relnamespace, 'USAGE') FROM pg_class WHERE oid = table_id) THEN
+    RAISE 'permission denied for the schema of table %', table_id USING ERRCODE = 'insufficient_privilege';
+  END IF;
+  RETURN true;
+END $$;
+
+CREATE OR REPLACE FUNCTION twoshape.has_write_lock(relation_name text) RETURNS boolean LANGUAGE sql AS $$
+  SELECT EXISTS (SELECT FROM pg_catalog.pg_locks WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock' AND relation = to_regclass(relation_name))
+$$;
+
+-- Includes the owner. A shape's schema is first in the search_path, so a table that is created there would hide another.
+CREATE OR REPLACE FUNCTION twoshape.revoke_schema_privileges(schema_id regnamespace, privileges text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  EXECUTE format('REVOKE %s ON SCHEMA %s FROM %s CASCADE', privileges, schema_id, (
+    SELECT concat_ws(', ', 'PUBLIC', nspowner::regrole, (SELECT string_agg(grantee::regrole::text, ', ') FROM aclexplode(nspacl) WHERE grantee <> 0))
+    FROM pg_namespace WHERE oid = schema_id));
+END $$;
+
+-- Occupies a name with a view that always fails. A free name would lead to a later schema of the search_path, or be created again.
+CREATE OR REPLACE FUNCTION twoshape.retire_name(schema_id regnamespace, table_name name, owner_id regrole, shape text) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  can_create boolean := has_schema_privilege(owner_id, schema_id, 'CREATE');
+BEGIN
+  IF NOT can_create THEN
+    EXECUTE format('GRANT CREATE ON SCHEMA %s TO %s', schema_id, owner_id);
+  END IF;
+  EXECUTE format('CREATE VIEW %1$s.%2$I AS SELECT WHERE twoshape.refuse_retired_shape(%3$L); ALTER VIEW %1$s.%2$I OWNER TO %4$s;
+                  GRANT SELECT ON %1$s.%2$I TO PUBLIC', schema_id, table_name, shape, owner_id);
+  IF NOT can_create THEN
+    EXECUTE format('REVOKE CREATE ON SCHEMA %s FROM %s', schema_id, owner_id);
+  END IF;
+END $$;
+
+-- Moves a table and its partitions to the new shape's schema, which gets the users of the old one.
+CREATE OR REPLACE FUNCTION twoshape.move_table(table_id regclass, schema_id regnamespace, retired_shape text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  moved record;
+BEGIN
+  PERFORM twoshape.revoke_schema_privileges(schema_id, 'USAGE');
+  EXECUTE format('GRANT USAGE ON SCHEMA %1$s TO %2$s; GRANT CREATE ON SCHEMA %1$s TO CURRENT_USER', schema_id, (
+    SELECT string_agg(CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END || ', ' || relowner::regrole, ', ')
+    FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace, aclexplode(coalesce(nspacl, acldefault('n', nspowner)))
+    WHERE pg_class.oid = table_id AND privilege_type = 'USAGE'));
+  FOR moved IN SELECT oid, relnamespace, relname, relowner FROM pg_class WHERE oid IN (SELECT twoshape.list_partition_tree(table_id)) ORDER BY oid LOOP
+    EXECUTE format('ALTER TABLE %s SET SCHEMA %s', moved.oid::regclass, schema_id);
+    PERFORM twoshape.retire_name(moved.relnamespace, moved.relname, moved.relowner, retired_shape);
+  END LOOP;
+  PERFORM twoshape.revoke_schema_privileges(schema_id, 'CREATE');
+END $$;

@@ -1,0 +1,134 @@
+package io.twoshape.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.epoch.Transition;
+import io.twoshape.core.row.RowProblem;
+import io.twoshape.postgres.sql.SqlSession;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Conversion and refinement, among the table's constraints and its owner's maintenance. */
+final class ConversionIT extends ShapeFixture {
+  private static final String READ_ADDRESS =
+      "SELECT (street, unit, city, postal_code, address_unparsed) FROM t ORDER BY id";
+
+  ConversionIT() throws Exception {}
+
+  @Test
+  void tableRewriteBetweenTheReadAndTheUpdateKeepsEachRowsAddress() {
+    migrateTo(
+        Phase.DUAL_SHAPE, "CREATE TABLE t (id int PRIMARY KEY, address text)", readAddressPlan());
+    SqlSession driver = shard.connect(Site.A, "twoshape", "public");
+    driver.execute("BEGIN; SELECT FROM twoshape.control FOR UPDATE");
+    oldApp.execute(
+        "INSERT INTO t SELECT id, id || ' Elm St, Boston, MA 02108' FROM generate_series(20, 1, -1) AS id");
+    awaitLockWait("check_batch");
+    owner.execute("CLUSTER t USING t_pkey");
+    driver.execute("COMMIT");
+    awaitRefinement();
+    assertThat(newApp.queryLong("SELECT count(*) FROM t WHERE street = id || ' Elm St'"))
+        .isEqualTo(20);
+  }
+
+  @Test
+  void rowThatViolatesAConstraintIsListedAndTheOthersAreConverted() {
+    shard.createTables(
+        WEIGHT_TABLE
+            + "; INSERT INTO t SELECT id, id FROM generate_series(2, 900) AS id; ALTER TABLE t ADD CONSTRAINT recent CHECK (id <> 7) NOT VALID");
+    shard.startMigration(GRAMS_PLAN);
+    shard.waitUntil(() -> shard.describeBlockers().contains("1 row ({\"id\": 7})"));
+    List<Object> failedKeys = new ArrayList<>();
+    new PostgresRowSource(List.of(shard.shard), shard.getEpoch())
+        .listProblemRows(
+            shard.getEpoch().tables().getFirst(),
+            RowProblem.FAILED,
+            page -> page.forEach(row -> failedKeys.add(row.key())));
+    assertThat(failedKeys).containsExactly("{\"id\": 7}");
+    owner.execute("ALTER TABLE t DROP CONSTRAINT recent");
+    shard.advanceTo(Phase.DUAL_SHAPE);
+    assertThat(newApp.queryLong("SELECT count(grams) FROM t")).isEqualTo(900);
+  }
+
+  @Test
+  void addressThatAConstraintRejectsStaysUnparsedAlone() {
+    migrateTo(Phase.DUAL_SHAPE, ADDRESS_TABLE, readAddressPlan());
+    owner.execute("ALTER TABLE t ADD CHECK (twoshape_5_city <> 'Salem')");
+    oldApp.execute(
+        "INSERT INTO t VALUES (2, '2 Oak Ave, Salem, OR 97301'), (3, '3 Elm St, Boston, MA 02108')");
+    awaitRefinement();
+    assertThat(newApp.queryTexts("SELECT coalesce(city, address_unparsed) FROM t ORDER BY id"))
+        .containsExactly("Boston", "2 Oak Ave, Salem, OR 97301", "Boston");
+  }
+
+  @Test
+  void refinementFollowsAChangedKey() {
+    migrateTo(Phase.DUAL_SHAPE, ADDRESS_TABLE, readAddressPlan());
+    oldApp.execute("UPDATE t SET address = '2 Oak Ave, Salem, OR 97301'; UPDATE t SET id = 2");
+    awaitRefinement();
+    assertThat(newApp.queryTexts("SELECT city FROM t")).containsExactly("Salem");
+  }
+
+  @Test
+  void oldShapeEditKeepsTheOtherFieldsThatAClientWrote() {
+    migrateTo(Phase.DUAL_SHAPE, ADDRESS_TABLE, readAddressPlan());
+    newApp.execute(
+        "UPDATE t SET unit = 'rear dock'; INSERT INTO t (id, street, city, postal_code, country) VALUES (2, 'Hauptstraße 5', 'Berlin', '10115', 'Germany'), (3, '3 Ash St', 'Salem', NULL, NULL)");
+    oldApp.execute(
+        """
+        UPDATE t SET address = replace(address, '02108', '02109'); UPDATE t SET address = replace(address, '02109', '02110');
+        UPDATE t SET id = 0 WHERE id = 1; UPDATE t SET address = replace(address, '10115', '10117');
+        UPDATE t SET address = '9 Oak Ave, Denver, CO 80202' WHERE id = 3
+        """);
+    awaitRefinement();
+    assertThat(newApp.queryTexts(READ_ADDRESS))
+        .containsExactly(
+            "(\"1 Elm St\",\"rear dock\",Boston,02110,)",
+            "(\"Hauptstraße 5\",,Berlin,10117,)",
+            "(\"9 Oak Ave\",,Denver,80202,)");
+    assertThat(shard.verifyRows().mismatch()).isEmpty();
+  }
+
+  @Test
+  void contractSplitsTheLastOldShapeWrites() {
+    migrateTo(Phase.SITE_CUTOVER, ADDRESS_TABLE, readAddressPlan());
+    shard.setPaused(true);
+    oldApp.execute(
+        "INSERT INTO t SELECT id, id || ' Elm St, Boston, MA 02108' FROM generate_series(2, 1000) AS id");
+    shard.applyTransition(new Transition.Advance(false));
+    assertThat(newApp.queryLong("SELECT count(city) FROM t")).isEqualTo(1000);
+  }
+
+  @Test
+  void triggerAndViewFollowTheOwnersDdl() {
+    migrateTo(Phase.DUAL_SHAPE, ADDRESS_TABLE, readAddressPlan());
+    assertRefused(
+        owner, "ALTER TABLE t ALTER address TYPE text USING upper(address)", "cannot alter type");
+    owner.execute(
+        "ALTER TABLE t RENAME id TO shipment_id; ALTER TABLE t ADD carrier text DEFAULT 'rail'");
+    shard.waitUntil(
+        () -> newApp.queryTexts("SELECT to_json(t) FROM t").getFirst().contains("carrier"));
+    oldApp.execute("UPDATE t SET address = '2 Oak Ave, Salem, OR 97301'");
+    awaitRefinement();
+    assertThat(newApp.queryTexts("SELECT (shipment_id, city, carrier) FROM t"))
+        .containsExactly("(1,Salem,rail)");
+  }
+
+  @Test
+  void reenabledTriggerTranslatesEveryWrite() {
+    migrateTo(Phase.SITE_CUTOVER, ADDRESS_TABLE, readAddressPlan());
+    owner.execute(
+        "ALTER TABLE t DISABLE TRIGGER USER; INSERT INTO t VALUES (2, '9 Oak Ave, Salem, OR 97301'); ALTER TABLE t ENABLE TRIGGER USER");
+    for (String street : List.of("2 Oak St", "3 Ash St")) {
+      oldApp.execute("UPDATE t SET address = ? WHERE id = 1", street + ", Boston, MA 02108");
+      awaitRefinement();
+      assertThat(newApp.queryTexts("SELECT street FROM t WHERE id = 1")).containsExactly(street);
+    }
+    shard.waitUntil(() -> shard.describeBlockers().contains("run 'migrate verify'"));
+    assertThat(shard.verifyRows().mismatch()).isEmpty();
+    assertThat(newApp.queryTexts("SELECT city FROM t WHERE id = 2")).containsExactly("Salem");
+  }
+}

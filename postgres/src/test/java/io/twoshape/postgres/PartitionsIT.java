@@ -1,0 +1,47 @@
+package io.twoshape.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.epoch.Transition;
+import org.junit.jupiter.api.Test;
+
+final class PartitionsIT extends ShapeFixture {
+  PartitionsIT() throws Exception {}
+
+  @Test
+  void rowThatMovesToAnotherPartitionKeepsBothShapes() {
+    migrateTo(
+        Phase.DUAL_SHAPE,
+        PARTITIONED_TABLE,
+        readAddressPlan() + GRAMS_PLAN.substring(HEADER.length()));
+    shard.setPaused(true);
+    newApp.execute(
+        "INSERT INTO t (id, grams, street, unit, city) VALUES (2, 1750, '12 Elm St', 'rear dock', 'Salem')");
+    assertThat(newApp.queryTexts("UPDATE t SET id = id + 100 RETURNING (grams, unit, city)"))
+        .containsExactlyInAnyOrder("(5000,,Boston)", "(1750,\"rear dock\",Salem)");
+  }
+
+  @Test
+  void contractRefusesAStragglerThatNamesAPartition() {
+    migrateTo(Phase.CONTRACT, PARTITIONED_TABLE, SAME_NAME_PLAN);
+    assertRefused(oldApp, "INSERT INTO t_low (id, weight) VALUES (2, 5)", "does not exist");
+    assertRefused(oldApp, "SELECT * FROM t_low", "does not exist");
+    assertThat(newApp.queryTexts("SELECT weight FROM t_low")).containsExactly("5000");
+  }
+
+  @Test
+  void attachedRowsAreConvertedEvenAfterContractHasCommitted() {
+    migrateTo(Phase.SITE_CUTOVER, PARTITIONED_TABLE, GRAMS_PLAN);
+    shard.endTerm();
+    owner.execute(
+        "CREATE TABLE t_loaded (LIKE t INCLUDING ALL); INSERT INTO t_loaded VALUES (201, 7); ALTER TABLE t ATTACH PARTITION t_loaded FOR VALUES FROM (200) TO (300)");
+    assertRefused(newApp, "SELECT grams FROM t WHERE id = 201", "not converted yet");
+    shard.commitTransition(new Transition.Advance(false));
+    shard.startNextTerm();
+    shard.awaitEpoch(Site.A);
+    assertThat(newApp.queryTexts("SELECT grams FROM t ORDER BY id"))
+        .containsExactly("5000", "7000");
+  }
+}

@@ -1,0 +1,171 @@
+package io.twoshape.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.plan.Plan;
+import io.twoshape.postgres.sql.DatabaseUrl;
+import io.twoshape.postgres.sql.Sql;
+import io.twoshape.postgres.sql.SqlSession;
+import io.twoshape.postgres.term.Shard;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+/** Plans that are refused before anything changes, and similar ones that work. */
+final class PlanCheckIT extends ShapeFixture {
+  PlanCheckIT() throws Exception {}
+
+  @Test
+  void codeThatWouldSeeTheWrongColumnsIsNamed() {
+    shard.createTables(WEIGHT_TABLE);
+    assertThat(describeBlockersWithTrigger("NEW.note := NEW.weight * 2"))
+        .contains("mentions column weight");
+    assertThat(describeBlockersWithTrigger("INSERT INTO history SELECT NEW.*"))
+        .contains("expands a whole row");
+    assertThat(describeBlockersWithTrigger("INSERT INTO history VALUES (OLD.*)"))
+        .contains("expands a whole row");
+    assertThat(
+            describeBlockersWithTrigger(
+                "INSERT INTO history SELECT row_to_json(NEW.*) WHERE NEW.* IS DISTINCT FROM OLD.*"))
+        .isEmpty();
+    owner.execute(
+        "CREATE FUNCTION add_item() RETURNS void LANGUAGE sql AS 'UPDATE t SET weight = weight + 3'");
+    assertThat(describePlanBlockers(SAME_NAME_PLAN)).contains("public.add_item()");
+    assertThat(describePlanBlockers(GRAMS_PLAN)).isEmpty();
+  }
+
+  @Test
+  void usersOfTheRowTypeAndDisabledStatisticsAreNamed() {
+    shard.createTables(
+        WEIGHT_TABLE
+            + "; CREATE TABLE history (old_rows t[]); CREATE FUNCTION is_light(t) RETURNS boolean LANGUAGE sql AS 'SELECT $1.weight < 9'");
+    executeAsAdmin(
+        "ALTER DATABASE " + shard.shard.getUrl(Site.A).database() + " SET track_counts = off");
+    assertThat(describePlanBlockers(SAME_NAME_PLAN))
+        .contains("column old_rows", "public.is_light", "track_counts");
+  }
+
+  @Test
+  void collationAndADefaultOfTheViewPassToTheContractedTable() {
+    migrateTo(
+        Phase.EXPAND,
+        "CREATE TABLE t (id int PRIMARY KEY, name text COLLATE \"POSIX\")",
+        HEADER + "  - split_column: {column: name, into: [first, last], separator: ' '}");
+    executeAsAdmin("ALTER VIEW t_v2.t ALTER first SET DEFAULT 'Ada'");
+    shard.advanceTo(Phase.CONTRACT);
+    assertThat(
+            newApp.queryTexts("INSERT INTO t VALUES (1) RETURNING first || pg_collation_for(last)"))
+        .containsExactly("Ada\"POSIX\"");
+  }
+
+  @Test
+  void columnGrantsAreNamed() {
+    shard.createTables(WEIGHT_TABLE + "; GRANT SELECT (id) ON t TO app");
+    assertThat(describePlanBlockers(GRAMS_PLAN)).isEmpty();
+    owner.execute("REVOKE SELECT ON t FROM app; GRANT SELECT (id, note) ON t TO app, PUBLIC");
+    assertThat(describePlanBlockers(GRAMS_PLAN))
+        .contains("role app may read only some columns", "PUBLIC may");
+  }
+
+  @Test
+  void subscriptionOfTheApplicationIsNamed() {
+    String table = "CREATE TABLE t (id int PRIMARY KEY, weight bigint)";
+    migrateTo(Phase.EXPAND, table, GRAMS_PLAN);
+    shard
+        .connect(Site.B, "owner", "public")
+        .execute(table + "; CREATE PUBLICATION feed FOR TABLE t");
+    String connection =
+        shard.shard.getUrl(Site.B).formatConnectionString()
+            + " "
+            + DatabaseUrl.formatSetting("password", TestServer.PASSWORD);
+    executeAsAdmin(
+        "CREATE SUBSCRIPTION feed CONNECTION %s PUBLICATION feed WITH (create_slot = false, enabled = false)"
+            .formatted(Sql.quoteText(connection)));
+    assertThat(describePlanBlockers(GRAMS_PLAN)).contains("subscription feed");
+    awaitProblem("subscription feed");
+  }
+
+  @Test
+  void implicitCastThatDependsOnTheTimeZoneIsRefused() {
+    shard.createTables("CREATE TABLE t (id int PRIMARY KEY, due timestamp)");
+    String plan =
+        HEADER
+            + "  - transform: {columns: [due], into: [{name: due_at, sql_type: timestamptz}], sql_up: {due_at: \"dueZONE\"}, sql_down: {due: \"due_atZONE\"}}";
+    assertThatThrownBy(() -> shard.inspectPlan(plan.replace("ZONE", "")))
+        .hasMessageContaining("session settings");
+    assertThat(describePlanBlockers(plan.replace("ZONE", " AT TIME ZONE 'UTC'"))).isEmpty();
+  }
+
+  @Test
+  void domainThatRejectsNullNeedsADefault() {
+    shard.createTables(
+        "CREATE DOMAIN mass AS bigint NOT NULL; CREATE TABLE t (id int PRIMARY KEY, weight mass)");
+    String plan = GRAMS_PLAN.replace("up:", "sql_up:").replace("down:", "sql_down:");
+    assertThatThrownBy(() -> shard.inspectPlan(plan))
+        .hasMessageContaining("give the column a default");
+    owner.execute("ALTER TABLE t ALTER weight SET DEFAULT 0");
+    shard.startMigration(plan);
+    oldApp.execute("INSERT INTO t VALUES (1, 5)");
+    shard.advanceTo(Phase.READ_FLIP);
+    newApp.execute("INSERT INTO t VALUES (2, 7000)");
+    assertThat(oldApp.queryLong("SELECT sum(weight) FROM t")).isEqualTo(12);
+  }
+
+  @Test
+  void nullPartOfAMergeAndAColumnNamedFoundAreRecoverable() {
+    migrateTo(
+        Phase.SITE_CUTOVER,
+        "CREATE TABLE t (id int PRIMARY KEY, first text NOT NULL, last text, found text); INSERT INTO t VALUES (1, 'Cher', NULL, 'dock 4'), (2, 'Mary Ann', 'Li', NULL)",
+        HEADER
+            + "  - merge_columns: {columns: [first, last], into: name, separator: ' '}\n  - split_column: {column: found, into: [area, number], separator: ' '}");
+    assertThat(shard.fenceLoss()).isEqualTo(1);
+    assertRefused(newApp, "UPDATE t SET id = 0 WHERE id = 2", "cannot be recovered");
+    newApp.execute("UPDATE t SET id = 0 WHERE id = 1");
+  }
+
+  @Test
+  void sizeOfTextIsRefusedUnlessTheEncodingIsUtf8() {
+    TestServer server = shard.getServer(Site.A);
+    try (SqlSession admin = server.connect("postgres", "admin");
+        SqlSession ascii = server.connect("ascii", "owner")) {
+      admin.execute("CREATE DATABASE ascii OWNER owner ENCODING SQL_ASCII TEMPLATE template0");
+      ascii.execute("SET search_path = public; " + WEIGHT_TABLE);
+    }
+    Function<String, List<String>> listBlockers =
+        plan ->
+            new PlanInspector(Plan.parse("plan.yaml", plan), shard.getEpoch())
+                .inspectShards(
+                    List.of(
+                        new Shard("ascii", 0, Map.of(Site.A, server.createUrl("ascii", "owner")))),
+                    1)
+                .blockers();
+    assertThat(listBlockers.apply(GRAMS_PLAN)).isEmpty();
+    assertThatThrownBy(
+            () ->
+                listBlockers.apply(
+                    HEADER
+                        + "  - transform: {columns: [note], into: [{name: label, type: text}, {name: width, type: integer}], up: {label: note, width: size(note)}, down: {note: label}}"))
+        .hasMessageContaining("has SQL_ASCII");
+  }
+
+  @Test
+  void clearingUnparsedTextNeedsTheRequiredFieldsAfterContract() {
+    migrateTo(
+        Phase.CONTRACT,
+        ADDRESS_TABLE + "; UPDATE t SET address = 'leave at the front desk'",
+        readAddressPlan());
+    assertRefused(newApp, "UPDATE t SET address_unparsed = NULL, unit = '2'", "must supply street");
+    newApp.execute("UPDATE t SET address_unparsed = NULL, street = '1 Elm St', city = 'Boston'");
+  }
+
+  private String describeBlockersWithTrigger(String statement) {
+    owner.execute(
+        "CREATE OR REPLACE FUNCTION on_write() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN %s; RETURN NEW; END$$; CREATE OR REPLACE TRIGGER on_write BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION on_write()"
+            .formatted(statement));
+    return describePlanBlockers(SAME_NAME_PLAN);
+  }
+}

@@ -1,0 +1,87 @@
+package io.twoshape.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.postgres.sql.SqlSession;
+import org.junit.jupiter.api.Test;
+
+/** A shape's name leads to that shape or to a failure, and never to another table or shape. */
+final class ShapeNamesIT extends ShapeFixture {
+  ShapeNamesIT() throws Exception {}
+
+  @Test
+  void abandonedShapeStaysRefusedUntilItIsStartedAgain() {
+    migrateTo(Phase.DUAL_SHAPE, WEIGHT_TABLE, SAME_NAME_PLAN);
+    shard.rollBackTo(Phase.BASELINE);
+    discardShape();
+    assertRefused(newApp, "UPDATE t SET weight = 7000", "does not exist");
+    shard.startMigration(SAME_NAME_PLAN);
+    shard.advanceTo(Phase.DUAL_SHAPE);
+    newApp.execute("UPDATE t SET weight = 6000");
+    shard.rollBackTo(Phase.BASELINE);
+    shard.startMigration(SAME_NAME_PLAN.replace("v2", "v3"));
+    assertRefused(newApp, "UPDATE t SET weight = 7000", "does not exist");
+    assertThat(oldApp.queryLong("SELECT weight FROM t")).isEqualTo(6);
+  }
+
+  @Test
+  void contractedNameStaysOccupiedUntilTheTableMovesBack() {
+    migrateTo(Phase.CONTRACT, WEIGHT_TABLE, GRAMS_PLAN);
+    owner.execute("CREATE TABLE IF NOT EXISTS t (id int, weight bigint)");
+    assertRefused(owner, "INSERT INTO t (id, weight) VALUES (2, 8)", "does not exist");
+    owner.execute("DROP VIEW public.t; ALTER TABLE t_v2.t SET SCHEMA public; DROP SCHEMA t_v2");
+    assertThat(newApp.queryLong("SELECT grams FROM t")).isEqualTo(5000);
+  }
+
+  @Test
+  void newVersionCannotCreateATableThatHidesAnother() {
+    migrateTo(Phase.DUAL_SHAPE, WEIGHT_TABLE + "; CREATE TABLE customers (id int)", GRAMS_PLAN);
+    assertRefused(
+        shard.connect(Site.A, "owner", "t_v2, public"),
+        "CREATE TABLE IF NOT EXISTS customers (id int)",
+        "permission denied");
+  }
+
+  @Test
+  void roleThatGetsItsGrantsLaterUsesTheNewShape() {
+    migrateTo(
+        Phase.DUAL_SHAPE,
+        "CREATE SCHEMA sales; CREATE TABLE sales.t (id int PRIMARY KEY, weight bigint); GRANT ALL ON sales.t TO app",
+        SAME_NAME_PLAN.replace("table: t", "table: sales.t"));
+    SqlSession app = shard.connect(Site.A, "app", "sales_t_v2, sales");
+    assertRefused(app, "SELECT * FROM sales_t_v2.t", "permission denied");
+    assertRefused(app, "INSERT INTO sales_t_v2.t VALUES (1, 5000)", "permission denied");
+    owner.execute("GRANT USAGE ON SCHEMA sales TO app");
+    app.execute("INSERT INTO t VALUES (1, 5000)");
+    assertThat(owner.queryLong("SELECT weight FROM sales.t")).isEqualTo(5);
+    shard.advanceTo(Phase.CONTRACT);
+    assertThat(app.queryLong("SELECT weight FROM t")).isEqualTo(5000);
+    assertThat(owner.queryBoolean("SELECT has_schema_privilege('public', 'sales_t_v2', 'USAGE')"))
+        .isFalse();
+  }
+
+  @Test
+  void newShapeIsReadableBeforeTheConversionAndAfterARollback() {
+    shard.setPaused(true);
+    migrateTo(Phase.EXPAND, WEIGHT_TABLE, GRAMS_PLAN);
+    assertThat(newApp.queryLong("SELECT grams FROM t")).isEqualTo(5000);
+    shard.setPaused(false);
+    shard.advanceTo(Phase.DUAL_SHAPE);
+    newApp.execute("UPDATE t SET grams = 1750");
+    shard.rollBackTo(Phase.BASELINE);
+    assertThat(newApp.queryLong("SELECT grams FROM t")).isEqualTo(1750);
+    assertRefused(newApp, "INSERT INTO t (id) VALUES (2)", "cannot insert into view");
+  }
+
+  @Test
+  void droppedViewFailsWritesAndIsCreatedAgain() {
+    migrateTo(Phase.DUAL_SHAPE, WEIGHT_TABLE, SAME_NAME_PLAN);
+    shard.endTerm();
+    owner.execute("ALTER TABLE t DROP COLUMN note CASCADE");
+    assertRefused(newApp, "UPDATE t SET weight = 7000", "was dropped");
+    shard.startNextTerm();
+    shard.waitUntil(() -> newApp.queryLong("SELECT weight FROM t") == 5000);
+  }
+}

@@ -1,0 +1,81 @@
+package io.twoshape.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.driver.ShapeUsage;
+import io.twoshape.core.driver.WorkOrder;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.postgres.sql.SqlSession;
+import io.twoshape.postgres.steering.UsageMonitor;
+import io.twoshape.postgres.term.Orders;
+import io.twoshape.postgres.term.ShardTerm;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** What the gate shape-quiet sees. */
+final class ShapeUsageIT extends ShapeFixture {
+  private final List<List<ShapeUsage>> samples = new CopyOnWriteArrayList<>();
+  private final UsageMonitor monitor =
+      new UsageMonitor(
+          new ShardTerm(
+              shard.shard,
+              shard.getTerm(),
+              () -> new Orders(shard.getEpoch(), WorkOrder.NONE, 0),
+              () -> {}),
+          samples::add);
+
+  ShapeUsageIT() throws Exception {}
+
+  @AfterEach
+  void stopMonitor() {
+    monitor.stop();
+  }
+
+  @Test
+  void statementsOnAPartitionUseTheOldShape() {
+    migrateTo(Phase.DUAL_SHAPE, PARTITIONED_TABLE, SAME_NAME_PLAN);
+    owner.execute("BEGIN; SELECT FROM t_low");
+    assertThat(sampleUsage(newApp, "INSERT INTO t_low (id, weight) VALUES (2, 5)"))
+        .allMatch(usage -> usage.shape().equals("v1"))
+        .anyMatch(usage -> usage.writeCount() == 1)
+        .anyMatch(usage -> usage.readCount() == 1);
+  }
+
+  @Test
+  void foreignKeyChecksAndOtherViewsUseNoShape() {
+    migrateTo(
+        Phase.DUAL_SHAPE,
+        WEIGHT_TABLE
+            + "; CREATE TABLE events (id int REFERENCES t); CREATE VIEW notes AS SELECT note FROM t",
+        GRAMS_PLAN);
+    owner.execute("BEGIN; INSERT INTO events VALUES (1)");
+    oldApp.execute("BEGIN; TABLE notes");
+    assertThat(sampleUsage(newApp, "UPDATE t SET grams = 1"))
+        .extracting(ShapeUsage::shape)
+        .containsOnly("v2");
+  }
+
+  @Test
+  void writesToARolledBackTableDoNotCountForTheMigratingOne() {
+    migrateTo(
+        Phase.EXPAND,
+        "CREATE TABLE u (id int PRIMARY KEY, weight bigint)",
+        GRAMS_PLAN.replace("table: t", "table: u"));
+    shard.rollBackTo(Phase.BASELINE);
+    migrateTo(Phase.DUAL_SHAPE, WEIGHT_TABLE, GRAMS_PLAN);
+    assertThat(sampleUsage(newApp, "INSERT INTO u VALUES (1, 1); UPDATE t SET grams = 1"))
+        .extracting(ShapeUsage::shape)
+        .containsOnly("v2");
+  }
+
+  private List<ShapeUsage> sampleUsage(SqlSession session, String sql) {
+    monitor.start();
+    shard.waitUntil(() -> !samples.isEmpty());
+    session.execute(sql + "; SELECT pg_stat_force_next_flush()");
+    int sampleCount = samples.size();
+    shard.waitUntil(() -> samples.size() >= sampleCount + 2);
+    return samples.stream().flatMap(List::stream).toList();
+  }
+}

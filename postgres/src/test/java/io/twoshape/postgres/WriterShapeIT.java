@@ -1,0 +1,95 @@
+package io.twoshape.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.postgres.sql.SqlSession;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The trigger overwrites only what a statement did not supply. */
+final class WriterShapeIT extends ShapeFixture {
+  WriterShapeIT() throws Exception {}
+
+  @Test
+  void columnDefaultDoesNotHideTheShapeOfAnInsert() {
+    migrateTo(
+        Phase.DUAL_SHAPE,
+        "CREATE TABLE t (id int PRIMARY KEY, weight bigint DEFAULT 1)",
+        GRAMS_PLAN);
+    for (SqlSession session : List.of(oldApp, newApp)) {
+      session.execute(
+          """
+          DELETE FROM t;
+          INSERT INTO t_v2.t VALUES (1, NULL), (2, DEFAULT), (3, 3500);
+          INSERT INTO public.t VALUES (4, 1), (5, DEFAULT), (6, NULL);
+          INSERT INTO t_v2.t (id) SELECT 7;
+          INSERT INTO public.t SELECT * FROM jsonb_populate_record(NULL::public.t, '{"id": 8, "weight": 1}')
+          """);
+      assertThat(
+              session.queryTexts(
+                  "SELECT (weight, grams) FROM public.t JOIN t_v2.t AS target USING (id) ORDER BY id"))
+          .containsExactly(
+              "(,)", "(,)", "(3,3500)", "(1,1000)", "(1,1000)", "(,)", "(,)", "(1,1000)");
+    }
+    assertThat(
+            oldApp.queryLong(
+                "INSERT INTO t (id, weight, twoshape_3_grams) VALUES (9, 9, NULL) RETURNING weight"))
+        .isEqualTo(9);
+    owner.execute("ALTER TABLE t ALTER weight SET DEFAULT random() * 100");
+    newApp.execute("INSERT INTO t VALUES (10, 250000)");
+    assertThat(oldApp.queryLong("SELECT weight FROM t WHERE id = 10")).isEqualTo(250);
+  }
+
+  @Test
+  void droppedColumnGetsThePlansDefaultInPlaceOfAVolatileOne() {
+    shard.createTables(
+        "CREATE TABLE t (id int PRIMARY KEY, weight bigint, token text DEFAULT md5(random()::text))");
+    String drop = "  - drop_column: {column: token, default: retired}";
+    assertThat(describePlanBlockers(HEADER + drop)).contains("not a constant");
+    shard.startMigration(GRAMS_PLAN + drop);
+    shard.advanceTo(Phase.DUAL_SHAPE);
+    newApp.execute("INSERT INTO t VALUES (1); INSERT INTO public.t VALUES (2, 2, NULL)");
+    assertThat(oldApp.queryTexts("SELECT token FROM t ORDER BY id"))
+        .containsExactly("retired", null);
+  }
+
+  @Test
+  void planThatOnlyDropsAColumnSetsItsDefaultInTheNewShape() {
+    migrateTo(
+        Phase.DUAL_SHAPE,
+        WEIGHT_TABLE,
+        HEADER + "  - drop_column: {column: note, default: retired}");
+    oldApp.execute("INSERT INTO t VALUES (2); INSERT INTO t_v2.t VALUES (3)");
+    newApp.execute("INSERT INTO t VALUES (4)");
+    assertThat(oldApp.queryTexts("SELECT note FROM t ORDER BY id"))
+        .containsExactly(null, null, "retired", "retired");
+  }
+
+  @Test
+  void writeOfTheStoredValueSurvivesAnAmendment() {
+    migrateTo(Phase.DUAL_SHAPE, WEIGHT_TABLE, GRAMS_PLAN.replace("1000", "100"));
+    newApp.execute("INSERT INTO t (id, grams) VALUES (2, 5000), (3, 5250), (4, 5250)");
+    shard.rollBackTo(Phase.EXPAND);
+    shard.setPaused(true);
+    shard.amendPlan(GRAMS_PLAN);
+    oldApp.execute(
+        "UPDATE t SET weight = 50 WHERE id = 2; UPDATE t SET weight = 5 WHERE id = 3; UPDATE t SET note = 'x' WHERE id = 4");
+    assertThat(oldApp.queryTexts("SELECT weight FROM t ORDER BY id"))
+        .containsExactly("5", "50", "5", "5");
+    assertThat(newApp.queryTexts("SELECT grams FROM t ORDER BY id"))
+        .containsExactly("5000", "50000", "5250", "5250");
+  }
+
+  @Test
+  void editOfSeparatedTextChangesOnlyItsField() {
+    migrateTo(
+        Phase.DUAL_SHAPE,
+        "CREATE TABLE t (id int PRIMARY KEY, name text)",
+        HEADER + "  - split_column: {column: name, into: [first, last], separator: ' '}");
+    newApp.execute("INSERT INTO t VALUES (1, 'Mary Ann', 'Smith')");
+    oldApp.execute("UPDATE t SET name = 'Mary Ann Jones'");
+    assertThat(newApp.queryTexts("SELECT first || '|' || last FROM t"))
+        .containsExactly("Mary Ann|Jones");
+  }
+}
