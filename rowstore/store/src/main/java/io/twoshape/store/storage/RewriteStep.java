@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,11 @@ final class RewriteStep {
   /** Bounds the duration of a step over large rows. */
   private static final long STEP_BYTES_MAX = 16 << 20;
 
+  /** Bounds the heap that a slow step holds outside the memtable budget. */
+  private static final long CONCURRENT_WRITE_BYTES_MAX = 4 << 20;
+
+  private static final int MAP_ENTRY_BYTES = 96;
+
   private final SortedStore.Snapshot source;
   private final Generation target;
   private final RewritePass pass;
@@ -30,6 +36,8 @@ final class RewriteStep {
   // Used on the event loop only. An empty value is a delete.
   private final NavigableMap<byte[], Optional<byte[]>> concurrentWrites =
       new TreeMap<>(Arrays::compareUnsigned);
+
+  private final AtomicLong concurrentWriteBytes = new AtomicLong();
 
   // Written by loadRange, and read on the event loop after it has returned.
   private final ScanCursor cursor;
@@ -58,6 +66,8 @@ final class RewriteStep {
   /** Records a write to the source generation that the snapshot does not hold. */
   void recordWrite(byte[] key, byte @Nullable [] record) {
     concurrentWrites.put(key, Optional.ofNullable(record));
+    concurrentWriteBytes.addAndGet(
+        MAP_ENTRY_BYTES + key.length + (record == null ? 0 : record.length));
   }
 
   /**
@@ -113,7 +123,9 @@ final class RewriteStep {
       return false;
     }
     // Every step moves a row, even if the patched ones have been deleted.
-    if (lastPatchedKey != null && loadedBytes > 0 && key.compareUnsigned(lastPatchedKey) > 0) {
+    if (loadedBytes > 0
+        && (concurrentWriteBytes.get() >= CONCURRENT_WRITE_BYTES_MAX
+            || (lastPatchedKey != null && key.compareUnsigned(lastPatchedKey) > 0))) {
       return false;
     }
     load.add(key, pass.rewriteRecord(key, record));

@@ -122,6 +122,26 @@ final class ShardStorageTest {
   }
 
   @Test
+  void stepEndsAfterOneRowOnceItHoldsManyConcurrentWrites() {
+    List.of("a", "b", "c").forEach(key -> putRow(V1, key, "old"));
+    getTable().beginRewrite(++position, DUAL);
+
+    RewriteCounts counts =
+        awaitResult(
+            world,
+            onDone -> {
+              getTable().runRewriteStep(10, StepPatches.NONE, () -> {}, onDone);
+              for (int index = 0; index < 50; index++) {
+                putRow(DUAL, "d" + index, "x".repeat(100_000));
+              }
+            });
+
+    assertThat(counts.scannedCount()).isEqualTo(1);
+    finishRewrite();
+    assertThat(readRows(storage)).hasSize(53);
+  }
+
+  @Test
   void rowDeletedAfterACrashPastTheCheckpointStaysDeleted() {
     List.of("a", "b", "c", "d").forEach(key -> putRow(V1, key, "old"));
     getTable().beginRewrite(++position, DUAL);
