@@ -18,13 +18,15 @@ import io.twoshape.store.maintenance.PatchExchange;
 import io.twoshape.store.storage.TableStorage;
 import java.time.Duration;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RewriteSpaceTest {
   private static final int SHARD_COUNT = 8;
 
-  @Test
-  void slowNodeHasAtMostThreeReplicasOnDiskTwice() {
+  @ParameterizedTest
+  @ValueSource(longs = {0, 40})
+  void slowNodeHasAtMostThreeReplicasOnDiskTwice(long rowsPerSecondMax) {
     SimWorld world = new SimWorld(1);
     Harness harness = new Harness(world, ScriptedCluster.createSettings(SHARD_COUNT));
     harness.loadRows(
@@ -44,6 +46,7 @@ class RewriteSpaceTest {
                             ((PatchExchange.Message) message.decodeMessage()).shard(), 1)
                         > 5);
     node.getProcess().getLoop().setOffloadLatency(EventLoop.Pool.BACKGROUND, Duration.ofMillis(50));
+    harness.runCommand(new Command.Throttle(rowsPerSecondMax));
     harness.runCommand(Shipments.createStart(0));
     Submission readFlip = harness.submitCommand(new Command.Advance(Phase.READ_FLIP, true));
 

@@ -190,7 +190,11 @@ public final class ReplicaWorker {
   }
 
   /** Starts a step if one is due, and returns whether it did. */
-  boolean startStep(DutyCycle dutyCycle, BooleanSupplier canBeginRewrite, Runnable onDone) {
+  boolean startStep(
+      DutyCycle dutyCycle,
+      double rowsPerSecondMax,
+      BooleanSupplier canBeginRewrite,
+      Runnable onDone) {
     if (digestScan != null && loop.hasElapsed(DIGEST_TIMEOUT, digestNeededNanos)) {
       dropDigest();
     }
@@ -208,7 +212,7 @@ public final class ReplicaWorker {
         running =
             !patches.isAwaitingPeer()
                 && (table.hasRewriteCursor() || canBeginRewrite.getAsBoolean())
-                && startRewriteStep(table, dutyCycle, finishStep);
+                && startRewriteStep(table, dutyCycle, rowsPerSecondMax, finishStep);
         return running;
       }
     }
@@ -256,8 +260,8 @@ public final class ReplicaWorker {
     return table.hasRewriteCursor() && shard.state().isRewriteRolledBack();
   }
 
-  private boolean startRewriteStep(TableStorage table, DutyCycle dutyCycle, Runnable onDone) {
-    double rowsPerSecondMax = workOrders.get().rowsPerSecondMax();
+  private boolean startRewriteStep(
+      TableStorage table, DutyCycle dutyCycle, double rowsPerSecondMax, Runnable onDone) {
     int rowLimit = settings.rewriteRowCountMax();
     if (rowsPerSecondMax > 0) {
       if (lastStepRowCount > 0

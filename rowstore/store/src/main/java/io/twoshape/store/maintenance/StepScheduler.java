@@ -97,15 +97,20 @@ public final class StepScheduler {
   }
 
   private boolean canBeginRewrite() {
-    // A rate cap is divided among all shards, so they must all run.
-    return workOrders.get().rowsPerSecondMax() > 0
-        || workers.get().filter(ReplicaWorker::hasActiveRewrite).count() < ACTIVE_REWRITE_COUNT_MAX;
+    return workers.get().filter(ReplicaWorker::hasActiveRewrite).count() < ACTIVE_REWRITE_COUNT_MAX;
+  }
+
+  /** The cap is per shard, so the active rewrites get the shares of the node's other replicas. */
+  private double computeRowsPerSecondMax() {
+    return workOrders.get().rowsPerSecondMax()
+        * Math.max(1, (double) workers.get().count() / ACTIVE_REWRITE_COUNT_MAX);
   }
 
   private boolean startStep(ReplicaWorker worker) {
     boolean rewriting = worker.hasPendingRewrite();
     return worker.startStep(
         dutyCycle,
+        computeRowsPerSecondMax(),
         this::canBeginRewrite,
         () -> {
           runningCount--;
