@@ -105,7 +105,7 @@ public final class MultiRaft implements RaftHost {
     if (replicas.containsKey(groupId)) {
       throw new IllegalStateException("group " + groupId + " is already open");
     }
-    boolean trustDisk = settings.trustDisk() && !deletedGroupIds.contains(groupId);
+    boolean trustDisk = isDiskTrusted() && !deletedGroupIds.contains(groupId);
     Replica replica = new Replica(groupId, node, stateMachine, trustDisk);
     replicas.put(groupId, replica);
     if (bootstrap != null) {
@@ -159,6 +159,11 @@ public final class MultiRaft implements RaftHost {
   @Override
   public FileTransfer getFileTransfer() {
     return fileTransfer;
+  }
+
+  @Override
+  public boolean isDiskTrusted() {
+    return settings.trustDisk();
   }
 
   @Override

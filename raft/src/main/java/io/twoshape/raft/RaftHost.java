@@ -37,6 +37,9 @@ public interface RaftHost {
    */
   boolean isDiskHung();
 
+  /** Returns {@link RaftSettings#trustDisk}. */
+  boolean isDiskTrusted();
+
   /**
    * Writes to the log shortly, so that {@link #isDiskHung} also covers disk work that logs nothing.
    */

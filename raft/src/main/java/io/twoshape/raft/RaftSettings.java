@@ -41,6 +41,17 @@ public record RaftSettings(
     }
   }
 
+  public RaftSettings withTrustDisk(boolean trustDisk) {
+    return new RaftSettings(
+        heartbeatInterval,
+        electionTimeout,
+        segmentBytes,
+        segmentCount,
+        archiveBytesMax,
+        backlogBytesMax,
+        trustDisk);
+  }
+
   public RaftSettings withLogSize(int segmentBytes, int segmentCount) {
     return new RaftSettings(
         heartbeatInterval,

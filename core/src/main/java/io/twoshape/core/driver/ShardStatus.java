@@ -37,7 +37,9 @@ public record ShardStatus(
       CONNECTING,
       COPYING,
       STREAMING,
-      STANDBY
+      STANDBY,
+      /** Each site has changes that the other lacks, so the primary sends nothing. */
+      DIVERGED
     }
   }
 

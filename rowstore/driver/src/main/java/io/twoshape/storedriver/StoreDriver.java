@@ -135,9 +135,23 @@ public final class StoreDriver implements DatabaseDriver {
                         .filter(shard -> shards.getStatus(site, shard) == null)
                         .mapToObj(shard -> describeStoppedShard(epoch, site, shard)));
     return Stream.concat(
-            stoppedShards.limit(PROBLEM_COUNT_MAX),
+            Stream.concat(describeDivergence(epoch).stream(), stoppedShards)
+                .limit(PROBLEM_COUNT_MAX),
             LinkProblems.describeLinks(nodes.listBrokenLinks()).limit(PROBLEM_COUNT_MAX))
         .toList();
+  }
+
+  private Optional<String> describeDivergence(Epoch epoch) {
+    Site standby = epoch.primarySite().getOther();
+    return IntStream.range(0, placement.getMap().getShardCount())
+        .mapToObj(shard -> shards.getStatus(epoch.primarySite(), shard))
+        .filter(Objects::nonNull)
+        .filter(status -> status.replication().state() == ShardStatus.Replication.State.DIVERGED)
+        .findFirst()
+        .map(
+            status ->
+                "shard %d has diverged: site %s runs on a backup, and site %s has later changes; replication has stopped. Save the disks of site %s, and start its store nodes on empty ones"
+                    .formatted(status.shard(), epoch.primarySite(), standby, standby));
   }
 
   /** A pause adds to a backlog, and a saturated node has no capacity to process either. */

@@ -169,6 +169,11 @@ final class LinkedCluster {
     }
 
     @Override
+    public boolean isDiskTrusted() {
+      return false;
+    }
+
+    @Override
     public boolean isDiskHung() {
       return false;
     }

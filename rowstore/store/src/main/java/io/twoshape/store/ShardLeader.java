@@ -54,6 +54,7 @@ final class ShardLeader {
 
   private RequestRateMeter requestRate;
   private long roleStartNanos;
+  private boolean timelineBegun;
 
   /** Whether this leader's previous role lasted long enough to show that it holds the load. */
   private boolean previousRoleLasted;
@@ -150,9 +151,14 @@ final class ShardLeader {
     Epoch latest = node.epochs().getAnnouncedEpoch();
     long previousNumber = log.getProposedEpoch().number();
     log.handOverIfDecided(latest.primarySince());
-    if (log.isPrimary()
-        && latest.primarySite() == shard.getSite()
-        && latest.number() > log.getProposedEpoch().number()) {
+    boolean confirmedPrimary =
+        log.isPrimary() && latest.number() > 0 && latest.primarySite() == shard.getSite();
+    boolean epochDue = confirmedPrimary && latest.number() > log.getProposedEpoch().number();
+    if (!timelineBegun && (epochDue || (confirmedPrimary && log.isWritable()))) {
+      timelineBegun = true;
+      log.append(new ShardChange.BeginTimeline(node.loop().getRandom().nextLong()));
+    }
+    if (epochDue) {
       log.append(new ShardChange.InstallEpoch(latest));
       if (latest.sealed() && stream instanceof StreamSender sender) {
         // The standby commits these changes while the seal commits here.

@@ -219,6 +219,11 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
   }
 
   @Override
+  public boolean isDiskTrusted() {
+    return raft.isDiskTrusted();
+  }
+
+  @Override
   public boolean isDiskHung() {
     return raft.isDiskHung();
   }

@@ -33,7 +33,7 @@ record ShardCell(
     ShardStatus.Replication replication = status.replication();
     return switch (replication.state()) {
       case COPYING -> "copying";
-      case CONNECTING, STREAMING ->
+      case CONNECTING, STREAMING, DIVERGED ->
           replication.lagMillis() >= LAGGING_MILLIS_MIN ? "lagging" : classifyWork(status.work());
       case OFF, STANDBY -> classifyWork(status.work());
     };

@@ -16,6 +16,7 @@ import io.twoshape.simulator.workload.AppClient;
 import io.twoshape.simulator.workload.Submission;
 import io.twoshape.store.control.ControlMessage;
 import io.twoshape.store.replication.StreamChannel;
+import io.twoshape.store.state.ShardChange;
 import io.twoshape.store.state.ShardState;
 import java.time.Duration;
 import java.util.List;
@@ -210,9 +211,15 @@ class CutoverScheduleTest extends ScriptedCluster {
     ShardState source = waitForLeader(Site.A, 0).findReplica(0).state();
     advanceTo(Phase.SITE_CUTOVER);
     waitUntil(() -> source.getCommittedEpoch().number() == sealNumber + 1);
-    long sourcePosition = source.getPosition();
+    int sealPosition =
+        harness
+                .changes
+                .getChanges(0)
+                .indexOf(listChanges(0, ShardChange.InstallEpoch.class).getLast())
+            + 1;
     Result.Written first = writeRow(createPut(KEY, "status", "first at b"));
-    assertThat(first.version()).isEqualTo(sourcePosition + 1);
+    // Only the start of the new timeline is between them.
+    assertThat(first.version()).isEqualTo(sealPosition + 2);
     rollBackTo(Phase.READ_FLIP);
     assertThat(readRow("v1", KEY).version()).isEqualTo(first.version());
     assertThat(harness.coverage.getCounts()).doesNotContainKey("store: repeated site copy");

@@ -184,10 +184,17 @@ class SiteLossScheduleTest extends ScriptedCluster {
   }
 
   @Test
-  void restartedDetachedPrimaryServesWithoutControl() {
+  void restartedDetachedPrimaryServesWithoutControlOnlyOnTrustedDisks() {
     harness.finishMigrations(1);
     harness.runCommand(new Command.Detach());
     restartOnlyStoresOf(Site.B);
+    runMillis(5000);
+    assertThat(findUnreadyReason(Site.B))
+        .contains("no epoch has arrived from the control leader or the other site");
+
+    getStoreNodes(Site.B).forEach(SimNode::trustDisk);
+    restartOnlyStoresOf(Site.B);
+
     assertServesNewClient(Site.B);
   }
 

@@ -1,6 +1,7 @@
 package io.twoshape.store.control;
 
 import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.DiskStatus;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.driver.ShardStatus;
@@ -66,6 +67,9 @@ public final class ControlLink {
 
     boolean isDiskHung();
 
+    /** Returns whether the operator has stated that the disk is not an old copy. */
+    boolean isDiskTrusted();
+
     void probeDisk();
 
     DiskStatus getDiskStatus();
@@ -90,6 +94,9 @@ public final class ControlLink {
   private long nextFetchNanos;
   private boolean reportQueued;
   private boolean heartbeatDue;
+
+  /** Whether a shard leader of the other site has answered that it never had an epoch. */
+  private boolean otherSiteEmpty;
 
   public ControlLink(NodeInfo self, ShardMap map, EventLoop loop, Network network, Node node) {
     this.self = self;
@@ -158,15 +165,15 @@ public final class ControlLink {
   }
 
   /**
-   * Lets a site that restarts without a control quorum serve. Its shards' epoch suffices only if
-   * there is no standby.
+   * Lets a site that restarts without a control quorum serve. Its shards' epoch does not suffice,
+   * even without a standby: the disks may be a backup from before a cutover.
    */
   private void fetchEpochWithoutControl() {
     if (hasControlLeader()) {
       return;
     }
     Epoch stored = node.findNewestLeaderEpoch();
-    if (epoch.number() > 0 || !stored.replicating()) {
+    if (epoch.number() > 0 || otherSiteEmpty || (node.isDiskTrusted() && !stored.replicating())) {
       acceptEpoch(stored);
     }
     Fetch fetch = new Fetch(epoch.number(), map.version(), order.term());
@@ -175,25 +182,34 @@ public final class ControlLink {
   }
 
   private void onFetch(int senderId, Fetch fetch) {
-    Epoch known =
-        epoch.number() > 0 || isAtOwnSite(senderId, NodeInfo.Role.STORE)
-            ? epoch
-            : node.findNewestLeaderEpoch();
-    if (known.number() > fetch.epoch()) {
-      network.send(senderId, ControlMessage.PROTOCOL, new Committed(known, null));
+    if (fetch.epoch() > 0 || isStoreNode(senderId, self.site())) {
+      if (epoch.number() > fetch.epoch()) {
+        network.send(senderId, ControlMessage.PROTOCOL, new Committed(epoch, null));
+      }
+    } else if (!node.getLeaderStatuses().isEmpty()) {
+      // Only a leader knows whether its site has become the primary. Another node would return the
+      // epoch that it got from the sender's site.
+      Epoch stored = node.findNewestLeaderEpoch();
+      Epoch newest = stored.number() > epoch.number() ? stored : epoch;
+      network.send(senderId, ControlMessage.PROTOCOL, new Committed(newest, null));
     }
   }
 
   private void onCommittedEpoch(int senderId, @Nullable Epoch committed) {
-    // The first epoch lets the node serve. A control node of its own site may have restarted too,
-    // and know no more than its checkpoint.
-    if (epoch.number() > 0 || !isAtOwnSite(senderId, NodeInfo.Role.CONTROL)) {
+    // The first epoch lets the node serve. A control node that does not lead may have restarted
+    // too, and know no more than its checkpoint.
+    if (committed != null
+        && (epoch.number() > 0
+            || senderId == controlLeaderId
+            || isStoreNode(senderId, self.site())
+            || isStoreNode(senderId, self.site().getOther()))) {
+      otherSiteEmpty |= committed.number() == 0;
       acceptEpoch(committed);
     }
   }
 
-  private boolean isAtOwnSite(int nodeId, NodeInfo.Role role) {
-    return map.getNodeIds(role, self.site()).contains(nodeId);
+  private boolean isStoreNode(int nodeId, Site site) {
+    return map.getNodeIds(NodeInfo.Role.STORE, site).contains(nodeId);
   }
 
   private void acceptOrder(int senderId, Order received) {

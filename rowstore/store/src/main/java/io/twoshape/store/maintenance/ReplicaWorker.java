@@ -123,6 +123,7 @@ public final class ReplicaWorker {
       case ShardChange.Write _,
           ShardChange.ExpireSessions _,
           ShardChange.RecreateStandby _,
+          ShardChange.BeginTimeline _,
           ShardChange.BeginRewrite _,
           ShardChange.FinishRewrite _,
           ShardChange.SetLossFence _ -> {}

@@ -33,6 +33,7 @@ public sealed interface StreamMessage {
   /**
    * The standby leader's answer.
    *
+   * @param timelineId the timeline of {@code committedPosition}
    * @param resendFrom if not 0, the position that the standby needs next, because it dropped a
    *     batch of {@code round}
    */
@@ -43,6 +44,7 @@ public sealed interface StreamMessage {
       long round,
       long token,
       long committedPosition,
+      long timelineId,
       long resendFrom,
       CopyStatus copy)
       implements StreamMessage {}

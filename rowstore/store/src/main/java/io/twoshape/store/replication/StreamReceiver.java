@@ -148,6 +148,7 @@ public final class StreamReceiver implements StreamEnd {
               round,
               loop.nanoTime(),
               shard.state().getPosition(),
+              shard.state().getTimelines().findId(shard.state().getPosition()),
               resendFrom,
               copy.getStatus()));
     }

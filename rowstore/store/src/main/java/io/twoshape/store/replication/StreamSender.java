@@ -56,6 +56,7 @@ public final class StreamSender implements StreamEnd {
   private long nextPosition;
   private long lastAckNanos;
   private long nextHeartbeatNanos;
+  private boolean diverged;
 
   public StreamSender(
       ShardContext shard,
@@ -100,6 +101,8 @@ public final class StreamSender implements StreamEnd {
       copy.cancel();
       return;
     }
+    // A standby whose timeline cannot be checked needs a copy.
+    retained.trimThrough(shard.state().getTimelines().getPositionMin());
     if (isStreaming()) {
       sendChanges();
     } else if (acknowledgedPosition != UNKNOWN) {
@@ -153,7 +156,29 @@ public final class StreamSender implements StreamEnd {
     probe = null;
   }
 
+  /** Sends no copy either: the standby may hold the only copy of acknowledged writes. */
+  private void stopDivergedStream() {
+    acknowledgedPosition = UNKNOWN;
+    copy.cancel();
+    // A deposed leader also sees an unknown timeline, which is its successor's.
+    shard
+        .group()
+        .confirmRead(
+            confirmed -> {
+              if (confirmed && !diverged && acknowledgedPosition == UNKNOWN) {
+                diverged = true;
+                LOG.error(
+                    "the standby of shard {} has changes that this site lacks; replication has stopped",
+                    shard.index());
+              }
+            });
+  }
+
   private void onAck(int senderId, StreamMessage.Ack ack) {
+    if (log.getTimelines().contradicts(ack.committedPosition(), ack.timelineId())) {
+      stopDivergedStream();
+      return;
+    }
     if (ack.term() < peerTerm || ack.committedPosition() < acknowledgedPosition) {
       sendProbe(senderId);
       return;
@@ -167,6 +192,7 @@ public final class StreamSender implements StreamEnd {
     ackToken = ack.token();
     lastAckNanos = loop.nanoTime();
     acknowledgedPosition = committed;
+    diverged = false;
     if (!isStreaming()) {
       if (ack.round() == round) {
         copy.onStandbyStatus(senderId, ack.copy());
@@ -218,7 +244,7 @@ public final class StreamSender implements StreamEnd {
       return Replication.State.OFF;
     }
     if (acknowledgedPosition == UNKNOWN) {
-      return Replication.State.CONNECTING;
+      return diverged ? Replication.State.DIVERGED : Replication.State.CONNECTING;
     }
     return isStreaming() && !copy.isCatchingUp(acknowledgedPosition)
         ? Replication.State.STREAMING

@@ -9,6 +9,7 @@ import io.twoshape.store.state.Catalog;
 import io.twoshape.store.state.ShardChange;
 import io.twoshape.store.state.ShardCommand;
 import io.twoshape.store.state.ShardState;
+import io.twoshape.store.state.Timelines;
 import io.twoshape.store.state.VersionFloors;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -41,6 +42,8 @@ public final class LeaderLog {
   private final List<ByteSlice> unproposed = new ArrayList<>();
   private Catalog pendingCatalog;
   private VersionFloors pendingFloors;
+  private Timelines pendingTimelines;
+  private long timelinePosition;
   private long pendingBytes;
   private int unproposedBytes;
   private long trimThrough;
@@ -61,6 +64,7 @@ public final class LeaderLog {
     this.state = shard.state();
     this.pendingCatalog = state.getCatalog();
     this.pendingFloors = state.getVersionFloors();
+    this.pendingTimelines = state.getTimelines();
   }
 
   /** Returns the position of the last appended change. */
@@ -76,6 +80,11 @@ public final class LeaderLog {
   /** Returns the floors that the next appended change will meet. */
   public VersionFloors getVersionFloors() {
     return hasPendingEpoch() ? pendingFloors : state.getVersionFloors();
+  }
+
+  /** Returns the timelines of the committed and the appended changes. */
+  public Timelines getTimelines() {
+    return timelinePosition > state.getPosition() ? pendingTimelines : state.getTimelines();
   }
 
   /** Returns the epoch after every appended change, which may never commit. */
@@ -197,6 +206,9 @@ public final class LeaderLog {
       pendingRows.addWrite(write);
     } else if (entry.change instanceof ShardChange.SetLossFence) {
       lossFencePosition = entry.position;
+    } else if (entry.change instanceof ShardChange.BeginTimeline begin) {
+      pendingTimelines = getTimelines().addStart(entry.position, begin.id());
+      timelinePosition = entry.position;
     } else if (entry.change instanceof ShardChange.InstallEpoch install) {
       setPendingEpoch(install.epoch());
     }

@@ -82,4 +82,8 @@ public sealed interface ShardChange {
    */
   @Tag(10)
   record RecreateStandby() implements ShardChange {}
+
+  /** The first change of a primary leader, with a random id. See {@link Timelines}. */
+  @Tag(11)
+  record BeginTimeline(long id) implements ShardChange {}
 }

@@ -18,7 +18,8 @@ public record ShardImage(
     long rewritePosition,
     VerificationResult verification,
     @Since(2) VersionFloors versionFloors,
-    @Since(2) LossState loss) {
+    @Since(2) LossState loss,
+    @Since(3) Timelines timelines) {
   /**
    * Also the version of {@link ShardCommand} and {@link ShardChange}. Each stored value carries its
    * version, because replicas exchange log entries that an earlier release wrote.
@@ -36,7 +37,8 @@ public record ShardImage(
           0,
           VerificationResult.NONE,
           VersionFloors.NONE,
-          LossState.NONE);
+          LossState.NONE,
+          Timelines.NONE);
 
   /** Describes a copy that begins at this state, which {@code metadata} encodes. */
   public CopyBase toCopyBase(byte[] metadata) {

@@ -25,6 +25,7 @@ public final class ShardState {
   private VerificationResult verification;
   private VersionFloors versionFloors;
   private LossState loss;
+  private Timelines timelines;
 
   public ShardState(ShardImage image, ShardStorage storage, Catalog.Cache catalogs) {
     this.storage = storage;
@@ -44,6 +45,7 @@ public final class ShardState {
     verification = image.verification();
     versionFloors = image.versionFloors();
     loss = image.loss();
+    timelines = image.timelines();
   }
 
   public ShardImage createImage() {
@@ -57,7 +59,8 @@ public final class ShardState {
         rewritePosition,
         verification,
         versionFloors,
-        loss);
+        loss,
+        timelines);
   }
 
   /** Applies the change at the next position. */
@@ -69,6 +72,7 @@ public final class ShardState {
       case ShardChange.ExpireSessions expiry -> sessions.expireSessions(expiry.sessions());
       case ShardChange.RecreateStandby _ ->
           incarnations = incarnations.increment(getCommittedEpoch().primarySite().getOther());
+      case ShardChange.BeginTimeline begin -> timelines = timelines.addStart(position, begin.id());
       case ShardChange.InstallEpoch install -> installEpoch(install.epoch());
       case ShardChange.BeginRewrite begin -> beginRewrite(begin);
       case ShardChange.FinishRewrite finish -> rewrite = finish.result();
@@ -140,6 +144,10 @@ public final class ShardState {
 
   public LossState getLoss() {
     return loss;
+  }
+
+  public Timelines getTimelines() {
+    return timelines;
   }
 
   private void applyWrite(ShardChange.Write write) {

@@ -66,6 +66,11 @@ record ObservedRaftHost(RaftHost host, SimNode node, List<ReplicaObserver> obser
   }
 
   @Override
+  public boolean isDiskTrusted() {
+    return host.isDiskTrusted();
+  }
+
+  @Override
   public boolean isDiskHung() {
     return host.isDiskHung();
   }

@@ -31,6 +31,7 @@ public final class SimNode {
   private SimProcess process;
   private SimStores stores;
   private boolean bootstrapMarker;
+  private boolean trustDiskMarker;
   private boolean refusingDrops;
   private @Nullable StoreNode store;
   private @Nullable RaftHost raft;
@@ -70,7 +71,13 @@ public final class SimNode {
     EventLoop loop = process.getLoop();
     Network network = new RelayingNetwork(info.id(), loop, process.getNetwork());
     MultiRaft host =
-        MultiRaft.open(info.id(), settings.raft(), loop, network, disk.getDirectory("log"));
+        MultiRaft.open(
+            info.id(),
+            settings.raft().withTrustDisk(trustDiskMarker),
+            loop,
+            network,
+            disk.getDirectory("log"));
+    trustDiskMarker = false;
     if (isBootstrapNode()) {
       host.guardBootstrap(
           initialMap.nodes().stream().map(NodeInfo::id).toList(), () -> bootstrapMarker = false);
@@ -103,6 +110,11 @@ public final class SimNode {
               network,
               driver);
     }
+  }
+
+  /** As {@code node trust-disk}, for the next start. */
+  public void trustDisk() {
+    trustDiskMarker = true;
   }
 
   /** Lets this process and later ones purge by deleting column-group files. */

@@ -1,5 +1,6 @@
 package io.twoshape.simulator.invariant;
 
+import io.twoshape.core.cluster.Site;
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Transitions;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Checks each shard's history of changes, which continues across both sites. */
 public final class ChangeInvariants implements ReplicaObserver {
@@ -27,6 +29,7 @@ public final class ChangeInvariants implements ReplicaObserver {
   private final Coverage coverage;
   private final Map<Integer, ShardHistory> histories = new HashMap<>();
   private boolean mismatchesAllowed;
+  private @Nullable Site uncheckedSite;
 
   private record RequestId(SessionId session, long sequence) {}
 
@@ -36,6 +39,16 @@ public final class ChangeInvariants implements ReplicaObserver {
     final Set<RequestId> requestIds = new HashSet<>();
     Epoch epoch = Epoch.INITIAL;
     long lastCopyPosition;
+
+    ShardHistory copy() {
+      ShardHistory copy = new ShardHistory();
+      copy.encodedChanges.addAll(encodedChanges);
+      copy.changes.addAll(changes);
+      copy.requestIds.addAll(requestIds);
+      copy.epoch = epoch;
+      copy.lastCopyPosition = lastCopyPosition;
+      return copy;
+    }
   }
 
   public ChangeInvariants(EpochInvariants epochs, Coverage coverage) {
@@ -48,6 +61,18 @@ public final class ChangeInvariants implements ReplicaObserver {
     mismatchesAllowed = true;
   }
 
+  /** Returns an action that forgets all later changes, for a test that restores the primary. */
+  public Runnable saveHistories() {
+    Map<Integer, ShardHistory> saved = new HashMap<>(histories);
+    saved.replaceAll((_, history) -> history.copy());
+    return () -> histories.putAll(saved);
+  }
+
+  /** Skips {@code site} while it holds changes that {@link #saveHistories} has forgotten. */
+  public void setUncheckedSite(@Nullable Site site) {
+    uncheckedSite = site;
+  }
+
   /** Returns the committed changes of {@code shard}. The first has position 1. */
   public List<ShardChange> getChanges(int shard) {
     return Collections.unmodifiableList(getHistory(shard).changes);
@@ -55,7 +80,7 @@ public final class ChangeInvariants implements ReplicaObserver {
 
   @Override
   public void onApplied(SimNode node, Group group, long index, byte[] command) {
-    if (group.equals(Group.CONTROL)) {
+    if (group.equals(Group.CONTROL) || group.site() == uncheckedSite) {
       return;
     }
     ShardHistory history = getHistory(group.id());

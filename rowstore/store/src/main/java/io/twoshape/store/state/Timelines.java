@@ -1,0 +1,44 @@
+package io.twoshape.store.state;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The newest timelines of a shard's history, oldest first. A primary that is restored from a backup
+ * reuses positions and Raft terms, so only a position and its timeline identify a change. The
+ * changes before the first timeline have id 0.
+ */
+public record Timelines(List<Start> starts) {
+  static final Timelines NONE = new Timelines(List.of());
+  static final int COUNT_MAX = 1024;
+
+  /** The first change of timeline {@code id}. */
+  public record Start(long position, long id) {}
+
+  public Timelines addStart(long position, long id) {
+    return new Timelines(
+        Stream.concat(starts.stream(), Stream.of(new Start(position, id)))
+            .skip(starts.size() == COUNT_MAX ? 1 : 0)
+            .toList());
+  }
+
+  /** Returns the lowest position whose timeline is still known. */
+  public long getPositionMin() {
+    return starts.size() == COUNT_MAX ? starts.getFirst().position : 0;
+  }
+
+  /** Returns the timeline of {@code position}, which must be at least {@link #getPositionMin}. */
+  public long findId(long position) {
+    for (Start start : starts.reversed()) {
+      if (start.position <= position) {
+        return start.id;
+      }
+    }
+    return 0;
+  }
+
+  /** Returns whether the change at {@code position} is known not to be of timeline {@code id}. */
+  public boolean contradicts(long position, long id) {
+    return position >= getPositionMin() && findId(position) != id;
+  }
+}

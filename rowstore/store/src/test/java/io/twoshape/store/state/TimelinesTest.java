@@ -1,0 +1,28 @@
+package io.twoshape.store.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+
+final class TimelinesTest {
+  /** Timeline {@code id} covers the positions from {@code 3 * id}. */
+  @Property(tries = 20, seed = "1")
+  void contradictsExactlyTheOtherTimelinesOfKnownPositions(
+      @ForAll @IntRange(max = 2 * Timelines.COUNT_MAX) int timelineCount) {
+    Timelines timelines = Timelines.NONE;
+    for (long id = 1; id <= timelineCount; id++) {
+      timelines = timelines.addStart(3 * id, id);
+    }
+
+    assertThat(timelines.starts()).hasSize(Math.min(timelineCount, Timelines.COUNT_MAX));
+    long positionMin = 3L * Math.max(0, timelineCount - Timelines.COUNT_MAX + 1);
+    assertThat(timelines.getPositionMin()).isEqualTo(positionMin);
+    for (long position = 0; position < 3L * timelineCount + 3; position++) {
+      assertThat(timelines.contradicts(position, position / 3)).isFalse();
+      assertThat(timelines.contradicts(position, position / 3 - 1))
+          .isEqualTo(position >= positionMin);
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package io.twoshape.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.orchestrator.api.Command;
+import io.twoshape.protocol.Result;
+import io.twoshape.simruntime.SimDisk;
+import io.twoshape.simulator.cluster.SimNode;
+import io.twoshape.simulator.workload.Submission;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All store nodes of a site return on a backup. */
+class RestoredSiteScheduleTest extends ScriptedCluster {
+  private static final String KEY = findKey(0);
+
+  @Test
+  void standbyOnABackupFromBeforeTheMigrationServesNothing() {
+    Map<SimNode, SimDisk> backup = cluster.copyDisks(getStoreNodes(Site.A));
+    Runnable restoreHistories = saveRaftHistories(Site.A);
+    advanceTo(Phase.SITE_CUTOVER);
+    cluster.getNodes().forEach(SimNode::losePower);
+    runMillis(1000);
+
+    restoreHistories.run();
+    cluster.restoreDisks(backup);
+    runMillis(5000);
+    assertThat(listAnnouncedEpochs(Site.A)).containsOnly(0L);
+
+    getStoreNodes(Site.B).forEach(cluster::restartNode);
+    waitUntil(() -> listAnnouncedEpochs(Site.A).stream().anyMatch(number -> number > 0));
+    assertThat(listAnnouncedEpochs(Site.A)).isSubsetOf(0L, getEpoch().number());
+  }
+
+  @Test
+  void nodeThatLeadsNoShardConfirmsNoEpochForTheOtherSite() {
+    advanceTo(Phase.READ_FLIP);
+    Map<SimNode, SimDisk> backup = cluster.copyDisks(getStoreNodes(Site.A));
+    Runnable restoreHistories = saveRaftHistories(Site.A);
+    advanceTo(Phase.SITE_CUTOVER);
+    cluster.getNodes().forEach(SimNode::losePower);
+    runMillis(1000);
+
+    restoreHistories.run();
+    cluster.restoreDisks(backup);
+    cluster.restartNode(getStoreNodes(Site.B).getFirst());
+    runMillis(5000);
+
+    assertThat(listAnnouncedEpochs(Site.A)).containsOnly(0L);
+  }
+
+  @Test
+  void primaryThatNeverHadAStandbyServesOnceItHearsTheOtherSite() {
+    cluster.getNodes().forEach(SimNode::losePower);
+
+    cluster.getNodes(NodeInfo.Role.STORE).forEach(cluster::restartNode);
+
+    writeRow(createPut(KEY, "status", "booked"));
+  }
+
+  /** The restored primary stays behind the standby's position, or passes it. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 30})
+  void noCutoverGoesToAStandbyThatDivergedFromARestoredPrimary(int writeCount) {
+    advanceTo(Phase.SITE_CUTOVER);
+    runMillis(3000);
+    Map<SimNode, SimDisk> backup = cluster.copyDisks(getStoreNodes(Site.B));
+    List<Runnable> restoreHistories =
+        List.of(saveRaftHistories(Site.B), harness.changes.saveHistories());
+    UnrecordedClient writer = new UnrecordedClient(harness, Site.B);
+    String table = getEpoch().tables().getFirst().name();
+    for (String key : listKeys(0, "discarded", 0, 10)) {
+      Result result =
+          harness.awaitCallback(
+              onResult ->
+                  writer.write(table, "v1", List.of(createPut(key, "status", "new")), onResult));
+      assertThat(result).isInstanceOf(Result.Written.class);
+    }
+    runMillis(1000);
+    long standbyPosition = getStandbyPosition();
+    cluster.getNodes(NodeInfo.Role.STORE).forEach(SimNode::losePower);
+    runMillis(1000);
+
+    restoreHistories.forEach(Runnable::run);
+    cluster.restoreDisks(backup);
+    for (int index = 1; index <= writeCount; index++) {
+      writeRow(createPut(KEY, "status", "value-" + index));
+    }
+    harness.changes.setUncheckedSite(Site.A);
+    getStoreNodes(Site.A).forEach(cluster::restartNode);
+    Submission rollback = harness.submitCommand(new Command.Rollback(Phase.READ_FLIP, true));
+    runMillis(10_000);
+
+    assertThat(getEpoch().primarySite()).isEqualTo(Site.B);
+    assertThat(getStandbyPosition()).isEqualTo(standbyPosition);
+    assertThat(getStatus().problems())
+        .anyMatch(problem -> problem.startsWith("shard 0 has diverged"));
+
+    getStoreNodes(Site.A).forEach(SimNode::reprovision);
+    harness.changes.setUncheckedSite(null);
+    getStoreNodes(Site.A).forEach(cluster::restartNode);
+    harness.awaitSuccess(rollback);
+    assertThat(readRow("v1", KEY).columns().get("status")).isEqualTo("value-" + writeCount);
+  }
+
+  private long getStandbyPosition() {
+    return waitForLeader(Site.A, 0).findReplica(0).state().getPosition();
+  }
+
+  private Runnable saveRaftHistories(Site site) {
+    return harness.raft.saveHistories(cluster.listGroups(getStoreNodes(site).getFirst()));
+  }
+
+  /** A node serves no request while its announced epoch is 0. */
+  private List<Long> listAnnouncedEpochs(Site site) {
+    return getStoreNodes(site).stream()
+        .map(node -> node.findStore().getAnnouncedEpoch().number())
+        .toList();
+  }
+}
