@@ -1,6 +1,5 @@
 package io.twoshape.cli.rowfile;
 
-import com.google.common.io.CharSource;
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.row.Limits;
 import io.twoshape.plan.input.InvalidInputException;
@@ -8,7 +7,6 @@ import io.twoshape.plan.input.TextFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
-import java.io.Reader;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -208,13 +206,6 @@ final class BlockReader {
     if (prefix.length == 0 || Byte.toUnsignedInt(prefix[0]) < 0xfe) {
       return input;
     }
-    CharSource text =
-        new CharSource() {
-          @Override
-          public Reader openStream() {
-            return TextFiles.createReader(input);
-          }
-        };
-    return text.asByteSource(StandardCharsets.UTF_8).openStream();
+    return TextFiles.encodeAsUtf8(TextFiles.createReader(input));
   }
 }

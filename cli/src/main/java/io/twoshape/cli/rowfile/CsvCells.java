@@ -6,7 +6,6 @@ import io.twoshape.core.schema.Column;
 import io.twoshape.core.schema.ColumnType;
 import io.twoshape.plan.format.ColumnValues;
 import java.util.HexFormat;
-import java.util.regex.Pattern;
 
 /**
  * Encodes one value as a CSV cell. An empty cell is null. Empty text and an absent column have
@@ -23,9 +22,6 @@ final class CsvCells {
   static final String HEX_PREFIX = "\\x";
 
   private static final String FORMULA_PREFIXES = "=+-@\t\r\n＝＋－＠";
-
-  /** How pandas writes an integer column that has nulls. More digits may have been rounded. */
-  private static final Pattern WHOLE_DOUBLE = Pattern.compile("-?\\d{1,15}\\.0");
 
   private CsvCells() {}
 
@@ -61,10 +57,8 @@ final class CsvCells {
 
   /** As {@link ColumnValues#parse}, and also accepts pandas' integers and PostgreSQL's bytes. */
   static Object parseValue(Column column, String text) {
-    if (column.type() == ColumnType.INTEGER
-        && text.endsWith(".0")
-        && WHOLE_DOUBLE.matcher(text).matches()) {
-      return Long.valueOf(text.substring(0, text.indexOf('.')));
+    if (column.type() == ColumnType.INTEGER && ColumnValues.isWholeDouble(text)) {
+      return (long) Double.parseDouble(text);
     }
     if (column.type() != ColumnType.BYTES || !text.startsWith(HEX_PREFIX)) {
       return ColumnValues.parse(column, text);

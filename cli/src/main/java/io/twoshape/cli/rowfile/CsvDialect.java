@@ -28,10 +28,13 @@ final class CsvDialect {
 
   private static final CharMatcher NEEDS_QUOTES = CharMatcher.anyOf("\"\t\r\n");
 
+  private static final CharMatcher LINE_BREAK = CharMatcher.anyOf("\r\n");
+
   private final Origin origin;
   private final boolean tabSeparated;
   private final boolean hasVersionColumn;
   private final ReadOptions options;
+  private final NumberDialect numbers;
 
   // Each pair is ambiguous together, in any rows, and the later of the two is refused.
   private final AtomicBoolean hasNullMarker = new AtomicBoolean();
@@ -39,16 +42,34 @@ final class CsvDialect {
   private final AtomicBoolean hasExportMarker = new AtomicBoolean();
   private final AtomicBoolean hasKeptApostrophe = new AtomicBoolean();
 
-  CsvDialect(Origin origin, boolean tabSeparated, boolean hasVersionColumn, ReadOptions options) {
+  /** {@code hasExportHeader} is true also for an export whose byte order mark an editor removed. */
+  CsvDialect(
+      Origin origin,
+      char separator,
+      boolean hasVersionColumn,
+      boolean hasExportHeader,
+      ReadOptions options) {
     this.origin = origin;
-    this.tabSeparated = tabSeparated;
+    this.tabSeparated = separator == '\t';
     this.hasVersionColumn = hasVersionColumn;
     this.options = options;
+    numbers =
+        new NumberDialect(
+            options.decimalSeparator(),
+            separator == ';'
+                || (tabSeparated && origin != Origin.EXPORT && origin != Origin.UNKNOWN));
+    hasExportMarker.set(hasExportHeader);
   }
 
-  /** Returns {@code cell}, or the literal cell that follows an apostrophe that export added. */
+  /** Returns {@code cell} in the form that {@link CsvCells#decode} reads. */
   Cell resolveCell(Cell cell, Column column) {
     String text = cell.text();
+    if (!cell.quoted() && text.equals(options.nullText())) {
+      return new Cell("", false);
+    }
+    if (options.nullText() != null && CsvCells.isMarker(text)) {
+      return new Cell(text, true);
+    }
     if (origin != Origin.EXPORT) {
       if (!options.noEscapes()) {
         refuseTextDump(cell, column);
@@ -56,6 +77,10 @@ final class CsvDialect {
       if (CsvCells.isMarker(text) && !text.equals(CsvCells.NULL)) {
         recordApostropheEvidence(hasExportMarker);
       }
+    }
+    if ((column.type() == ColumnType.INTEGER || column.type() == ColumnType.DOUBLE)
+        && !text.startsWith("'")) {
+      return new Cell(numbers.normalizeNumber(text, column), cell.quoted());
     }
     return CsvCells.mayHaveAddedApostrophe(text) && removesApostrophe(column)
         ? new Cell(text.substring(1), true)
@@ -101,14 +126,29 @@ final class CsvDialect {
         throw createDumpRefusal("backslash escapes and \\N");
       }
     }
-    if (tabSeparated && origin == Origin.UNKNOWN && column.type() == ColumnType.TEXT) {
-      if (cell.quoted() && !text.isEmpty() && NEEDS_QUOTES.matchesNoneOf(text)) {
-        throw createDumpRefusal(
-            "quotes in column '" + column.name() + "' that may be part of the text");
-      }
-      if (text.equals(TextDumpReader.MYSQL_CLIENT_NULL)) {
-        throw createDumpRefusal("the word NULL in column '" + column.name() + "'");
-      }
+    // Without quoting, two quotes in different rows would enclose the rows between them.
+    if (tabSeparated && text.indexOf('\t') >= 0 && LINE_BREAK.matchesAnyOf(text)) {
+      throw createDumpRefusal(
+          "a quoted cell in column '" + column.name() + "' that may enclose other rows");
+    }
+    if (column.type() != ColumnType.TEXT) {
+      return;
+    }
+    boolean mayBeDump = tabSeparated && origin == Origin.UNKNOWN;
+    if (mayBeDump && cell.quoted() && !text.isEmpty() && NEEDS_QUOTES.matchesNoneOf(text)) {
+      throw createDumpRefusal(
+          "quotes in column '" + column.name() + "' that may be part of the text");
+    }
+    if (!cell.quoted()
+        && text.equals(TextDumpReader.MYSQL_CLIENT_NULL)
+        && options.nullText() == null) {
+      String evidence = "the word NULL in column '" + column.name() + "'";
+      throw mayBeDump
+          ? createDumpRefusal(evidence)
+          : FileColumns.createRefusal(
+              "the file has "
+                  + evidence
+                  + "; give --null NULL if it means null, or --no-escapes if it is text");
     }
   }
 

@@ -1,5 +1,6 @@
 package io.twoshape.cli.rowfile;
 
+import com.google.common.base.CharMatcher;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
@@ -12,6 +13,7 @@ import io.twoshape.core.schema.Shape;
 import io.twoshape.plan.input.InvalidInputException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.ObjLongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -28,6 +30,13 @@ final class CsvRowReader implements RowReader {
   /** In FastCSV's messages, which count from the start of a block. */
   private static final Pattern LINE_NUMBER = Pattern.compile("(?<=line )\\d+");
 
+  private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
+  private static final int TITLE_ROW_COUNT_MAX = 20;
+
+  /** A record whose only text is in its first cell, which group 1 or 2 holds. */
+  private static final Pattern SINGLE_CELL =
+      Pattern.compile("(?:\"([^\"]*+)\"|([^" + SEPARATORS + "\"]*+))[" + SEPARATORS + "\\s]*+");
+
   private final String fileName;
   private final BlockReader blocks;
 
@@ -42,6 +51,11 @@ final class CsvRowReader implements RowReader {
     this.fileName = fileName;
     blocks = new BlockReader(fileName, input);
     TextBlock block = readLeadingRecord(SEPARATORS);
+    for (int count = 0;
+        count < TITLE_ROW_COUNT_MAX && isTitle(block.decodeText(), shape);
+        count++) {
+      block = Objects.requireNonNullElse(blocks.readBlock(1, SEPARATORS), block);
+    }
     // No column name contains a separator, so the first one in the header is the file's.
     Matcher match = SEPARATOR.matcher(block.decodeText());
     separator = match.find() ? match.group() : ",";
@@ -62,7 +76,15 @@ final class CsvRowReader implements RowReader {
             FileColumns.describeMissingHeader(shape) + FormatHints.describeFirstLine(header));
     origin = inferOrigin(header, names, shape);
     dialect =
-        new CsvDialect(origin, isTabSeparated(), names.contains(FileShape.VERSION.name()), options);
+        new CsvDialect(
+            origin,
+            separator.charAt(0),
+            names.contains(FileShape.VERSION.name()),
+            names.equals(
+                shape.getColumnNames().stream()
+                    .filter(name -> !name.equals(FileShape.VERSION.name()))
+                    .toList()),
+            options);
   }
 
   @Override
@@ -80,6 +102,18 @@ final class CsvRowReader implements RowReader {
         .allowUnclosedQuote(false)
         .trimWhitespacesAroundQuotes(true)
         .build(new CsvCellHandler(separator.endsWith(" ")), text);
+  }
+
+  /** A separator declaration and the comment of an SQL script are not titles. */
+  private static boolean isTitle(String record, Shape shape) {
+    Matcher match = SINGLE_CELL.matcher(record);
+    if (!match.matches()) {
+      return false;
+    }
+    String text = Objects.requireNonNullElse(match.group(1), match.group(2));
+    return !text.equalsIgnoreCase(SEPARATOR_DECLARATION)
+        && !FormatHints.isSqlComment(text)
+        && !FileColumns.normalizeName(text).equalsIgnoreCase(shape.columns().getFirst().name());
   }
 
   /** Spreadsheets that write a byte order mark end lines with CRLF, and export does not. */
@@ -116,6 +150,9 @@ final class CsvRowReader implements RowReader {
     for (CellRecord record : parseRecords(block, origin != Origin.EXPORT)) {
       long line = block.firstLine() - 1 + record.line();
       block.runAtLine(line, () -> action.accept(decodeRow(record.cells()), line));
+    }
+    if (origin == Origin.EXPORT) {
+      block.requireFinalLineFeed();
     }
   }
 
@@ -157,7 +194,10 @@ final class CsvRowReader implements RowReader {
     Row.Builder row = Row.builder();
     for (int i = 0; i < cells.size(); i++) {
       Cell cell = cells.get(i);
-      Column column = columns.findColumn(i, cell.text().isBlank());
+      // pandas and R write their row numbers in a first column without a name.
+      Column column =
+          columns.findColumn(
+              i, cell.text().isBlank() || (i == 0 && DIGITS.matchesAllOf(cell.text())));
       if (column != null) {
         Cell resolved = dialect.resolveCell(cell, column);
         CsvCells.decode(resolved.text(), resolved.quoted(), column, row);

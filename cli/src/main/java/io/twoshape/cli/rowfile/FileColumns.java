@@ -16,8 +16,7 @@ final class FileColumns {
   private final List<@Nullable Column> columns = new ArrayList<>();
 
   private FileColumns(Shape shape, List<String> header, String missingKeyMessage) {
-    List<String> names =
-        header.stream().map(name -> name.strip().replace(' ', '_').replace('-', '_')).toList();
+    List<String> names = header.stream().map(FileColumns::normalizeName).toList();
     // Checked first, so that the errors below never quote the values of a file without a header.
     if (names.stream().noneMatch(shape.columns().getFirst().name()::equalsIgnoreCase)) {
       throw createRefusal(missingKeyMessage);
@@ -51,6 +50,10 @@ final class FileColumns {
     }
   }
 
+  static String normalizeName(String headerCell) {
+    return headerCell.strip().replace(' ', '_').replace('-', '_');
+  }
+
   static String describeMissingHeader(Shape shape) {
     return "the first row must be a header that names the key column '"
         + shape.columns().getFirst().name()
@@ -61,14 +64,18 @@ final class FileColumns {
     return new RefusalException(ErrorCode.BAD_REQUEST, message);
   }
 
-  /** Returns the column of the cell at {@code index}, or null for a blank cell that has none. */
-  @Nullable Column findColumn(int index, boolean isBlankCell) {
+  /**
+   * Returns the column of the cell at {@code index}, or null for an ignorable cell that has none.
+   */
+  @Nullable Column findColumn(int index, boolean isIgnorable) {
     Column column = index < columns.size() ? columns.get(index) : null;
-    if (column == null && !isBlankCell) {
+    if (column == null && !isIgnorable) {
       throw createRefusal(
           "cell "
               + (index + 1)
-              + " has no column in the header; quote any value that contains the separator");
+              + " has no column in the header; "
+              + (index < columns.size() ? "name or remove that column, or " : "")
+              + "quote any value that contains the separator");
     }
     return column;
   }

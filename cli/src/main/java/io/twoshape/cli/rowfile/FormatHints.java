@@ -7,9 +7,21 @@ final class FormatHints {
 
   private FormatHints() {}
 
+  static boolean isSqlComment(String line) {
+    return line.startsWith("--") || line.startsWith("/*");
+  }
+
+  /** As {@link #describeFirstLine}, for a file that was read as JSON Lines. */
+  static String describeNonJsonLine(String line) {
+    return (isSqlComment(line) || line.stripLeading().startsWith("[")
+            ? ""
+            : "; give --format csv or --format tsv for a spreadsheet's text")
+        + describeFirstLine(line);
+  }
+
   /** Returns a clause such as "; give ..." for a file's invalid first line, or "". */
   static String describeFirstLine(String line) {
-    if (line.startsWith("--") || line.startsWith("/*")) {
+    if (isSqlComment(line)) {
       return "; an SQL script of pg_dump or mysqldump cannot be imported, so dump the table with"
           + " PostgreSQL's COPY or MySQL's mysqldump --tab";
     }

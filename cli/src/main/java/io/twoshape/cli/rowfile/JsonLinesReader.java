@@ -56,7 +56,7 @@ public final class JsonLinesReader implements RowReader {
       }
       if (line == 1 && !text.stripLeading().startsWith("{")) {
         throw FileColumns.createRefusal(
-            "expected a JSON object of columns" + FormatHints.describeFirstLine(text));
+            "expected a JSON object of columns" + FormatHints.describeNonJsonLine(text));
       }
     }
     action.accept(RowJson.parse(bytes, start, length, shape), line);

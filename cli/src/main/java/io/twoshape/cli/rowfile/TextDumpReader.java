@@ -75,6 +75,7 @@ final class TextDumpReader implements RowReader {
         block.runAtLine(line, () -> action.accept(decodeRow(cells), line));
       }
     }
+    block.requireFinalLineFeed();
   }
 
   private Row decodeRow(List<byte @Nullable []> cells) {

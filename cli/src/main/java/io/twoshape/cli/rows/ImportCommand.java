@@ -85,7 +85,11 @@ public final class ImportCommand implements Callable<Integer> {
       if (file == null) {
         importer.importGeneratedRows(shapes.getFirst(), count, seed);
       } else {
-        importFile(importer, file, shapes);
+        // An export of the new shape must not replace rows in the old one after a rollback.
+        importFile(
+            importer,
+            file,
+            shapeName == null && options.replace ? table.getReadableShapes() : shapes);
       }
     }
     return ExitStatus.DONE;
@@ -93,6 +97,9 @@ public final class ImportCommand implements Callable<Integer> {
 
   private void importFile(Importer importer, Path source, List<Shape> shapes) throws IOException {
     String name = source.toString();
+    if (shapeName == null) {
+      importer.requireDistinguishable(options.getFormat(name));
+    }
     boolean isStandardInput = name.equals("-");
     if (!isStandardInput && (Files.isRegularFile(source) || Files.isDirectory(source))) {
       importer.importFile(name, source, options, shapes);

@@ -16,6 +16,7 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -39,13 +40,16 @@ import java.util.stream.LongStream;
 record ImportFile(String name, Path path, ImportOptions options, Table table, Shape shape) {
   private static final int HASH_PARTITION_COUNT = 16;
 
-  /**
-   * Returns the row count, or throws {@link InvalidInputException} for the first defect.
-   *
-   * @param liveRows reads the row that a write would change
-   */
-  long validateRows(RowTransfer.Reader liveRows) {
-    ImportValidator validator = new ImportValidator(name, table, shape, liveRows);
+  /** Bounds the live rows that one thread holds. */
+  private static final int LIVE_READ_COUNT_MAX = 128;
+
+  /** Returns a validator for which {@code liveRows} reads the row that a write would change. */
+  ImportValidator createValidator(RowTransfer.Reader liveRows) {
+    return new ImportValidator(name, table, shape, options.replace, liveRows);
+  }
+
+  /** Returns the row count, or throws {@link InvalidInputException} for the first defect. */
+  long validateRows(ImportValidator validator) {
     Queue<long[]> keyHashes = new ConcurrentLinkedQueue<>();
     processChunks(
         WorkQueue.LOCAL_WORKER_COUNT,
@@ -64,12 +68,16 @@ record ImportFile(String name, Path path, ImportOptions options, Table table, Sh
 
   /** Returns the hashes of the chunk's keys. */
   private long[] validateChunk(Chunk chunk, ImportValidator validator) {
-    List<Runnable> liveChecks = new ArrayList<>();
+    Queue<Runnable> liveChecks = new ArrayDeque<>();
     List<Mutation> mutations =
         decodeChunk(
             chunk,
-            (mutation, line) ->
-                validator.validateMutation(mutation, line).ifPresent(liveChecks::add));
+            (mutation, line) -> {
+              validator.validateMutation(mutation, line).ifPresent(liveChecks::add);
+              if (liveChecks.size() == LIVE_READ_COUNT_MAX) {
+                liveChecks.remove().run();
+              }
+            });
     liveChecks.forEach(Runnable::run);
     return mutations.stream().mapToLong(mutation -> hashKey(mutation.key())).toArray();
   }

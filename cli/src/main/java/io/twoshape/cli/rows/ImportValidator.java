@@ -3,12 +3,10 @@ package io.twoshape.cli.rows;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.row.Row;
-import io.twoshape.core.schema.Column;
 import io.twoshape.core.schema.Migration;
 import io.twoshape.core.schema.RecordMapper;
 import io.twoshape.core.schema.Shape;
 import io.twoshape.core.schema.Table;
-import io.twoshape.core.schema.UnparsedConstraint;
 import io.twoshape.plan.RecordMappers;
 import io.twoshape.plan.input.InvalidInputException;
 import io.twoshape.server.FutureResults;
@@ -16,7 +14,9 @@ import io.twoshape.server.driver.RowTransfer;
 import io.twoshape.server.driver.RowTransfer.LiveRow;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Predicts whether the database would refuse an imported row. Thread-safe. */
 final class ImportValidator {
@@ -30,10 +30,15 @@ final class ImportValidator {
   /** Unlike {@link #mapper}, it accepts a source-shape row that the plan cannot translate. */
   private final RecordMapper sourceMapper;
 
-  /** The columns of each {@link UnparsedConstraint}. */
-  private final List<List<String>> constrainedNames;
+  private final List<ConstrainedColumns> constraints;
+  private final boolean replace;
 
-  ImportValidator(String fileName, Table table, Shape shape, RowTransfer.Reader liveRows) {
+  /** The rows whose live unparsed text {@code --replace} removes. */
+  private final Set<String> clearedKeys = ConcurrentHashMap.newKeySet();
+
+  ImportValidator(
+      String fileName, Table table, Shape shape, boolean replace, RowTransfer.Reader liveRows) {
+    this.replace = replace;
     this.fileName = fileName;
     this.liveRows = liveRows;
     mapper = RecordMappers.create(table);
@@ -43,8 +48,10 @@ final class ImportValidator {
         table.getWritableShapes().size() > 1
             ? RecordMappers.create(table.withStage(Migration.Stage.EXPANDED))
             : mapper;
-    constrainedNames =
-        shape.constraints().stream().map(constraint -> listColumnNames(constraint, shape)).toList();
+    constraints =
+        shape.constraints().stream()
+            .map(constraint -> ConstrainedColumns.of(constraint, shape))
+            .toList();
   }
 
   /**
@@ -53,27 +60,56 @@ final class ImportValidator {
    */
   Optional<Runnable> validateMutation(Mutation mutation, long line) {
     mapper.validateKey(mutation.key());
-    boolean keepsColumns = mutation.kind() == Mutation.Kind.UPSERT;
-    boolean needsLiveRow =
-        mutation.expectedVersion() > 0
-            || (keepsColumns
-                && (namesPartOfConstraint(mutation.columns())
-                    || clearsConstraint(mutation.columns())));
-    try {
-      mapper.put(null, shapeName, mutation.columns(), 1);
-    } catch (RefusalException e) {
-      if (!keepsColumns) {
-        throw e;
-      }
-      // The live row may have a required column that the file lacks.
-      needsLiveRow = true;
-    }
-    if (!needsLiveRow) {
+    if (isValidOverAnyRow(mutation)) {
       return Optional.empty();
     }
     CompletableFuture<Optional<LiveRow>> read = liveRows.readRow(mutation.key());
     return Optional.of(
         () -> validateAgainstLiveRow(mutation, line, FutureResults.awaitResult(read)));
+  }
+
+  /** Returns the mutations that apply the validated {@code mutation}, as one atomic write. */
+  List<Mutation> expandMutation(Mutation mutation) {
+    if (clearedKeys.contains(mutation.key())) {
+      return List.of(createPatch(mutation.key(), createClearingRow(mutation.columns())), mutation);
+    }
+    if (mutation.kind() != Mutation.Kind.UPSERT
+        || mutation.expectedVersion() != Mutation.ANY_VERSION) {
+      return List.of(mutation);
+    }
+    // One patch of all columns would erase unparsed text that a client wrote after the validation.
+    // The database refuses the second of these two instead.
+    Row row = mutation.columns();
+    Row.Builder others = Row.builder();
+    Row.Builder unparsed = Row.builder();
+    for (int i = 0; i < row.size(); i++) {
+      String name = row.getName(i);
+      boolean clears =
+          constraints.stream()
+              .anyMatch(columns -> columns.unparsedName().equals(name) && columns.isClearedBy(row));
+      (clears ? unparsed : others).set(name, row.getValue(i));
+    }
+    Row patch = unparsed.build();
+    return patch.size() == 0
+        ? List.of(mutation)
+        : List.of(
+            new Mutation(
+                Mutation.Kind.UPSERT, mutation.key(), others.build(), Mutation.ANY_VERSION),
+            createPatch(mutation.key(), patch));
+  }
+
+  private boolean isValidOverAnyRow(Mutation mutation) {
+    if (mutation.kind() == Mutation.Kind.UPSERT
+        || !constraints.stream().allMatch(columns -> columns.isReplacedBy(mutation.columns()))) {
+      return false;
+    }
+    try {
+      mapper.put(null, shapeName, mutation.columns(), 1);
+      return true;
+    } catch (RefusalException _) {
+      // A row that the plan cannot translate may still replace another such row.
+      return false;
+    }
   }
 
   private byte[] rebuildRecord(LiveRow row) {
@@ -83,49 +119,55 @@ final class ImportValidator {
 
   private void validateAgainstLiveRow(Mutation mutation, long line, Optional<LiveRow> live) {
     long liveVersion = live.map(LiveRow::version).orElse(Mutation.ABSENT);
-    if (mutation.expectedVersion() != Mutation.ANY_VERSION
-        && mutation.expectedVersion() != liveVersion) {
+    boolean skipped =
+        mutation.expectedVersion() != Mutation.ANY_VERSION
+            && mutation.expectedVersion() != liveVersion;
+    if (skipped && mutation.kind() == Mutation.Kind.UPSERT) {
       return;
     }
+    byte[] previous;
     try {
-      byte[] previous = live.map(this::rebuildRecord).orElse(null);
+      previous = live.filter(_ -> !skipped).map(this::rebuildRecord).orElse(null);
+    } catch (RefusalException _) {
+      // An earlier release stored a row that is invalid now, so only the database can decide.
+      return;
+    }
+    Row row = mutation.columns();
+    try {
       if (previous != null && mutation.kind() == Mutation.Kind.UPSERT) {
-        byte[] patched = mapper.patch(previous, shapeName, mutation.columns(), 2);
-        if (clearsConstraint(mutation.columns())) {
+        byte[] patched = mapper.patch(previous, shapeName, row, 2);
+        if (constraints.stream().anyMatch(columns -> columns.isClearedBy(row))) {
           // Empty cells must not delete unparsed text, which a PATCH allows and a PUT refuses.
           mapper.put(previous, shapeName, mapper.read(patched, shapeName), 2);
         }
-      } else {
-        mapper.put(previous, shapeName, mutation.columns(), 2);
+        return;
       }
+      if (previous != null
+          && replace
+          && mutation.expectedVersion() == Mutation.ANY_VERSION
+          && constraints.stream()
+              .anyMatch(
+                  columns ->
+                      !columns.isReplacedBy(row)
+                          && live.orElseThrow().columns().get(columns.unparsedName()) != null)) {
+        previous = mapper.patch(previous, shapeName, createClearingRow(row), 2);
+        clearedKeys.add(mutation.key());
+      }
+      mapper.put(previous, shapeName, row, 2);
     } catch (RefusalException e) {
       throw new InvalidInputException(fileName, line, e.getMessage());
     }
   }
 
-  private boolean namesPartOfConstraint(Row row) {
-    for (List<String> names : constrainedNames) {
-      boolean namesFirst = row.contains(names.getFirst());
-      if (names.stream().anyMatch(name -> row.contains(name) != namesFirst)) {
-        return true;
-      }
-    }
-    return false;
+  private Row createClearingRow(Row replacement) {
+    Row.Builder nulls = Row.builder();
+    constraints.stream()
+        .filter(columns -> !columns.isReplacedBy(replacement))
+        .forEach(columns -> columns.names().forEach(name -> nulls.set(name, null)));
+    return nulls.build();
   }
 
-  private boolean clearsConstraint(Row row) {
-    return constrainedNames.stream()
-        .anyMatch(
-            names -> names.stream().allMatch(name -> row.contains(name) && row.get(name) == null));
-  }
-
-  private static List<String> listColumnNames(UnparsedConstraint constraint, Shape shape) {
-    return shape.columns().stream()
-        .filter(
-            column ->
-                column.id() == constraint.unparsedId()
-                    || constraint.fieldIds().contains(column.id()))
-        .map(Column::name)
-        .toList();
+  private static Mutation createPatch(String key, Row columns) {
+    return new Mutation(Mutation.Kind.PATCH, key, columns, Mutation.ANY_VERSION);
   }
 }

@@ -3,6 +3,7 @@ package io.twoshape.cli.rows;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Iterators;
 import io.twoshape.cli.CommandException;
+import io.twoshape.cli.rowfile.RowFormat;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.schema.Column;
@@ -14,13 +15,16 @@ import io.twoshape.server.ClusterException;
 import io.twoshape.server.driver.RowTransfer;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -44,6 +48,7 @@ final class Importer {
   private final AtomicLong submittedCount = new AtomicLong();
   private final AtomicLong writtenCount = new AtomicLong();
   private final AtomicLong skippedCount = new AtomicLong();
+  private final AtomicLong refusedCount = new AtomicLong();
 
   Importer(RowTransfer transfer, Table table, PrintWriter results, PrintWriter progress) {
     this.transfer = transfer;
@@ -72,36 +77,74 @@ final class Importer {
             WorkQueue.<Long>processItems(
                 chunkStarts,
                 starts -> worker.accept(Iterators.transform(starts, generateChunk::apply))),
+        List::of,
         _ -> {});
     reportSkippedCount("that existed already");
   }
 
+  private record ValidFile(ImportFile file, ImportValidator validator, long rowCount) {}
+
   /** Imports the file in the first of {@code shapes} in which all of it is valid. */
   void importFile(String name, Path path, ImportOptions options, List<Shape> shapes) {
-    requireDistinguishable(shapes.getFirst(), shapes.getLast());
-    Set<String> defects = new LinkedHashSet<>();
-    for (Shape shape : shapes) {
-      ImportFile file = new ImportFile(name, path, options, table, shape);
-      long rowCount;
-      try {
-        rowCount = file.validateRows(transfer.createReader(table, shape));
-      } catch (InvalidInputException e) {
-        defects.add(e.getMessage());
-        continue;
-      }
-      writeRows(shape, rowCount, file::processMutations, this::reportSkippedKey);
-      reportSkippedCount("that changed after the export");
-      return;
-    }
-    throw CommandException.forBadInput(
-        (defects.size() > 1 ? "the file fits neither writable shape:\n  " : "")
-            + String.join("\n  ", defects));
+    ValidFile valid = validateFile(name, path, options, shapes);
+    writeRows(
+        valid.file.shape(),
+        valid.rowCount,
+        valid.file::processMutations,
+        valid.validator::expandMutation,
+        this::reportSkippedKey);
+    reportSkippedCount("that changed after the export");
   }
 
-  private static void requireDistinguishable(Shape source, Shape target) {
+  private ValidFile validateFile(
+      String name, Path path, ImportOptions options, List<Shape> shapes) {
+    // The shape decides which columns --replace removes.
+    boolean needsSingleShape =
+        options.replace
+            && !Set.copyOf(shapes.getFirst().getColumnNames())
+                .equals(Set.copyOf(shapes.getLast().getColumnNames()));
+    Set<String> defects = new LinkedHashSet<>();
+    List<ValidFile> validFiles = new ArrayList<>();
+    for (Shape shape : shapes) {
+      if (validFiles.isEmpty() || needsSingleShape) {
+        ImportFile file = new ImportFile(name, path, options, table, shape);
+        ImportValidator validator = file.createValidator(transfer.createReader(table, shape));
+        try {
+          validFiles.add(new ValidFile(file, validator, file.validateRows(validator)));
+        } catch (InvalidInputException e) {
+          defects.add(e.getMessage());
+        }
+      }
+    }
+    if (validFiles.size() > 1 && validFiles.getFirst().rowCount > 0) {
+      throw CommandException.forBadInput(
+          "--shape is required, because the file fits shapes %s and %s, in which --replace removes different columns; give the shape that export printed"
+              .formatted(shapes.getFirst().name(), shapes.getLast().name()));
+    }
+    if (validFiles.isEmpty()) {
+      throw CommandException.forBadInput(
+          (defects.size() > 1 ? "the file fits neither shape:\n  " : "")
+              + String.join("\n  ", defects));
+    }
+    TableOption.selectShape(
+        "writable", validFiles.getFirst().file.shape().name(), table.getWritableShapes());
+    return validFiles.getFirst();
+  }
+
+  /**
+   * Compares the readable shapes, because the file may be an export of one that is not writable.
+   */
+  void requireDistinguishable(RowFormat format) {
+    Shape source = table.getReadableShapes().getFirst();
+    Shape target = table.getReadableShapes().getLast();
+    // A header names its columns in any letter case.
+    BiPredicate<String, String> matchesName =
+        format == RowFormat.JSONL ? String::equals : String::equalsIgnoreCase;
     for (Column column : source.columns()) {
-      Column sameName = target.findColumn(column.name());
-      if (sameName != null && sameName.id() != column.id()) {
+      if (target.columns().stream()
+          .anyMatch(
+              other ->
+                  matchesName.test(other.name(), column.name()) && other.id() != column.id())) {
         throw CommandException.forBadInput(
             "--shape is required, because column '"
                 + column.name()
@@ -114,9 +157,14 @@ final class Importer {
   }
 
   private void writeRows(
-      Shape shape, long rowCount, MutationSource source, Consumer<String> onSkippedKey) {
+      Shape shape,
+      long rowCount,
+      MutationSource source,
+      Function<Mutation, List<Mutation>> expander,
+      Consumer<String> onSkippedKey) {
     try {
-      source.processMutations(chunks -> writeChunks(shape, rowCount, chunks, onSkippedKey));
+      source.processMutations(
+          chunks -> writeChunks(shape, rowCount, chunks, expander, onSkippedKey));
     } catch (ClusterException e) {
       throw CommandException.forFailure(
           String.format(
@@ -125,6 +173,15 @@ final class Importer {
               writtenCount.get(),
               rowCount,
               e.getMessage()));
+    }
+    if (refusedCount.get() > 0) {
+      throw CommandException.forFailure(
+          String.format(
+              Locale.ROOT,
+              "the database refused %s after the validation; %,d of %,d rows are written",
+              RowCounts.formatRowCount(refusedCount.get()),
+              writtenCount.get(),
+              rowCount));
     }
     results.printf(
         Locale.ROOT,
@@ -142,12 +199,17 @@ final class Importer {
   }
 
   private void writeChunks(
-      Shape shape, long rowCount, Iterator<List<Mutation>> chunks, Consumer<String> onSkippedKey) {
-    try (RowTransfer.Writer writer = transfer.openWriter(table, shape, onSkippedKey)) {
+      Shape shape,
+      long rowCount,
+      Iterator<List<Mutation>> chunks,
+      Function<Mutation, List<Mutation>> expander,
+      Consumer<String> onSkippedKey) {
+    try (RowTransfer.Writer writer =
+        transfer.openWriter(table, shape, onSkippedKey, this::reportRefusedKey)) {
       try {
         chunks.forEachRemaining(
             chunk -> {
-              writer.addMutations(chunk);
+              chunk.forEach(mutation -> writer.addRow(expander.apply(mutation)));
               reportProgress(chunk.size(), rowCount);
             });
         writer.finishWrites();
@@ -166,9 +228,17 @@ final class Importer {
     }
   }
 
-  // JSON escapes any control characters in the key.
   private void reportSkippedKey(String key) {
-    progress.println(
-        "Skipped " + RowJson.format(Row.of(table.key().name(), key)) + ": the row has changed");
+    progress.println("Skipped " + formatKey(key) + ": the row has changed");
+  }
+
+  private void reportRefusedKey(String key, String reason) {
+    refusedCount.incrementAndGet();
+    progress.println("Refused " + formatKey(key) + ": " + reason);
+  }
+
+  // JSON escapes any control characters in the key.
+  private String formatKey(String key) {
+    return RowJson.format(Row.of(table.key().name(), key));
   }
 }

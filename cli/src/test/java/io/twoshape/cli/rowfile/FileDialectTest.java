@@ -37,7 +37,7 @@ class FileDialectTest {
               new Column(6, "last", ColumnType.TEXT, true),
               FileShape.VERSION));
   private static final ReadOptions DUMP_COLUMNS =
-      new ReadOptions(SHAPE.getColumnNames().subList(0, 7), false, null);
+      new ReadOptions(SHAPE.getColumnNames().subList(0, 7), false, null, null, null);
   private static final List<Row> DUMPED_ROWS =
       List.of(
           createRow(
@@ -126,7 +126,8 @@ class FileDialectTest {
         .containsExactly("\\\\host\\new");
     assertThat(
             readNotes(
-                "id\tnote\nk\tC:\\new\nm\t\"a, b\"\n", new ReadOptions(List.of(), true, null)))
+                "id\tnote\nk\tC:\\new\nm\t\"a, b\"\n",
+                new ReadOptions(List.of(), true, null, null, null)))
         .containsExactly("C:\\new", "a, b");
   }
 
@@ -158,9 +159,9 @@ class FileDialectTest {
   @ValueSource(strings = {"\ufeffid,note\r\nk,'+1555\r\n", "id,note,count\nk,'+1555,\\A\n"})
   void possiblyEditedExportNeedsTheApostropheOption(String text) {
     assertRefused(RowFormat.CSV, text, "--apostrophes");
-    assertThat(readNotes(text, new ReadOptions(List.of(), false, Apostrophes.KEEP)))
+    assertThat(readNotes(text, new ReadOptions(List.of(), false, Apostrophes.KEEP, null, null)))
         .containsExactly("'+1555");
-    assertThat(readNotes(text, new ReadOptions(List.of(), false, Apostrophes.REMOVE)))
+    assertThat(readNotes(text, new ReadOptions(List.of(), false, Apostrophes.REMOVE, null, null)))
         .containsExactly("+1555");
   }
 

@@ -131,9 +131,9 @@ class RowFormatTest {
           """
       CSV   | id,cuont                       | f:1: | did you mean 'count'
       CSV   | id,ID                          | f:1: | duplicate column
-      CSV   | secret title\\nid              | f:1: | must be a header
+      CSV   | secret,title\\nid              | f:1: | must be a header
       CSV   | id,count\\n"a\\nb",1\\nc,secret | f:4: | 'count' must be a 64-bit integer
-      CSV   | id;count\\nk;1.000             | f:2: | 'count' must be a 64-bit integer
+      CSV   | id;count\\nk;1.000             | f:2: | give --decimal point or --decimal comma
       CSV   | id,ratio\\nk,5d                | f:2: | 'ratio' must be a number
       CSV   | id,count\\nk                   | f:2: | ends before column 'count'
       CSV   | id,count\\nk,1,secret          | f:2: | cell 3 has no column

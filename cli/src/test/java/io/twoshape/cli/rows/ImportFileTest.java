@@ -50,7 +50,8 @@ class ImportFileTest {
     Path path = Files.writeString(directory.resolve("rows.csv"), "id,count\n" + rows);
     ImportOptions options = new ImportOptions();
     options.format = RowFormat.CSV;
-    return new ImportFile("f", path, options, TABLE, TABLE.shape())
-        .validateRows(_ -> CompletableFuture.completedFuture(Optional.empty()));
+    ImportFile file = new ImportFile("f", path, options, TABLE, TABLE.shape());
+    return file.validateRows(
+        file.createValidator(_ -> CompletableFuture.completedFuture(Optional.empty())));
   }
 }

@@ -8,12 +8,21 @@ import io.twoshape.core.schema.Shape;
 import io.twoshape.plan.input.Suggestions;
 import java.util.Base64;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Checks column values, and converts them to and from text. Errors never quote a value. */
 public final class ColumnValues {
 
+  /** More digits may have been rounded. */
+  private static final Pattern WHOLE_DOUBLE = Pattern.compile("-?\\d{1,15}\\.0");
+
   private ColumnValues() {}
+
+  /** Returns whether {@code text} is an integer as pandas writes it in a column that has nulls. */
+  public static boolean isWholeDouble(String text) {
+    return text.endsWith(".0") && WHOLE_DOUBLE.matcher(text).matches();
+  }
 
   /** Returns whether {@code column} can hold {@code value}. */
   public static boolean isAssignable(Column column, @Nullable Object value) {

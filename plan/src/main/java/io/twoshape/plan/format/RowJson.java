@@ -153,6 +153,11 @@ public final class RowJson {
       return null;
     }
     String text = parser.getText();
+    if (column.type() == ColumnType.INTEGER
+        && token.isNumeric()
+        && ColumnValues.isWholeDouble(text)) {
+      return parser.getLongValue();
+    }
     boolean matches =
         switch (column.type()) {
           case TEXT, BYTES -> token == JsonToken.VALUE_STRING;

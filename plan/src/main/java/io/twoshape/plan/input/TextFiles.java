@@ -1,10 +1,12 @@
 package io.twoshape.plan.input;
 
+import com.google.common.io.CharSource;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.Reader;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -21,6 +23,17 @@ public final class TextFiles {
   /** Returns a reader that skips a byte order mark and throws on malformed input. */
   public static Reader createReader(InputStream input) {
     return new UnicodeReader(input);
+  }
+
+  public static InputStream encodeAsUtf8(Reader reader) throws IOException {
+    CharSource text =
+        new CharSource() {
+          @Override
+          public Reader openStream() {
+            return reader;
+          }
+        };
+    return text.asByteSource(StandardCharsets.UTF_8).openStream();
   }
 
   /** Returns the text of a configuration file, or throws {@link InvalidInputException}. */

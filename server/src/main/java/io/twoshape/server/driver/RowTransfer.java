@@ -10,6 +10,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -33,8 +34,11 @@ public interface RowTransfer {
    * Writes in batches, and skips each mutation whose expected version is wrong. Used by one thread.
    */
   interface Writer extends AutoCloseable {
-    /** Buffers or sends {@code mutations}. */
-    void addMutations(List<Mutation> mutations);
+    /**
+     * Buffers or sends the mutations of one row, which apply atomically. A conditional mutation
+     * must be alone.
+     */
+    void addRow(List<Mutation> mutations);
 
     /** Sends the buffered mutations and waits for every response. */
     void finishWrites();
@@ -49,7 +53,12 @@ public interface RowTransfer {
 
   Reader createReader(Table table, Shape shape);
 
-  Writer openWriter(Table table, Shape shape, Consumer<String> onSkippedKey);
+  /** {@code onRefusedKey} gets the key and the reason of each refused row, which stops no other. */
+  Writer openWriter(
+      Table table,
+      Shape shape,
+      Consumer<String> onSkippedKey,
+      BiConsumer<String, String> onRefusedKey);
 
   /** Returns the number of parts in which a table can be scanned independently. */
   int getShardCount();

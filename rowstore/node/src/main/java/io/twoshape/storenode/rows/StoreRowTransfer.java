@@ -16,6 +16,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -49,9 +50,17 @@ record StoreRowTransfer(ClusterDirectory directory, TwoshapeClient client) imple
   }
 
   @Override
-  public Writer openWriter(Table table, Shape shape, Consumer<String> onSkippedKey) {
+  public Writer openWriter(
+      Table table,
+      Shape shape,
+      Consumer<String> onSkippedKey,
+      BiConsumer<String, String> onRefusedKey) {
     return new BatchWriter(
-        ClientCalls.connectClient(directory, IMPORT_TIMEOUT), table.name(), shape, onSkippedKey);
+        ClientCalls.connectClient(directory, IMPORT_TIMEOUT),
+        table.name(),
+        shape,
+        onSkippedKey,
+        onRefusedKey);
   }
 
   @Override

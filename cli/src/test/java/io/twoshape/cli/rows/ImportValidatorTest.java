@@ -1,0 +1,60 @@
+package io.twoshape.cli.rows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twoshape.core.row.Mutation;
+import io.twoshape.core.row.Row;
+import io.twoshape.core.schema.Migration;
+import io.twoshape.core.schema.RecordMapper;
+import io.twoshape.core.schema.Table;
+import io.twoshape.plan.Plan;
+import io.twoshape.plan.RecordMappers;
+import io.twoshape.plan.SchemaFile;
+import io.twoshape.plan.input.TextFiles;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ImportValidatorTest {
+  private static final Table TABLE =
+      Plan.parse("plan", TextFiles.read(Path.of("../examples/split-address.yaml")))
+          .attach(
+              SchemaFile.parse("schema", TextFiles.read(Path.of("../examples/shipments.yaml")))
+                  .getFirst(),
+              2)
+          .withStage(Migration.Stage.DUAL);
+  private static final RecordMapper MAPPER = RecordMappers.create(TABLE);
+
+  @Test
+  void emptyCellsEraseNoUnparsedTextThatIsWrittenAfterTheValidation() {
+    Row.Builder nulls = Row.builder();
+    List.of("street", "unit", "city", "region", "postal_code", "country", "address_unparsed")
+        .forEach(name -> nulls.set(name, null));
+    Row row = nulls.build();
+    Mutation mutation = new Mutation(Mutation.Kind.UPSERT, "k", row, Mutation.ANY_VERSION);
+    ImportValidator validator =
+        new ImportValidator(
+            "f",
+            TABLE,
+            TABLE.getWritableShapes().getLast(),
+            false,
+            _ -> CompletableFuture.completedFuture(Optional.empty()));
+    validator.validateMutation(mutation, 1).ifPresent(Runnable::run);
+    List<Mutation> batch = validator.expandMutation(mutation);
+
+    assertThat(applyPatches("1 Elm St, Boston, MA 02108", batch)).isEqualTo(row);
+    assertThatThrownBy(() -> applyPatches("behind the mill", batch))
+        .hasMessageContaining("address_unparsed has text");
+  }
+
+  private static Row applyPatches(String liveAddress, List<Mutation> patches) {
+    byte[] record = MAPPER.put(null, "v1", Row.of("address", liveAddress), 1);
+    for (Mutation patch : patches) {
+      record = MAPPER.patch(record, "v2", patch.columns(), 2);
+    }
+    return MAPPER.read(record, "v2");
+  }
+}

@@ -1,0 +1,11 @@
+# Import refused ordinary files
+
+**Found by** an independent test of import and export.
+
+**Symptom.** Windows-1252, decimal commas, a title row, pandas' index column and `3.0` in JSON were refused, some with the wrong cause.
+
+**Cause.** The readers knew none of these forms.
+
+**Fix.** Titles, row numbers and whole doubles are read. The encoding and the decimal separator cannot be detected safely, so each has an option that its error names.
+
+**Test.** `ImportOptionsTest`.
