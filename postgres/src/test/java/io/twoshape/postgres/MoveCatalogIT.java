@@ -118,9 +118,14 @@ final class MoveCatalogIT {
         CREATE FUNCTION is_qualified(n int) RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN public.is_valid(abs(n)); END';
         ALTER TABLE lines ADD CHECK (is_qualified(quantity))
         """);
+    move.runSql(
+        Site.A,
+        "admin",
+        "CREATE FOREIGN DATA WRAPPER remote; CREATE SERVER depot FOREIGN DATA WRAPPER remote; CREATE USER MAPPING FOR app SERVER depot OPTIONS (password 'x')");
     assertThat(shard.inspectPlan(PLAN).blockers())
-        .hasSize(5)
+        .hasSize(6)
         .asString()
+        .contains("user mapping for app")
         .contains("generated column total", "column body", "column shape", "column tag")
         .contains("ALTER FUNCTION public.is_valid(integer) SET search_path = public");
 

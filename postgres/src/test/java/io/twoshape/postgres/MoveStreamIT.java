@@ -10,6 +10,7 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
 import io.twoshape.postgres.sql.DatabaseException;
+import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -135,7 +136,7 @@ final class MoveStreamIT {
   }
 
   @Test
-  void nextTermContinuesACopyWhoseSchemaWasBeingRestored() {
+  void nextTermContinuesASchemaRestoreAndReplacesAnOldPassword() {
     shard.createTables(NOTES + "CREATE TYPE mood AS ENUM ('a'); INSERT INTO notes VALUES (1)");
     shard.setPaused(true);
     shard.startMigration(PLAN);
@@ -148,6 +149,17 @@ final class MoveStreamIT {
     locker.close();
     shard.advanceTo(Phase.BACKFILL);
     assertThat(shard.verifyRows().checkedCount()).isEqualTo(1);
+
+    // As after a rotation, the subscription has a password that is no longer valid.
+    shard.endTerm();
+    move.runSql(
+        Site.B,
+        "admin",
+        "ALTER SUBSCRIPTION twoshape CONNECTION "
+            + Sql.quoteText(shard.shard.getUrl(Site.A).formatConnectionString() + " password=old"));
+    shard.startNextTerm();
+    move.runSql(Site.A, "app", "INSERT INTO notes VALUES (2)");
+    assertThat(shard.verifyRows()).extracting("checkedCount", "mismatch").containsExactly(2L, "");
   }
 
   private void awaitBlockedRestore() {

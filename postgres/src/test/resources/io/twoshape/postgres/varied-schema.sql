@@ -13,7 +13,7 @@ ALTER TABLE parcels DROP dropped;
 CREATE UNIQUE INDEX open_parcels ON parcels (lower(label), size DESC) INCLUDE (feeling) WHERE status IN ('new', 'packed');
 CREATE STATISTICS parcel_statistics ON status, size FROM parcels;
 COMMENT ON COLUMN parcels.size IS 'in cm'; GRANT SELECT (size) ON parcels TO pg_monitor;
-CREATE VIEW deliverable AS SELECT id, 'a' AS source FROM parcels WHERE status IN ('new', 'packed') UNION ALL SELECT id, 'b' FROM notes;
+CREATE VIEW deliverable AS SELECT id, 'a' AS source FROM parcels WHERE status IN ('new', 'packed') UNION ALL SELECT id, '\D' FROM notes;
 CREATE POLICY own ON parcels USING (status IN ('new', 'packed'));
 CREATE FUNCTION "Odd. schema".compute_price(weight int, status varchar DEFAULT 'a') RETURNS int RETURN CASE WHEN status IN ('a', 'b') THEN weight * 10 END;
 CREATE FUNCTION read_secret() RETURNS text SECURITY DEFINER RETURN 'secret'; REVOKE ALL ON FUNCTION read_secret FROM PUBLIC; GRANT ALL ON FUNCTION read_secret TO app;

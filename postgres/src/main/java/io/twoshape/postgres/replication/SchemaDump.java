@@ -31,6 +31,8 @@ final class SchemaDump {
     String dump =
         PostgresPrograms.runClient(
             source.getUrl(),
+            // The whole script is parsed before its own SET statements run.
+            "-c standard_conforming_strings=on",
             TIMEOUT,
             "pg_dump",
             "--schema-only",

@@ -13,7 +13,9 @@ import io.twoshape.postgres.term.Orders;
 import io.twoshape.postgres.term.Reconciler;
 import io.twoshape.postgres.term.ShardTerm;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -46,6 +48,7 @@ public final class StreamSetup extends Reconciler {
   public record StreamState(State state, long copiedBytes, long retainedBytes) {}
 
   private final BooleanSupplier isConverted;
+  private final Map<Site, String> connections = new EnumMap<>(Site.class);
   private volatile StreamState stream = new StreamState(State.CONNECTING, 0, 0);
 
   /** A copy starts once {@code isConverted}, so that the standby receives each row once. */
@@ -167,6 +170,10 @@ public final class StreamSetup extends Reconciler {
       getStandby(epoch).stopReplication();
       throw new DatabaseException("the copy is abandoned, because " + failure.get());
     }
+    updateConnection(epoch.primarySite().getOther(), getStandby(epoch));
+    if (reversed) {
+      updateConnection(epoch.primarySite(), getPrimary(epoch));
+    }
     getPrimary(epoch).matchSynchronousCommit();
     getStandby(epoch).matchSynchronousCommit();
     long retainedBytes = retained.orElseThrow();
@@ -241,18 +248,33 @@ public final class StreamSetup extends Reconciler {
         && !standby.queryBoolean("SELECT EXISTS (SELECT FROM ONLY " + table + ")");
   }
 
+  /** The password or the URL may have changed since the subscription was created. */
+  private void updateConnection(Site subscriber, StreamEndpoint endpoint) {
+    String connection = formatConnection(subscriber.getOther());
+    if (!connection.equals(connections.get(subscriber))) {
+      endpoint
+          .session()
+          .execute(
+              endpoint.fence() + "SELECT twoshape.run_script(?)",
+              "ALTER SUBSCRIPTION twoshape CONNECTION " + Sql.quoteText(connection));
+      connections.put(subscriber, connection);
+    }
+  }
+
+  private String formatConnection(Site publisher) {
+    DatabaseUrl url = term.shard().getUrl(publisher);
+    return url.formatConnectionString()
+        + url.findPassword()
+            .map(password -> " " + DatabaseUrl.formatSetting("password", password))
+            .orElse("")
+        + " options='-c statement_timeout=0 -c transaction_timeout=0 -c row_security=off'";
+  }
+
   /** With origin = none, a change that arrived from the other site is not sent back. */
   private String formatSubscription(Site publisher, boolean copiesRows) {
-    DatabaseUrl url = term.shard().getUrl(publisher);
-    String connection =
-        url.formatConnectionString()
-            + url.findPassword()
-                .map(password -> " " + DatabaseUrl.formatSetting("password", password))
-                .orElse("")
-            + " options='-c statement_timeout=0 -c transaction_timeout=0 -c row_security=off'";
     return "CREATE SUBSCRIPTION twoshape CONNECTION %s PUBLICATION twoshape WITH (create_slot = false, slot_name = %s, copy_data = %s, origin = none, failover = true, streaming = off);"
         .formatted(
-            Sql.quoteText(connection),
+            Sql.quoteText(formatConnection(publisher)),
             Sql.quoteText(term.shard().formatSlotName(publisher)),
             copiesRows);
   }

@@ -48,13 +48,17 @@ public final class PostgresPrograms {
   }
 
   /** As {@link #runProgram}, for a program that connects to {@code url}. */
-  public static String runClient(DatabaseUrl url, Duration timeout, String name, String... options)
+  public static String runClient(
+      DatabaseUrl url, String serverOptions, Duration timeout, String name, String... options)
       throws InterruptedException {
     ProcessBuilder builder =
         new ProcessBuilder(
             findProgram(name).toString(),
             "--no-password",
-            "--dbname=" + url.formatConnectionString());
+            "--dbname="
+                + url.formatConnectionString()
+                + " "
+                + DatabaseUrl.formatSetting("options", serverOptions));
     builder.command().addAll(List.of(options));
     url.findPassword().ifPresent(password -> builder.environment().put("PGPASSWORD", password));
     return runProgram(builder, timeout);

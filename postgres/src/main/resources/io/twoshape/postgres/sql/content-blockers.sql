@@ -26,3 +26,6 @@ SELECT format('the replica identity of table %s includes the generated column %I
 FROM user_relations JOIN pg_class USING (oid, relkind) JOIN pg_attribute ON attrelid = oid AND attgenerated <> ''
   LEFT JOIN pg_index ON indrelid = oid AND CASE relreplident WHEN 'd' THEN indisprimary ELSE indisreplident END
 WHERE relkind = 'r' AND (attnum = ANY (indkey[0:indnkeyatts - 1]) OR relreplident = 'f' AND current_setting('server_version_num')::int >= 180000)
+UNION ALL
+SELECT format('only a superuser can read the options of the user mapping for %I on server %I; map PUBLIC instead, or drop it and create it again after the move', usename, srvname)
+FROM pg_user_mappings WHERE umuser <> 0 AND usename <> current_user AND NOT current_setting('is_superuser')::boolean

@@ -28,6 +28,10 @@ final class CatalogComparisonIT {
           Resources.toString(
               Resources.getResource(TestServer.class, "varied-schema.sql"), StandardCharsets.UTF_8);
       runAsOwner(source, "DO " + Sql.quoteText("BEGIN EXECUTE " + Sql.quoteText(schema) + "; END"));
+      source.execute(
+          "ALTER DATABASE "
+              + source.getUrl().database()
+              + " SET standard_conforming_strings = off");
       expected = CatalogComparison.readObjects(source);
       target.execute(
           DriverSchema.formatCreation("", 0, 0, false) + "SELECT twoshape.run_script(?)",

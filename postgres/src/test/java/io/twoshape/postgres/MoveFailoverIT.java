@@ -1,0 +1,140 @@
+package io.twoshape.postgres;
+
+import static io.twoshape.postgres.MoveFixture.CUTOVER;
+import static io.twoshape.postgres.MoveFixture.NOTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.epoch.Transition;
+import io.twoshape.postgres.sql.PostgresPrograms;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** A move whose servers are restored, fail over or are lost. */
+final class MoveFailoverIT {
+  @AutoClose private final TestServer serverB = TestServer.create();
+  private final DrivenShard shard = new DrivenShard(TestServer.getShared(Site.A), serverB);
+  private final MoveFixture move = new MoveFixture(shard);
+
+  MoveFailoverIT() throws Exception {
+    shard.createTables(NOTES);
+    move.prepareCutover();
+  }
+
+  @AfterEach
+  void closeShard() {
+    shard.close();
+  }
+
+  @Test
+  void restoredStandbyNeverOpensWithoutItsLostCommits() throws Exception {
+    // Without a control leader, no heartbeat falls into the gap.
+    shard.endTerm();
+    loseCommitAtStandby(1);
+    shard.startNextTerm();
+    move.awaitBlocker("differs between the sites");
+    move.assertSealIsRefused();
+
+    shard.waitUntil(() -> shard.getStatus(Site.A).replication().peerReachable());
+    loseCommitAtStandby(2);
+    move.awaitProblem("the stream has a gap");
+  }
+
+  @Test
+  void cutoverWaitsForAnAsynchronousReplicaAndTheStreamForASynchronousOne() throws Exception {
+    String port = Integer.toString(TestServer.findFreePort());
+    serverB.runProgram(
+        "pg_basebackup", "-D", "replica", "-U", "admin", "-NRC", "-S", "replica", "-c", "fast");
+    move.awaitBlocker("slot replica is not streaming");
+    serverB.runProgram("pg_ctl", "start", "-D", "replica", "-l", "replica.log", "-o", "-p " + port);
+    try {
+      assertPausedReplicaStopsTheDrain(CUTOVER);
+      shard.advanceTo(Phase.SITE_CUTOVER);
+      assertPausedReplicaStopsTheDrain(new Transition.Rollback(true, false));
+      shard.rollBackTo(Phase.READ_FLIP);
+
+      serverB.appendSettings("synchronous_standby_names = walreceiver");
+      move.runSql(Site.B, "admin", "SELECT pg_reload_conf()");
+      shard.waitUntil(
+          () ->
+              shard
+                  .queryAsAdmin(Site.B, "SELECT subsynccommit FROM pg_subscription")
+                  .equals(List.of("on")));
+    } finally {
+      serverB.appendSettings("synchronous_standby_names = ''");
+      move.runSql(Site.B, "admin", "SELECT pg_reload_conf()");
+      serverB.runProgram("pg_ctl", "stop", "-D", "replica", "-m", "immediate");
+    }
+  }
+
+  @Test
+  void lostStandbyBlocksNeitherContractNorDetach() throws Exception {
+    shard.advanceTo(Phase.CONTRACT);
+    shard.startMigration(
+        "{name: next, table: notes, from: v2, to: v3, target_site: a, operations: [rename_column: {from: remark, to: body}]}");
+    shard.advanceTo(Phase.SITE_CUTOVER);
+    serverB.crash();
+    try {
+      shard.startNextTerm();
+      shard.waitUntil(() -> shard.isLost(Site.B) && !shard.isLost(Site.A));
+      shard.advanceTo(Phase.CONTRACT);
+      shard.applyTransition(new Transition.Detach());
+      assertThat(shard.queryAsAdmin(Site.A, "SELECT pubname FROM pg_publication")).isEmpty();
+    } finally {
+      serverB.start();
+    }
+  }
+
+  /** Restores the standby from a snapshot that lacks row {@code id}. */
+  private void loseCommitAtStandby(int id) throws Exception {
+    insertAndAwaitSlot(-id);
+    serverB.crash();
+    runCommand("cp", "-a", "data", "snapshot");
+    serverB.start();
+    insertAndAwaitSlot(id);
+    serverB.crash();
+    Files.move(serverB.directory.resolve("data"), serverB.directory.resolve("lost" + id));
+    Files.move(serverB.directory.resolve("snapshot"), serverB.directory.resolve("data"));
+    serverB.start();
+  }
+
+  private void insertAndAwaitSlot(int id) {
+    move.runSql(Site.A, "app", "INSERT INTO notes VALUES (" + id + ")");
+    String query =
+        "SELECT 1 FROM pg_replication_slots WHERE database = current_database() AND confirmed_flush_lsn >= '%s'"
+            .formatted(shard.queryAsAdmin(Site.A, "SELECT pg_current_wal_flush_lsn()").getFirst());
+    shard.waitUntil(() -> !shard.queryAsAdmin(Site.A, query).isEmpty());
+  }
+
+  /** A failover to that replica would lose commits at a target, and reopen a source. */
+  private void assertPausedReplicaStopsTheDrain(Transition seal) throws InterruptedException {
+    shard.awaitGates(seal);
+    String senderPid =
+        shard
+            .queryAsAdmin(
+                Site.B, "SELECT active_pid FROM pg_replication_slots WHERE slot_name = 'replica'")
+            .getFirst();
+    runCommand("kill", "-STOP", senderPid);
+    try {
+      shard.commitTransition(seal);
+      move.awaitProblem("a physical replica has not stored the cutover");
+      assertThat(shard.getStatus(shard.getEpoch().primarySite().getOther()).epoch())
+          .isLessThan(shard.getEpoch().number());
+    } finally {
+      runCommand("kill", "-CONT", senderPid);
+    }
+    shard.applyTransition(new Transition.Abort());
+  }
+
+  private void runCommand(String... command) throws InterruptedException {
+    var _ =
+        PostgresPrograms.runProgram(
+            new ProcessBuilder(command).directory(serverB.directory.toFile()),
+            Duration.ofMinutes(1));
+  }
+}
