@@ -28,11 +28,14 @@ final class MoveCatalogIT {
 
   MoveCatalogIT() throws Exception {}
 
-  /** It could read every other test's database. */
+  /** These belong to the servers, so they would block every other test's move. */
   @AfterEach
-  void dropBulkReader() {
+  void dropSharedObjects() {
     for (Site site : Site.values()) {
-      move.runSql(site, "admin", "DROP ROLE IF EXISTS bulk_reader");
+      move.runSql(
+          site,
+          "admin",
+          "DROP ROLE IF EXISTS bulk_reader; SELECT pg_replication_origin_drop(roname) FROM pg_replication_origin WHERE roname = 'ingest'");
     }
   }
 
@@ -102,10 +105,11 @@ final class MoveCatalogIT {
     shard.createTables(
         NOTES
             + "CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE child (x int, PRIMARY KEY (id)) INHERITS (parent); ALTER TABLE parent ADD y int");
+    move.runSql(Site.A, "admin", "REVOKE ALL ON FUNCTION pg_sleep FROM PUBLIC");
     assertThat(shard.inspectPlan(PLAN).blockers())
-        .singleElement()
+        .hasSize(2)
         .asString()
-        .contains("the column order of public.child");
+        .contains("the column order of public.child", "the access to pg_catalog.pg_sleep");
 
     shard.createTables(
         """
@@ -116,16 +120,17 @@ final class MoveCatalogIT {
         CREATE FUNCTION is_positive(n int) RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN n > 0; END';
         CREATE FUNCTION is_valid(n int) RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN is_positive(n); END';
         CREATE FUNCTION is_qualified(n int) RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN public.is_valid(abs(n)); END';
+        CREATE TYPE mood AS ENUM ('a'); CREATE TABLE moods (mood mood PRIMARY KEY) PARTITION BY HASH (mood);
         ALTER TABLE lines ADD CHECK (is_qualified(quantity))
         """);
     move.runSql(
         Site.A,
         "admin",
-        "CREATE FOREIGN DATA WRAPPER remote; CREATE SERVER depot FOREIGN DATA WRAPPER remote; CREATE USER MAPPING FOR app SERVER depot OPTIONS (password 'x')");
+        "CREATE FOREIGN DATA WRAPPER remote; CREATE SERVER depot FOREIGN DATA WRAPPER remote; CREATE USER MAPPING FOR app SERVER depot OPTIONS (password 'x'); SELECT pg_replication_origin_create('ingest')");
     assertThat(shard.inspectPlan(PLAN).blockers())
-        .hasSize(6)
+        .hasSize(8)
         .asString()
-        .contains("user mapping for app")
+        .contains("user mapping for app", "origin 'ingest'", "hash of an enum")
         .contains("generated column total", "column body", "column shape", "column tag")
         .contains("ALTER FUNCTION public.is_valid(integer) SET search_path = public");
 

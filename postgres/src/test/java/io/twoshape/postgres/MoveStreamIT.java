@@ -80,6 +80,8 @@ final class MoveStreamIT {
             CREATE TABLE customers (id int PRIMARY KEY); CREATE TABLE orders (id int PRIMARY KEY, customer int REFERENCES customers) PARTITION BY LIST (id);
             CREATE TABLE orders_1 PARTITION OF orders FOR VALUES IN (1); INSERT INTO customers VALUES (1); INSERT INTO orders VALUES (1, 1)
             """);
+    shard.createTables("CREATE TABLE lists (items text[] PRIMARY KEY)");
+    move.runDdl("ALTER DATABASE $DATABASE SET array_nulls = off", Site.values());
     shard.startMigration("{name: move, table: notes, from: v1, target_site: b}");
     shard.advanceTo(Phase.BACKFILL);
     assertThat(shard.verifyRows().checkedCount()).isEqualTo(3);
@@ -97,8 +99,10 @@ final class MoveStreamIT {
         .hasMessageContaining("positive");
     assertThatThrownBy(() -> move.runSql(Site.B, "app", "INSERT INTO orders VALUES (1, 1)"))
         .hasMessageContaining("foreign key");
-    move.runSql(Site.B, "app", "DELETE FROM orders");
+    move.runSql(Site.B, "app", "INSERT INTO lists VALUES (ARRAY[NULL]); DELETE FROM orders");
     shard.waitUntil(() -> shard.queryAsAdmin(Site.A, "TABLE orders").isEmpty());
+    assertThat(shard.queryAsAdmin(Site.A, "SELECT items[1] IS NULL FROM lists"))
+        .containsExactly("t");
 
     // A table that cannot be replicated must not keep the standby from confirming the purge.
     move.runDdl("CREATE TABLE coupons (id int)", Site.values());

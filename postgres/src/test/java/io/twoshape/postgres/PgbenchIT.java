@@ -6,15 +6,11 @@ import static org.awaitility.Awaitility.await;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.postgres.routing.PoolRouter;
-import io.twoshape.postgres.sql.DatabaseUrl;
 import io.twoshape.postgres.sql.SqlSession;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Unmodified pgbench, through PgBouncer. */
@@ -36,25 +32,16 @@ final class PgbenchIT {
 
   @Test
   void balancesAddUpAfterAColumnChangeCutoversAndRollbacks() throws Exception {
-    TestServer.requireProgram("pgbouncer");
     TestServer server = TestServer.getShared(Site.A);
     try (DrivenShard shard = new DrivenShard()) {
       server.runProgram("pgbench", "-i", "-U", "owner", shard.shard.getUrl(Site.A).database());
       shard.createTables("ALTER TABLE pgbench_history REPLICA IDENTITY FULL");
-      int port = TestServer.findFreePort();
-      Path pools = Files.writeString(server.directory.resolve("pools.ini"), "");
-      Process pooler = startPooler(server, port, pools);
       Path output = server.directory.resolve("pgbench.log");
-      try (PoolRouter _ =
-              new PoolRouter(
-                  List.of(shard.shard),
-                  new DatabaseUrl("127.0.0.1", port, "pgbouncer", "twoshape", Map.of()),
-                  pools);
+      try (TestPooler pooler = new TestPooler(server);
+          PoolRouter _ =
+              new PoolRouter(List.of(shard.shard), pooler.getConsoleUrl(), pooler.getPoolFile());
           SqlSession app =
-              new SqlSession(
-                  new DatabaseUrl("127.0.0.1", port, "shard0", "owner", Map.of()),
-                  "test",
-                  Duration.ofMinutes(1))) {
+              new SqlSession(pooler.createUrl("shard0", "owner"), "test", Duration.ofMinutes(1))) {
         await().ignoreExceptions().until(() -> app.queryBoolean("SELECT true"));
         Process pgbench =
             server
@@ -67,7 +54,7 @@ final class PgbenchIT {
                     "-U",
                     "app",
                     "-p",
-                    Integer.toString(port),
+                    Integer.toString(pooler.getConsoleUrl().port()),
                     "shard0")
                 .redirectErrorStream(true)
                 .redirectOutput(output.toFile())
@@ -88,8 +75,6 @@ final class PgbenchIT {
           pgbench.destroyForcibly();
         }
         assertThat(pgbench.exitValue()).as(Files.readString(output)).isZero();
-      } finally {
-        pooler.destroyForcibly();
       }
       assertThat(Files.readString(output))
           .contains("actually processed: " + countTransactions(shard) + "\n");
@@ -102,35 +87,6 @@ final class PgbenchIT {
               """))
           .hasSize(1);
     }
-  }
-
-  private static Process startPooler(TestServer server, int port, Path pools) throws IOException {
-    Files.write(
-        server.directory.resolve("users.txt"),
-        Stream.of("app", "owner", "twoshape")
-            .map(user -> "\"%s\" \"%s\"".formatted(user, TestServer.PASSWORD))
-            .toList());
-    Files.writeString(
-        server.directory.resolve("pgbouncer.ini"),
-        """
-        [pgbouncer]
-        listen_addr = 127.0.0.1
-        listen_port = %s
-        unix_socket_dir =
-        auth_type = scram-sha-256
-        auth_file = users.txt
-        admin_users = twoshape
-        pool_mode = transaction
-        server_login_retry = 0
-        [databases]
-        %%include %s
-        """
-            .formatted(port, pools));
-    Path log = server.directory.resolve("pgbouncer.log");
-    Process pooler =
-        server.buildCommand("pgbouncer", "pgbouncer.ini").redirectError(log.toFile()).start();
-    await().until(() -> Files.readString(log).contains("process up") || !pooler.isAlive());
-    return pooler;
   }
 
   private static void awaitTransactions(DrivenShard shard) {

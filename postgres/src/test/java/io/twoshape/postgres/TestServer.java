@@ -20,6 +20,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Assumptions;
 
 /** A temporary PostgreSQL server on loopback, with the roles admin, twoshape, owner and app. */
@@ -42,7 +43,7 @@ public final class TestServer implements AutoCloseable {
     return SHARED.get(site);
   }
 
-  static TestServer create() throws Exception {
+  public static TestServer create() throws Exception {
     requireProgram("initdb");
     TestServer server = new TestServer();
     server.runProgram(
@@ -156,13 +157,21 @@ public final class TestServer implements AutoCloseable {
         directory.resolve("data/postgresql.conf"), settings + "\n", StandardOpenOption.APPEND);
   }
 
-  void start() throws InterruptedException {
+  public void start() throws InterruptedException {
     runProgram("pg_ctl", "start", "-D", "data", "-l", "log", "-o", "-p " + port);
   }
 
   /** Loses whatever the server has not written to its WAL. */
-  void crash() throws InterruptedException {
+  public void crash() throws InterruptedException {
     runProgram("pg_ctl", "stop", "-D", "data", "-m", "immediate");
+  }
+
+  /** Returns the postmaster, and then its children. */
+  public List<ProcessHandle> listProcesses() throws IOException {
+    long pid =
+        Long.parseLong(Files.readAllLines(directory.resolve("data/postmaster.pid")).getFirst());
+    ProcessHandle postmaster = ProcessHandle.of(pid).orElseThrow();
+    return Stream.concat(Stream.of(postmaster), postmaster.children()).toList();
   }
 
   /** PostgreSQL's servers refuse to run as root. */

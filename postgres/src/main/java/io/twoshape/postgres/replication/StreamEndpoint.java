@@ -101,16 +101,17 @@ record StreamEndpoint(SqlSession session, String slotName, String fence) {
     session.execute(fence + "SELECT twoshape.stop_replication(?)", slotName);
   }
 
+  /** Before version 18, LOCK needs a function or an explicit transaction. */
   void changeTriggers(boolean replicating) {
     session
         .queryTexts(Sql.loadScript("table-triggers"), replicating)
-        .forEach(change -> session.execute(fence + change));
+        .forEach(change -> session.execute(fence + "SELECT twoshape.run_script(?)", change));
   }
 
   private void changePublication(String command, Collection<String> tables) {
     session.execute(
-        fence
-            + "SET LOCAL lock_timeout = '2s'; "
+        fence + "SELECT twoshape.run_script(?)",
+        "SET LOCAL lock_timeout = '2s'; "
             + command
             + " TABLE "
             + Sql.formatList(List.copyOf(tables), name -> "ONLY " + name));

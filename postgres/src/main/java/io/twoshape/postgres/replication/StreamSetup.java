@@ -132,7 +132,8 @@ public final class StreamSetup extends Reconciler {
     primary
         .session()
         .execute(
-            primary.fence() + "UPDATE twoshape.control SET copy_id = ?, copy_failure = NULL",
+            primary.fence()
+                + "SELECT twoshape.pin_settings(); UPDATE twoshape.control SET copy_id = ?, copy_failure = NULL",
             copyId);
     primary.createPublication(primary.listTables());
     String schema = SchemaDump.dumpSchema(primary.session());
@@ -144,7 +145,7 @@ public final class StreamSetup extends Reconciler {
       session.execute(
           term.formatFence(epoch)
               + """
-              SELECT twoshape.run_script(?);
+              SELECT twoshape.pin_settings(), twoshape.run_script(?);
               UPDATE twoshape.control SET copy_id = ?, script_epoch = ?, deferred_script = twoshape.drop_constraints(ARRAY(
                 SELECT oid FROM pg_constraint WHERE contype IN ('c', 'n') AND NOT convalidated AND conrelid <> 0 AND coninhcount = 0 AND conname !~ '^twoshape_'))
               """,

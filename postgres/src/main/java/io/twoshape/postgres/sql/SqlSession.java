@@ -41,6 +41,8 @@ public final class SqlSession implements AutoCloseable {
       SET standard_conforming_strings = on; SET row_security = off; SET jit = off;
       SET default_transaction_isolation = 'read committed'; SET default_transaction_read_only = off;
       SET synchronous_commit = on; SET idle_in_transaction_session_timeout = '10s';
+      SET idle_session_timeout = 0;
+      SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('transaction_timeout', true) <> '0';
       SET client_min_messages = error; SET lock_timeout = 0; SET statement_timeout =
       """;
 

@@ -121,5 +121,6 @@ BEGIN
   PERFORM twoshape.drop_slot(slot_name) FROM pg_replication_slots, twoshape.control
   WHERE database = current_database() AND (slot_name = stream_name OR slot_name ~ '^pg_\d+_sync_' AND copy_id IS NOT NULL);
   DROP PUBLICATION IF EXISTS twoshape;
-  UPDATE twoshape.control SET copy_id = NULL;
+  PERFORM twoshape.set_role_default(unnest(pinned_settings), 'DEFAULT') FROM twoshape.control;
+  UPDATE twoshape.control SET copy_id = NULL, pinned_settings = NULL;
 END $$;

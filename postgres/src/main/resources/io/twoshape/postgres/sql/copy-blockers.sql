@@ -42,3 +42,6 @@ SELECT format('constraint %I of domain %s is not validated, and the standby woul
 FROM pg_constraint WHERE contypid <> 0 AND NOT convalidated
 UNION ALL
 SELECT format('publication %I would not move; drop it, and create it again after the move', pubname) FROM pg_publication WHERE pubname <> 'twoshape'
+UNION ALL
+SELECT format('table %s is partitioned by the hash of an enum, which differs between servers; partition it by another key', partrelid::regclass)
+FROM pg_partitioned_table WHERE partstrat = 'h' AND EXISTS (SELECT FROM pg_opclass WHERE oid = ANY (partclass) AND opcintype = 'anyenum'::regtype)

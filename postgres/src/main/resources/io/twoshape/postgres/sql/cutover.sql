@@ -100,7 +100,7 @@ BEGIN
         UNION ALL SELECT ev_class, xmin FROM pg_rewrite UNION ALL SELECT tgrelid, xmin FROM pg_trigger
         UNION ALL SELECT stxrelid, xmin FROM pg_statistic_ext UNION ALL SELECT ftrelid, xmin FROM pg_foreign_table
       ) AS parts WHERE attrelid IN (SELECT oid FROM relations)
-      UNION ALL SELECT xmin FROM pg_proc WHERE oid >= 16384 AND pronamespace IN (SELECT oid FROM schemas)
+      UNION ALL SELECT xmin FROM pg_proc WHERE CASE WHEN oid >= 16384 THEN pronamespace IN (SELECT oid FROM schemas) ELSE proacl IS NOT NULL END
       UNION ALL SELECT xmin FROM pg_type WHERE typnamespace IN (SELECT oid FROM schemas)
       UNION ALL SELECT xmin FROM pg_constraint WHERE contypid <> 0 UNION ALL SELECT xmin FROM pg_description WHERE objoid >= 16384
       UNION ALL SELECT xmin FROM pg_am UNION ALL SELECT xmin FROM pg_amop WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_amproc WHERE oid >= 16384
@@ -111,7 +111,8 @@ BEGIN
       UNION ALL SELECT xmin FROM pg_opfamily UNION ALL SELECT xmin FROM pg_seclabel UNION ALL SELECT xmin FROM pg_transform
       UNION ALL SELECT xmin FROM pg_ts_config UNION ALL SELECT xmin FROM pg_ts_config_map UNION ALL SELECT xmin FROM pg_ts_dict
       UNION ALL SELECT xmin FROM pg_ts_parser UNION ALL SELECT xmin FROM pg_ts_template UNION ALL SELECT xmin FROM pg_auth_members
-      UNION ALL SELECT xmin FROM pg_db_role_setting UNION ALL (SELECT xmin FROM pg_largeobject_metadata LIMIT 1))
+      UNION ALL SELECT xmin FROM pg_db_role_setting UNION ALL SELECT xmin FROM pg_replication_origin WHERE roname !~ '^pg_'
+      UNION ALL (SELECT xmin FROM pg_largeobject_metadata LIMIT 1))
     SELECT sum(hashtextextended(text COLLATE "C", 0)) FROM (
       SELECT id::text FROM versions
       UNION ALL SELECT ROW(oid, relname, relnamespace, relowner, relacl, reloptions, reloftype, relpersistence, relrowsecurity, relforcerowsecurity, relreplident)::text FROM relations

@@ -112,15 +112,15 @@ definitions (name, definition, query) AS (
   SELECT format('the grant of %s on the database to %s', privilege_type, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END), bool_or(is_grantable)::text, NULL
   FROM pg_database, aclexplode(nullif(coalesce(datacl, acldefault('d', datdba)), '{}')) WHERE datname = current_database() AND privilege_type <> 'CONNECT' GROUP BY 1
   UNION ALL
-  -- Of an extension's objects, only a change to who can use them counts.
+  -- Of built-in objects and an extension's, only a change to who can use them counts.
   SELECT 'the access to ' || (pg_identify_object(catalog, id, 0)).identity, access[1], NULL
-  FROM candidates JOIN pg_depend ON classid = catalog AND objid = id AND deptype = 'e'
+  FROM candidates LEFT JOIN pg_depend ON classid = catalog AND objid = id AND deptype = 'e'
     LEFT JOIN pg_init_privs ON classoid = catalog AND objoid = id AND pg_init_privs.objsubid = 0, LATERAL (
     SELECT array_agg(ARRAY(
       SELECT ROW(privilege_type, CASE WHEN min(grantee) <> 0 THEN array_agg(DISTINCT grantee::regrole::text) END)
       FROM aclexplode(nullif(version, '{}')) WHERE grantee <> owner GROUP BY privilege_type ORDER BY privilege_type)::text ORDER BY index)
     FROM (VALUES (1, acl), (2, coalesce(initprivs, acldefault(acl_kind::"char", owner)))) AS versions (index, version)) AS compared (access)
-  WHERE id >= 16384 AND acl IS NOT NULL AND access[1] <> access[2]
+  WHERE acl IS NOT NULL AND (deptype = 'e' OR id < 16384 AND (pg_identify_object(catalog, id, 0)).schema = 'pg_catalog') AND access[1] <> access[2]
   UNION ALL
   SELECT format('the %s of %s %s', kind, type, identity), text, NULL
   FROM (SELECT classoid, objoid, objsubid, 'comment', description FROM pg_description

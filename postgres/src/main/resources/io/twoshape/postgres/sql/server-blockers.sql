@@ -23,3 +23,6 @@ FROM pg_replication_slots WHERE database = current_database() AND slot_name !~ '
 UNION ALL
 SELECT DISTINCT format('role %s has granted CONNECT, which a cutover revokes and must grant again in its name; run GRANT %1$s TO %I at both sites', grantor::regrole, current_user)
 FROM pg_database, aclexplode(datacl) WHERE datname = current_database() AND privilege_type = 'CONNECT' AND grantor <> datdba AND NOT pg_has_role(grantor, 'SET')
+UNION ALL
+SELECT format('a write under the replication origin %L would not be replicated; stop its users, and run pg_replication_origin_drop(%1$L)', roname)
+FROM pg_replication_origin WHERE roname !~ '^pg_'

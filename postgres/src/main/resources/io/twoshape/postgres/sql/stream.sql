@@ -99,6 +99,23 @@ CREATE OR REPLACE TRIGGER apply_truncation BEFORE INSERT OR DELETE ON twoshape.t
 FOR EACH ROW EXECUTE FUNCTION twoshape.apply_truncation();
 ALTER TABLE twoshape.truncations ENABLE REPLICA TRIGGER apply_truncation;
 
+CREATE OR REPLACE FUNCTION twoshape.set_role_default(setting text, value text) RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+  EXECUTE format('ALTER ROLE SESSION_USER IN DATABASE %I SET %I = %s', current_database(), setting, value);
+  RETURN setting;
+END $$;
+
+-- A subscription's workers take their settings from the driver's role. These would change or refuse values, or end a long copy.
+CREATE OR REPLACE FUNCTION twoshape.pin_settings() RETURNS void LANGUAGE sql AS $$
+  UPDATE twoshape.control SET pinned_settings = pinned_settings || ARRAY(
+    SELECT twoshape.set_role_default(name, value)
+    FROM pg_settings JOIN (VALUES ('array_nulls', 'on'), ('xmloption', 'content'), ('transaction_timeout', '0')) AS required (name, value) USING (name)
+    -- This session may have started with a value that an earlier copy had pinned.
+    WHERE reset_val <> value OR source = 'database user' AND NOT EXISTS (
+      SELECT FROM pg_db_role_setting JOIN pg_database ON oid = setdatabase
+      WHERE datname = current_database() AND pg_get_userbyid(setrole) = session_user AND name || '=' || value = ANY (setconfig)))
+$$;
+
 -- For the operator: PostgreSQL drops no database that has a subscription or an active slot.
 CREATE OR REPLACE FUNCTION twoshape.abandon_copy() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
