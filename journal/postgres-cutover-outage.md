@@ -1,0 +1,15 @@
+# A fault inside a cutover can leave both sites closed (open)
+
+**Found by** a review of the project's documented limits.
+
+**Symptom.** Writes stop while a database, the only control node or `twoshape route` is down inside a cutover. libpq with several hosts does not find the primary. No pause had been measured.
+
+**Cause.** After the decision, the target may already have accepted writes. libpq tries the next host after a failed connection, but not after a refusal.
+
+**Fix.** In part. No [step of the driver](postgres-both-sites-closed.md) or [router](postgres-router-leaves-pool-paused.md) keeps the sites closed once the fault ends, and a [standby can be dropped](postgres-leader-crash-strands-copy.md) as status says.
+
+**Test.** `PostgresMoveFaultsIT` kills and pauses each component at a seal, under recorded writers, and prints the pauses. In one run on a busy machine they were 130-168 ms without a fault, and at most 1.7 s with one.
+In `MoveKnownIssuesIT`, `someSiteOpensIfTheTargetStopsAfterTheDrain` and `libpqWithBothHostsFindsThePrimary` are expected to fail.
+
+**Why the rest has no fix.** A target that has stopped looks like one that is cut off and open, so reopening the source could give two writable sites.
+libpq would skip a standby that accepted read-only sessions, but such a standby serves stale reads to every other client.
