@@ -9,6 +9,7 @@ import io.twoshape.store.control.ReplicaSet;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,4 +56,9 @@ public interface NodeDriver {
 
   /** Returns a reason for each live node that lacks one of the translator versions. */
   List<String> findTranslatorConflicts(Map<String, Integer> requiredVersions);
+
+  /** Describes a shard's epoch that the control log lacks, as after a restore from a backup. */
+  default Optional<String> findEpochConflict() {
+    return Optional.empty();
+  }
 }

@@ -114,6 +114,10 @@ public final class StoreDriver implements DatabaseDriver {
 
   @Override
   public List<Gate> listGates(GateQuery query) {
+    Optional<String> conflict = nodes.findEpochConflict();
+    if (conflict.isPresent()) {
+      return List.of(new Gate("control-log", false, conflict.get()));
+    }
     return switch (query.transition()) {
       case Transition.Expand expand ->
           List.of(
@@ -134,11 +138,28 @@ public final class StoreDriver implements DatabaseDriver {
                     IntStream.range(0, placement.getMap().getShardCount())
                         .filter(shard -> shards.getStatus(site, shard) == null)
                         .mapToObj(shard -> describeStoppedShard(epoch, site, shard)));
-    return Stream.concat(
-            Stream.concat(describeDivergence(epoch).stream(), stoppedShards)
-                .limit(PROBLEM_COUNT_MAX),
-            LinkProblems.describeLinks(nodes.listBrokenLinks()).limit(PROBLEM_COUNT_MAX))
+    return Stream.of(
+            nodes.findEpochConflict().stream(),
+            describeOutdatedShards(epoch),
+            describeDivergence(epoch).stream(),
+            stoppedShards,
+            LinkProblems.describeLinks(nodes.listBrokenLinks()),
+            Stream.of(Site.values()).flatMap(site -> placement.listHostProblems(site).stream()))
+        .flatMap(problems -> problems.limit(PROBLEM_COUNT_MAX))
         .toList();
+  }
+
+  /** Every shard of the primary site has committed the seal that precedes {@code primarySince}. */
+  private Stream<String> describeOutdatedShards(Epoch epoch) {
+    return IntStream.range(0, placement.getMap().getShardCount())
+        .boxed()
+        .flatMap(shard -> Stream.ofNullable(shards.getStatus(epoch.primarySite(), shard)))
+        .filter(status -> status.epoch() < epoch.primarySince() - 1)
+        .map(
+            status ->
+                "shard %d at site %s has epoch %d, from before the cutover of epoch %d; start its nodes on their newest disks"
+                    .formatted(
+                        status.shard(), status.site(), status.epoch(), epoch.primarySince()));
   }
 
   private Optional<String> describeDivergence(Epoch epoch) {

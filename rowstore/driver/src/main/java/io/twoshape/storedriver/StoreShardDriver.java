@@ -42,6 +42,7 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
   private final EventLoop loop;
   private final Network network;
   private final MapHistory mapHistory = new MapHistory();
+  private final EpochConflicts conflicts = new EpochConflicts();
   private ShardMap map = new ShardMap(0, List.of(), List.of(), List.of());
   private List<NodeInfo> storeNodes = List.of();
   private Epoch epoch = Epoch.INITIAL;
@@ -82,6 +83,7 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
   @Override
   public void installEpoch(Epoch epoch) {
     this.epoch = epoch;
+    conflicts.setEpoch(epoch);
     if (term != null) {
       term.orders().setEpoch(epoch);
     } else {
@@ -276,6 +278,11 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
     return links;
   }
 
+  @Override
+  public Optional<String> findEpochConflict() {
+    return conflicts.findConflict(this::isLive);
+  }
+
   private void onMessage(Peer sender, ControlMessage message) {
     if (message instanceof Fetch fetch) {
       sendCommitted(sender.id(), fetch.epoch(), fetch.mapVersion());
@@ -290,7 +297,7 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
         term.usage().recordUsage(sender.id(), report.heartbeat().usage());
         sendCommitted(sender.id(), report.epoch(), report.heartbeat().mapVersion());
       }
-      term.reports().recordReport(sender.id(), report);
+      term.reports().recordReport(sender.id(), conflicts.filterReport(sender.id(), report));
       if (report.heartbeat() != null && preparation != null) {
         preparation.onHeartbeat(sender.id());
       }

@@ -51,6 +51,7 @@ final class LinkedCluster {
     final Map<String, Long> lastUseNanosByClient = new TreeMap<>();
     ControlLink link;
     long epochNumber;
+    Epoch shardEpoch = Epoch.INITIAL;
     WorkOrder work = WorkOrder.NONE;
     ShardMap knownMap = map;
 
@@ -112,7 +113,7 @@ final class LinkedCluster {
 
     @Override
     public Epoch findNewestLeaderEpoch() {
-      return Epoch.INITIAL;
+      return shardEpoch;
     }
 
     @Override

@@ -14,7 +14,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 
 /** Computes one round of replica moves for one site. Each shard changes at most one replica. */
 final class PlacementPass {
@@ -23,8 +22,7 @@ final class PlacementPass {
 
   private final List<List<Integer>> placement = new ArrayList<>();
   private final Map<Integer, ReplicaSet> reportedSets = new TreeMap<>();
-  private final Map<Integer, String> hostsByNodeId = new HashMap<>();
-  private final long destinationHostCount;
+  private final HostLimit hostLimit;
   private final Map<Integer, Integer> replicaCounts = new HashMap<>();
   private final Map<Integer, Integer> incomingCounts = new HashMap<>();
   private final Comparator<Integer> byLoad =
@@ -32,7 +30,12 @@ final class PlacementPass {
   private final TreeSet<Integer> destinations = new TreeSet<>(byLoad);
 
   /** {@code destinationIds} are the nodes that may receive replicas and leaders. */
-  PlacementPass(ShardMap map, Site site, NodeDriver nodes, List<Integer> destinationIds) {
+  PlacementPass(
+      ShardMap map,
+      Site site,
+      NodeDriver nodes,
+      List<Integer> destinationIds,
+      HostLimit hostLimit) {
     for (int shard = 0; shard < map.getShardCount(); shard++) {
       placement.add(new ArrayList<>(map.getReplicas(site, shard)));
       ReplicaSet reported = nodes.getReplicaSet(site, shard);
@@ -47,8 +50,7 @@ final class PlacementPass {
       }
     }
     destinations.addAll(destinationIds);
-    map.nodes().forEach(node -> hostsByNodeId.put(node.id(), node.host()));
-    destinationHostCount = collectHosts(destinationIds).size();
+    this.hostLimit = hostLimit;
   }
 
   /**
@@ -64,10 +66,16 @@ final class PlacementPass {
                             ? drainingIds.contains(id) && isSettled(shard, reported)
                             : drainingIds.contains(id) || deadIds.contains(id))
                 .findFirst()
-                .ifPresent(
-                    source ->
-                        findDestination(shard, source)
-                            .ifPresent(destination -> moveReplica(shard, source, destination))));
+                .ifPresent(source -> evacuateReplica(shard, source)));
+  }
+
+  /** Moves one replica of each healthy shard that has too many on one host. */
+  void separateHosts() {
+    for (int shard : listHealthyShards()) {
+      hostLimit.listColocatedIds(placement.get(shard)).stream()
+          .max(byLoad)
+          .ifPresent(source -> evacuateReplica(shard, source));
+    }
   }
 
   /** Moves replicas of healthy shards until the counts of any two nodes differ by at most one. */
@@ -136,23 +144,18 @@ final class PlacementPass {
     return Set.copyOf(reported.voters()).equals(Set.copyOf(placement.get(shard)));
   }
 
-  private Set<String> collectHosts(List<Integer> nodeIds) {
-    return nodeIds.stream().map(hostsByNodeId::get).collect(Collectors.toSet());
+  private void evacuateReplica(int shard, int source) {
+    findDestination(shard, source)
+        .ifPresent(destination -> moveReplica(shard, source, destination));
   }
 
-  /** Two replicas of a shard share a host only if there are fewer hosts than replicas. */
   private Optional<Integer> findDestination(int shard, int source) {
     List<Integer> replicas = placement.get(shard);
-    Set<String> excludedHosts =
-        collectHosts(
-            destinationHostCount < replicas.size()
-                ? List.of()
-                : replicas.stream().filter(id -> id != source).toList());
     return destinations.stream()
         .filter(
             id ->
                 !replicas.contains(id)
-                    && !excludedHosts.contains(hostsByNodeId.get(id))
+                    && hostLimit.allowsMove(replicas, source, id)
                     && incomingCounts.getOrDefault(id, 0) < INCOMING_REPLICAS_MAX)
         .findFirst();
   }

@@ -13,6 +13,7 @@ import io.twoshape.storedriver.NodeDriver;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -99,6 +100,37 @@ public final class PlacementPlanner implements ClusterManager {
     return nodes.findDiskStatus(nodeId);
   }
 
+  /** Names the shards of {@code site} that share a host, and the replicas that wait for one. */
+  public List<String> listHostProblems(Site site) {
+    List<Integer> servingIds = getMembership().getServingNodeIds(NodeInfo.Role.STORE, site);
+    List<Integer> liveIds = servingIds.stream().filter(nodes::isLive).toList();
+    HostLimit hostLimit = new HostLimit(getMap(), servingIds);
+    Set<String> problems = new LinkedHashSet<>();
+    for (int shard = 0; shard < getMap().getShardCount(); shard++) {
+      List<Integer> replicaIds = getMap().getReplicas(site, shard);
+      List<Integer> colocatedIds = hostLimit.listColocatedIds(replicaIds);
+      if (!colocatedIds.isEmpty()) {
+        problems.add(
+            "shard %d at site %s has replicas on nodes %s, which share a host; one moves once the shard is healthy and another host has a live node"
+                .formatted(shard, site, colocatedIds));
+      }
+      for (int sourceId : replicaIds) {
+        if (getMembership().drainingNodeIds().contains(sourceId)
+            || nodes.getHeartbeatAge(sourceId).compareTo(deadNodeTimeout) >= 0) {
+          List<Integer> spareIds = liveIds.stream().filter(id -> !replicaIds.contains(id)).toList();
+          if (!spareIds.isEmpty()
+              && spareIds.stream()
+                  .noneMatch(id -> hostLimit.allowsMove(replicaIds, sourceId, id))) {
+            problems.add(
+                "replicas of node %d cannot move, because every live host of site %s has their shards already; start its host, add a node on a new host, or remove all nodes of the lost one"
+                    .formatted(sourceId, site));
+          }
+        }
+      }
+    }
+    return List.copyOf(problems);
+  }
+
   private String describeChange(Placement next) {
     Set<Integer> evacuatedIds = new TreeSet<>();
     for (Site site : Site.values()) {
@@ -119,7 +151,8 @@ public final class PlacementPlanner implements ClusterManager {
   private List<List<Integer>> planSite(Site site, Map<Integer, Integer> weights) {
     List<Integer> servingIds = getMembership().getServingNodeIds(NodeInfo.Role.STORE, site);
     List<Integer> liveIds = servingIds.stream().filter(nodes::isLive).toList();
-    PlacementPass pass = new PlacementPass(getMap(), site, nodes, liveIds);
+    PlacementPass pass =
+        new PlacementPass(getMap(), site, nodes, liveIds, new HostLimit(getMap(), servingIds));
     if (2 * liveIds.size() <= servingIds.size()) {
       // Missing heartbeats from half a site mean a cut link or an outage, and does not count
       // against any
@@ -143,6 +176,7 @@ public final class PlacementPlanner implements ClusterManager {
       balancingSites.add(site);
     }
     pass.evacuateNodes(deadIds, getMembership().drainingNodeIds());
+    pass.separateHosts();
     if (balancingSites.contains(site)) {
       pass.balanceReplicas();
     }

@@ -324,6 +324,7 @@ public final class ControlLink {
             order.sequence(),
             answeredRefreshId,
             epoch.number(),
+            EpochIdentity.of(node.findNewestLeaderEpoch()),
             ++reportSequence,
             shards,
             heartbeat));

@@ -54,6 +54,7 @@ public sealed interface ControlMessage {
   /**
    * A store node's report, which also acknowledges the order that it follows.
    *
+   * @param shardEpoch the newest epoch among the shards that the node leads
    * @param sequence grows with each report of one process
    * @param shards every shard that the node leads if there is a heartbeat; otherwise those that
    *     changed
@@ -64,6 +65,7 @@ public sealed interface ControlMessage {
       long orderSequence,
       long refreshId,
       long epoch,
+      EpochIdentity shardEpoch,
       long sequence,
       List<ShardReport> shards,
       @Nullable Heartbeat heartbeat)

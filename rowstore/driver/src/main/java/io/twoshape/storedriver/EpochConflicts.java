@@ -1,0 +1,53 @@
+package io.twoshape.storedriver;
+
+import io.twoshape.core.epoch.Epoch;
+import io.twoshape.store.control.ControlMessage.Report;
+import io.twoshape.store.control.EpochIdentity;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+
+/** Finds the nodes whose shards have an epoch that this control log has not committed. */
+final class EpochConflicts {
+  private final Map<Integer, Long> epochNumbersByNodeId = new TreeMap<>();
+  private EpochIdentity committed = EpochIdentity.of(Epoch.INITIAL);
+
+  void setEpoch(Epoch epoch) {
+    committed = EpochIdentity.of(epoch);
+  }
+
+  /**
+   * Returns {@code report}, without its shards if they would acknowledge an epoch that they lack.
+   */
+  Report filterReport(int nodeId, Report report) {
+    EpochIdentity reported = report.shardEpoch();
+    if (reported.number() < committed.number() || reported.equals(committed)) {
+      epochNumbersByNodeId.remove(nodeId);
+      return report;
+    }
+    epochNumbersByNodeId.put(nodeId, reported.number());
+    return reported.number() > committed.number()
+        ? report
+        : new Report(
+            report.orderTerm(),
+            report.orderSequence(),
+            report.refreshId(),
+            report.epoch(),
+            reported,
+            report.sequence(),
+            List.of(),
+            report.heartbeat());
+  }
+
+  Optional<String> findConflict(IntPredicate isLive) {
+    return epochNumbersByNodeId.entrySet().stream()
+        .filter(entry -> isLive.test(entry.getKey()))
+        .findFirst()
+        .map(
+            entry ->
+                "a shard of node %d has an epoch %d that the control log lacks; start the control nodes on their newest disks, or restore every node from the same backup"
+                    .formatted(entry.getKey(), entry.getValue()));
+  }
+}
