@@ -118,6 +118,27 @@ final class ConversionIT extends ShapeFixture {
   }
 
   @Test
+  void refinementStopsRatherThanFireATriggerThatWasAddedLater() {
+    String privilege = " SET ON PARAMETER session_replication_role ";
+    executeAsAdmin("REVOKE" + privilege + "FROM twoshape");
+    try {
+      migrateTo(
+          Phase.DUAL_SHAPE,
+          ADDRESS_TABLE + "; ALTER TABLE t ADD revision int DEFAULT 0",
+          readAddressPlan());
+      owner.execute(
+          "CREATE FUNCTION revise() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.revision := 1; RETURN NEW; END'; CREATE TRIGGER revise BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION revise()");
+      oldApp.execute("INSERT INTO t VALUES (2, '2 Oak Ave, Salem, OR 97301')");
+      awaitProblem("must not fire trigger revise");
+    } finally {
+      executeAsAdmin("GRANT" + privilege + "TO twoshape");
+    }
+    awaitRefinement();
+    assertThat(newApp.queryTexts("SELECT city || revision FROM t WHERE id = 2"))
+        .containsExactly("Salem0");
+  }
+
+  @Test
   void reenabledTriggerTranslatesEveryWrite() {
     migrateTo(Phase.SITE_CUTOVER, ADDRESS_TABLE, readAddressPlan());
     owner.execute(

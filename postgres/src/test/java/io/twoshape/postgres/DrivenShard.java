@@ -46,6 +46,7 @@ final class DrivenShard implements AutoCloseable {
   private long workId;
   private boolean movesSite;
   private boolean paused;
+  private double rowsPerSecondMax;
 
   DrivenShard() throws Exception {
     this(TestServer.getShared(Site.A), TestServer.getShared(Site.B));
@@ -158,6 +159,11 @@ final class DrivenShard implements AutoCloseable {
       awaitStatus(epoch.primarySite(), status -> status.work().rewrite().id() == workId);
       applyTransition(new Transition.FinishPurge());
     }
+  }
+
+  void setRateLimit(double rowsPerSecond) {
+    rowsPerSecondMax = rowsPerSecond;
+    assignWork(0, 0, 0);
   }
 
   void setPaused(boolean shouldPause) {
@@ -301,7 +307,7 @@ final class DrivenShard implements AutoCloseable {
                     rewriteId,
                     verificationId,
                     paused,
-                    0,
+                    rowsPerSecondMax,
                     WorkPriority.SPEED,
                     lossFenceId,
                     workId)));

@@ -1,9 +1,13 @@
 package io.twoshape.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.postgres.catalog.DriverSchema;
+import io.twoshape.postgres.sql.DatabaseException;
+import io.twoshape.postgres.sql.SqlSession;
 import org.junit.jupiter.api.Test;
 
 /** The schema twoshape among the database's other users and tools. */
@@ -45,10 +49,25 @@ final class DriverStateIT extends ShapeFixture {
   }
 
   @Test
+  void remedyForAnotherClustersStateLeavesARolledBackTableWritable() {
+    migrateTo(Phase.EXPAND, ADDRESS_TABLE, readAddressPlan());
+    shard.rollBackTo(Phase.BASELINE);
+    stopDriver();
+    SqlSession admin = shard.connect(Site.A, "admin", "public");
+    String message =
+        assertThrows(
+                DatabaseException.class,
+                () -> DriverSchema.readControlRow(admin, "another cluster"))
+            .getMessage();
+    admin.execute(message.substring(message.indexOf("DROP SCHEMA")));
+    assertThat(oldApp.queryTexts("UPDATE t SET address = 'x' RETURNING address"))
+        .containsExactly("x");
+  }
+
+  @Test
   void databaseThatAwaitsItsRestoreIsLeftEmpty() {
     migrateTo(Phase.DUAL_SHAPE, WEIGHT_TABLE, GRAMS_PLAN);
-    shard.endTerm();
-    executeAsAdmin("DROP SCHEMA twoshape, twoshape_table_1, t_v2 CASCADE; DROP TABLE t");
+    emptyDatabase();
     shard.startNextTerm();
     awaitProblem("has lost schema twoshape");
     assertThat(owner.queryBoolean("SELECT to_regnamespace('twoshape') IS NULL")).isTrue();

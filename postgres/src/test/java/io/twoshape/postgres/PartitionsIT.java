@@ -34,7 +34,7 @@ final class PartitionsIT extends ShapeFixture {
   @Test
   void attachedRowsAreConvertedEvenAfterContractHasCommitted() {
     migrateTo(Phase.SITE_CUTOVER, PARTITIONED_TABLE, GRAMS_PLAN);
-    shard.endTerm();
+    stopDriver();
     owner.execute(
         "CREATE TABLE t_loaded (LIKE t INCLUDING ALL); INSERT INTO t_loaded VALUES (201, 7); ALTER TABLE t ATTACH PARTITION t_loaded FOR VALUES FROM (200) TO (300)");
     assertRefused(newApp, "SELECT grams FROM t WHERE id = 201", "not converted yet");

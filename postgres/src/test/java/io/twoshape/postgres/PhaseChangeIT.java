@@ -108,7 +108,7 @@ final class PhaseChangeIT extends ShapeFixture {
   @ValueSource(strings = {"ALTER TABLE t DROP COLUMN note CASCADE", "DROP TABLE t CASCADE"})
   void discardCompletesAfterDdlThatDropsTheView(String ddl) {
     shard.rollBackTo(Phase.BASELINE);
-    shard.endTerm();
+    stopDriver();
     owner.execute(ddl);
     shard.commitTransition(new Transition.Discard(null));
     shard.startNextTerm();

@@ -70,6 +70,18 @@ abstract class ShapeFixture {
     return String.join("\n", shard.inspectPlan(plan).blockers());
   }
 
+  /** Returns once the driver's last statement has ended. */
+  final void stopDriver() {
+    shard.endTerm();
+    awaitCondition(
+        "NOT EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND usename = 'twoshape')");
+  }
+
+  final void emptyDatabase() {
+    stopDriver();
+    executeAsAdmin("DROP SCHEMA twoshape, twoshape_table_1, t_v2 CASCADE; DROP TABLE t");
+  }
+
   final void discardShape() {
     shard.applyTransition(new Transition.Discard(null));
     shard.finishPurge();

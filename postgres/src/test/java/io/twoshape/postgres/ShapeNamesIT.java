@@ -78,7 +78,7 @@ final class ShapeNamesIT extends ShapeFixture {
   @Test
   void droppedViewFailsWritesAndIsCreatedAgain() {
     migrateTo(Phase.DUAL_SHAPE, WEIGHT_TABLE, SAME_NAME_PLAN);
-    shard.endTerm();
+    stopDriver();
     owner.execute("ALTER TABLE t DROP COLUMN note CASCADE");
     assertRefused(newApp, "UPDATE t SET weight = 7000", "was dropped");
     shard.startNextTerm();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.driver.WorkOrder;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.postgres.steering.UsageMonitor;
 import io.twoshape.postgres.term.Orders;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 /** What the gate shape-quiet sees. */
 final class ShapeUsageIT extends ShapeFixture {
   private final List<List<ShapeUsage>> samples = new CopyOnWriteArrayList<>();
+  private volatile Runnable afterSample = () -> {};
   private final UsageMonitor monitor =
       new UsageMonitor(
           new ShardTerm(
@@ -24,7 +26,7 @@ final class ShapeUsageIT extends ShapeFixture {
               shard.getTerm(),
               () -> new Orders(shard.getEpoch(), WorkOrder.NONE, 0),
               () -> {}),
-          samples::add);
+          this::addSample);
 
   ShapeUsageIT() throws Exception {}
 
@@ -68,6 +70,19 @@ final class ShapeUsageIT extends ShapeFixture {
     assertThat(sampleUsage(newApp, "INSERT INTO u VALUES (1, 1); UPDATE t SET grams = 1"))
         .extracting(ShapeUsage::shape)
         .containsOnly("v2");
+  }
+
+  @Test
+  @ExpectedFailure("the usage after a read")
+  void readBetweenTwoSamplesIsSeen() {
+    migrateTo(Phase.EXPAND, WEIGHT_TABLE, GRAMS_PLAN);
+    afterSample = () -> oldApp.execute("SELECT weight FROM t");
+    assertThat(sampleUsage(newApp, "SELECT")).as("the usage after a read").isNotEmpty();
+  }
+
+  private void addSample(List<ShapeUsage> sample) {
+    afterSample.run();
+    samples.add(sample);
   }
 
   private List<ShapeUsage> sampleUsage(SqlSession session, String sql) {

@@ -132,8 +132,14 @@ public final class DriverSchema {
     ControlRow control = rows.getFirst();
     if (!control.identity().equals(expectedIdentity)) {
       throw new DatabaseException(
-          "the database belongs to %s, not to %s; correct the topology or, if that cluster is gone and has contracted or discarded every migration, run DROP SCHEMA twoshape CASCADE"
-              .formatted(control.identity(), expectedIdentity));
+          "the database belongs to %s, not to %s; correct the topology or, if that cluster has no migration in progress and is gone, run DROP SCHEMA %s CASCADE"
+              .formatted(
+                  control.identity(),
+                  expectedIdentity, // A rolled-back table's triggers need schema twoshape.
+                  String.join(
+                      ", ",
+                      session.queryTexts(
+                          "SELECT nspname FROM pg_namespace WHERE nspname ~ '^twoshape(_table_[0-9]+)?$' ORDER BY 1"))));
     }
     return Optional.of(control);
   }

@@ -1,0 +1,55 @@
+package io.twoshape.cli.support;
+
+import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.cluster.Site;
+import io.twoshape.postgres.TestServer;
+import io.twoshape.postgres.sql.DatabaseUrl;
+import io.twoshape.server.launcher.LocalCluster;
+import io.twoshape.server.launcher.PortAllocator;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * Three control node processes at each site, which steer one shard on test servers. Its files are
+ * under {@code root}.
+ */
+public record PostgresCluster(Path root) implements AutoCloseable {
+  public void startNodes(DatabaseUrl source, DatabaseUrl target) throws IOException {
+    String topology =
+        """
+        database: postgres
+        first_port: %d
+        settings: {memory_mib: 512, jvm_options: "-Dtwoshape.rehearsal=false"}
+        sites:
+          a: {control: [127.0.0.1, 127.0.0.1, 127.0.0.1], databases: ["postgresql://twoshape@%s"]}
+          b: {control: [127.0.0.1, 127.0.0.1, 127.0.0.1], databases: ["postgresql://twoshape@%s"]}
+        """
+            .formatted(
+                new PortAllocator(root).allocateNode(1, NodeInfo.Role.CONTROL, Site.A).port(),
+                source,
+                target);
+    runCommand("cluster init " + Files.writeString(root.resolve("topology.yaml"), topology));
+    runCommand("node start --host 127.0.0.1");
+  }
+
+  public TestCluster attachNodes() {
+    return new TestCluster(LocalCluster.attach(root.resolve("cluster")));
+  }
+
+  public void runCommand(String arguments) {
+    CommandRun.runProcess(buildCommand(arguments)).assertExitStatus(0);
+  }
+
+  public ProcessBuilder buildCommand(String arguments) {
+    ProcessBuilder builder =
+        new ProcessBuilder(CommandRun.createCommandLine(root.resolve("cluster"), arguments));
+    builder.environment().put("PGPASSWORD", TestServer.PASSWORD);
+    return builder;
+  }
+
+  @Override
+  public void close() {
+    var _ = CommandRun.runProcess(buildCommand("cluster stop"));
+  }
+}

@@ -1,0 +1,99 @@
+package io.twoshape.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.expectedfailure.ExpectedFailure;
+import io.twoshape.postgres.sql.SqlSession;
+import java.io.StringReader;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
+
+/** The right behavior for the schema change's known issues, which the README lists. */
+final class ShapeKnownIssuesIT extends ShapeFixture {
+  ShapeKnownIssuesIT() throws Exception {}
+
+  @Test
+  @ExpectedFailure("the city in the writing transaction")
+  void oldShapeWriteIsSplitAtomically() {
+    migrateTo(Phase.DUAL_SHAPE, ADDRESS_TABLE, readAddressPlan());
+    assertThat(
+            oldApp.queryTexts(
+                "UPDATE t SET address = '2 Oak Ave, Salem, OR 97301'; SELECT city FROM t_v2.t"))
+        .as("the city in the writing transaction")
+        .containsExactly("Salem");
+  }
+
+  @Test
+  @ExpectedFailure("bigint out of range")
+  void untranslatableWriteInExpandIsReadableInTheNewShape() {
+    migrateTo(Phase.EXPAND, WEIGHT_TABLE, GRAMS_PLAN);
+    oldApp.execute("INSERT INTO t VALUES (2, ?)", Long.MAX_VALUE);
+    assertThat(newApp.queryTexts("SELECT grams FROM t WHERE id = 2")).hasSize(1);
+  }
+
+  @Test
+  @ExpectedFailure("cached plan must not change result type")
+  void preparedSelectOfAllColumnsSurvivesExpand() {
+    shard.createTables(WEIGHT_TABLE);
+    oldApp.execute("PREPARE everything AS SELECT * FROM t");
+    shard.startMigration(GRAMS_PLAN);
+    assertThat(oldApp.queryTexts("EXECUTE everything")).containsExactly("1");
+  }
+
+  @Test
+  @ExpectedFailure("missing data for column \"twoshape_")
+  void copyWithoutAColumnListSurvivesExpand() throws Exception {
+    migrateTo(Phase.EXPAND, WEIGHT_TABLE, GRAMS_PLAN);
+    try (Connection connection =
+        DriverManager.getConnection(
+            "jdbc:postgresql://" + shard.shard.getUrl(Site.A), "app", TestServer.PASSWORD)) {
+      assertThat(
+              connection
+                  .unwrap(PGConnection.class)
+                  .getCopyAPI()
+                  .copyIn("COPY t FROM STDIN", new StringReader("2\t7\tnote\n")))
+          .isEqualTo(1);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("the supplied null")
+  void oldShapeInsertInANewShapeSessionKeepsADroppedColumn() {
+    migrateTo(
+        Phase.DUAL_SHAPE,
+        WEIGHT_TABLE,
+        HEADER + "  - drop_column: {column: note, default: retired}");
+    assertThat(newApp.queryTexts("INSERT INTO public.t VALUES (2, 2, NULL) RETURNING note"))
+        .as("the supplied null")
+        .containsOnlyNulls();
+  }
+
+  @Test
+  @ExpectedFailure("the weight in grams")
+  void readRightAfterTheViewIsDroppedHasTheNewShape() {
+    migrateTo(Phase.EXPAND, WEIGHT_TABLE, SAME_NAME_PLAN);
+    stopDriver();
+    owner.execute("ALTER TABLE t DROP COLUMN note CASCADE");
+    assertThat(newApp.queryLong("SELECT weight FROM t")).as("the weight in grams").isEqualTo(5000);
+  }
+
+  @Test
+  @ExpectedFailure("the rows copied at one row per second")
+  void throttleSlowsTheCopy() {
+    shard.createTables(WEIGHT_TABLE + "; INSERT INTO t SELECT generate_series(2, 1000)");
+    shard.setRateLimit(1);
+    shard.startMigration("{name: move, table: t, from: v1, target_site: b}");
+    SqlSession standby = shard.connect(Site.B, "admin", "public");
+    shard.waitUntil(
+        () ->
+            standby.queryBoolean("SELECT to_regclass('t') IS NOT NULL")
+                && standby.queryBoolean("SELECT EXISTS (TABLE t)"));
+    assertThat(standby.queryLong("SELECT count(*) FROM t"))
+        .as("the rows copied at one row per second")
+        .isLessThan(1000);
+  }
+}

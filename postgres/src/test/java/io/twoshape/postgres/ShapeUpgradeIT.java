@@ -1,0 +1,76 @@
+package io.twoshape.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.Resources;
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.epoch.Transition;
+import io.twoshape.postgres.sql.Sql;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The resource is pg_dump's output for a database that release 0.2.0 brought to dual-shape, with
+ * default privileges for role app. Row 2 was written in the new shape, and row 3 awaits refinement.
+ */
+final class ShapeUpgradeIT extends ShapeFixture {
+  ShapeUpgradeIT() throws Exception {
+    // That release refused the shipped plan's nullif.
+    migrateTo(
+        Phase.DUAL_SHAPE,
+        "CREATE TABLE t (id int PRIMARY KEY, weight bigint DEFAULT 1, address text)",
+        readAddressPlan().replaceFirst("nullif\\((.*), ''\\)", "$1")
+            + GRAMS_PLAN.substring(HEADER.length()));
+    restoreDump();
+  }
+
+  @Test
+  void databaseGetsTheCorrectedTriggersAndPrivilegesWithoutAPhaseChange() {
+    oldApp.execute("UPDATE twoshape.control SET script_epoch = script_epoch");
+    shard.startNextTerm();
+    awaitRefinement();
+    assertRefused(oldApp, "UPDATE twoshape.control SET script_epoch = 0", "permission denied");
+    assertRefused(oldApp, "SELECT twoshape.enqueue_row(2, '{}', NULL)", "does not exist");
+    newApp.execute("INSERT INTO public.t VALUES (4, 1)");
+    oldApp.execute("UPDATE t SET address = replace(address, '12', '14') WHERE id = 2");
+    shard.advanceTo(Phase.CONTRACT);
+    assertThat(
+            newApp.queryTexts(
+                "SELECT concat_ws('|', grams, street, unit, city) FROM t ORDER BY id"))
+        .containsExactly(
+            "5000|1 Elm St|Boston",
+            "1750|14 Elm St|rear dock|Salem",
+            "3000|3 Oak Ave|Denver",
+            "1000");
+  }
+
+  @Test
+  void pendingRollbackIsInstalled() {
+    shard.commitTransition(new Transition.Rollback(false, false));
+    shard.startNextTerm();
+    shard.awaitEpoch(Site.A);
+    assertThat(newApp.queryTexts("SELECT grams FROM t ORDER BY id"))
+        .containsExactly("5000", "1750", "3000");
+    assertRefused(newApp, "DELETE FROM t", "cannot delete from view");
+  }
+
+  private void restoreDump() throws IOException {
+    try (InputStream dump =
+        new GZIPInputStream(Resources.getResource("dual-shape-0.2.0.sql.gz").openStream())) {
+      emptyDatabase();
+      executeAsAdmin(
+          "DO "
+              + Sql.quoteText(
+                  "BEGIN EXECUTE "
+                      + Sql.quoteText(new String(dump.readAllBytes(), StandardCharsets.UTF_8))
+                      + "; END"));
+    }
+    executeAsAdmin(
+        "UPDATE twoshape.control SET identity = "
+            + Sql.quoteText(shard.shard.formatIdentity(Site.A)));
+  }
+}
