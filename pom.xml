@@ -33,6 +33,7 @@
     <module>testing/benchmarks</module>
     <module>examples/apps</module>
     <module>testing/ycsb</module>
+    <module>testing/spring-boot</module>
     <module>cli</module>
   </modules>
 

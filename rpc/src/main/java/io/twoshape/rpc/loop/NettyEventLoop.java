@@ -1,17 +1,14 @@
 package io.twoshape.rpc.loop;
 
-import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.SingleThreadEventLoop;
 import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.RejectedExecutionHandlers;
 import io.twoshape.core.runtime.EventLoop;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -37,9 +34,6 @@ import org.jspecify.annotations.Nullable;
  * All threads are daemons. After a fatal error or {@link #close}, no further task runs.
  */
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
-  /** How long queued tasks may run before the sockets are polled again. */
-  private static final long TASK_QUANTUM_MILLIS = 2;
-
   private static final long CLOSE_TIMEOUT_SECONDS = 5;
 
   /** These threads mostly wait, so their number is the disk queue depth. */
@@ -48,30 +42,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** One for each of the storage engine's task queues. */
   private static final int COMPACTION_THREAD_COUNT = 4;
 
-  private static final class PacedLoop extends SingleThreadIoEventLoop {
-    private final PollPacer pacer = new PollPacer(System.nanoTime());
-
-    PacedLoop(String name) {
-      super(
-          null,
-          new DefaultThreadFactory(name, true),
-          Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
-          Integer.MAX_VALUE,
-          RejectedExecutionHandlers.reject(),
-          TASK_QUANTUM_MILLIS);
-    }
-
-    @Override
-    protected int runIo() {
-      long delayNanos = pacer.computeDelayNanos(System.nanoTime(), hasTasks());
-      if (delayNanos > 0) {
-        LockSupport.parkNanos(delayNanos);
-      }
-      return super.runIo();
-    }
-  }
-
-  private final PacedLoop nettyLoop;
+  private final PollPacer pacer = new PollPacer(System.nanoTime());
+  private final SingleThreadEventLoop nettyLoop;
   private final Map<Pool, ThreadPoolExecutor> pools = new EnumMap<>(Pool.class);
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final Consumer<Throwable> onFatalError;
@@ -86,7 +58,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   public NettyEventLoop(
       String name, Consumer<Throwable> onFatalError, Consumer<Pool> onPoolThreadStart) {
     this.onFatalError = onFatalError;
-    nettyLoop = new PacedLoop(name);
+    nettyLoop = NettyLoops.createLoop(new DefaultThreadFactory(name, true), pacer);
     int threadCount = Math.min(8, Runtime.getRuntime().availableProcessors());
     pools.put(Pool.LOG, createPool(name + "-log", 2));
     pools.put(Pool.STORAGE, createPool(name + "-storage", Math.max(4, threadCount)));
@@ -138,15 +110,15 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   /** Counts a read at either end of a client's connection. Their rate paces the loop's polls. */
   public void countClientRead() {
-    nettyLoop.pacer.countSocketRead();
+    pacer.countSocketRead();
   }
 
   /** As {@link #countClientRead}, for requests that an I/O loop has passed to this one. */
   public void countClientRequests(int requestCount) {
-    nettyLoop.pacer.countHandOffs(requestCount);
+    pacer.countHandOffs(requestCount);
   }
 
-  public SingleThreadIoEventLoop getNettyLoop() {
+  public SingleThreadEventLoop getNettyLoop() {
     return nettyLoop;
   }
 
