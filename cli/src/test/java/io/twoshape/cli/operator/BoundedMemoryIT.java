@@ -16,6 +16,7 @@ import io.twoshape.client.routing.RequestRouter;
 import io.twoshape.client.routing.RouterSettings;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ShardStatus;
+import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.orchestrator.api.Status;
@@ -28,6 +29,7 @@ import io.twoshape.rpc.transport.NettyNetwork;
 import io.twoshape.server.config.NodeEntry;
 import io.twoshape.server.config.NodeSettings;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -96,6 +98,32 @@ class BoundedMemoryIT {
             .as("row-%d is stored", index)
             .isEqualTo(!write.isCompletedExceptionally());
       }
+    }
+  }
+
+  @Test
+  void largeBatchesOfManyClientsCauseOnlyRetryableFailures() {
+    startCluster(SETTINGS);
+    List<Mutation> batch =
+        Collections.nCopies(
+            5, new Mutation(Mutation.Kind.PUT, "hot", LARGE_ROW.encode(), Mutation.ANY_VERSION));
+    try (NettyEventLoop loop = new NettyEventLoop("writers", Throwable::printStackTrace)) {
+      List<TwoshapeClient> writers =
+          Stream.generate(
+                  () ->
+                      TwoshapeClient.builder()
+                          .clusterDirectory(directory)
+                          .eventLoop(loop)
+                          .connect())
+              .limit(200)
+              .toList();
+      writers.forEach(writer -> writer.getTable("shipments", "v1").get("hot"));
+
+      assertOnlyRetryableFailures(
+          writers.stream()
+              .map(writer -> writer.getTable("shipments", "v1").async().writeBatch(batch))
+              .toList());
+      writers.forEach(TwoshapeClient::close);
     }
   }
 

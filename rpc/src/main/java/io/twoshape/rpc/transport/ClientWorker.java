@@ -28,14 +28,17 @@ final class ClientWorker implements Connection.Listener {
   private final Owner owner;
   private final ConnectionGroup group;
   private final ClientInputQuota quota;
+  private final InputBudget inputBudget;
   private final ClientOutputQueue output;
   private final IntObjectMap<Connection> clients = new IntObjectHashMap<>();
   private final Set<Integer> congestedClientIds = ConcurrentHashMap.newKeySet();
   private List<Runnable> deliveries = new ArrayList<>();
 
-  ClientWorker(Owner owner, NettyEventLoop ioLoop, long outputBytesMax) {
+  /** {@code bytesMax} is the budget for input, and again for output. */
+  ClientWorker(Owner owner, NettyEventLoop ioLoop, long bytesMax) {
+    inputBudget = new InputBudget(bytesMax);
     this.owner = owner;
-    group = new ConnectionGroup(ioLoop, owner.self, outputBytesMax, this);
+    group = new ConnectionGroup(ioLoop, owner.self, bytesMax, this);
     quota = new ClientInputQuota(ioLoop);
     output = new ClientOutputQueue(owner.loop, ioLoop, this::writeFrame);
   }
@@ -61,6 +64,11 @@ final class ClientWorker implements Connection.Listener {
   @Override
   public void onAuthenticated(Connection connection, Remote remote) {
     clients.put(remote.peer().id(), connection);
+  }
+
+  @Override
+  public InputBudget getInputBudget() {
+    return inputBudget;
   }
 
   @Override

@@ -32,6 +32,11 @@ final class Connection extends ByteToMessageDecoder {
   private static final int DEFERRED_BYTES_MAX = 32 << 10;
 
   /**
+   * Only a client that has closed its side exceeds this: Netty then reads its whole socket buffer.
+   */
+  private static final int SUSPENDED_BYTES_MAX = 256 << 10;
+
+  /**
    * Bounds a connection's turn while others wait. With whole socket buffers, a round over the
    * clients outlasts their ping timeout (journal/partition-recovery.md).
    */
@@ -47,6 +52,11 @@ final class Connection extends ByteToMessageDecoder {
     /** Returns whether a connection may handle its input now. */
     default boolean acceptsInput() {
       return true;
+    }
+
+    /** Returns the budget of these connections' input, if they come from clients. */
+    default @Nullable InputBudget getInputBudget() {
+      return null;
     }
 
     /** Runs {@code reader} once input is accepted again. */
@@ -69,7 +79,7 @@ final class Connection extends ByteToMessageDecoder {
    * HANDSHAKING to OPEN   the peer is authenticated
    * OPEN to MOVING        the channel leaves its thread
    * MOVING to OPEN        the target thread has registered the channel
-   * any to CLOSED         this side closes the channel
+   * any to CLOSED         this side closes the channel, or a client's channel has closed
    * </pre>
    */
   private enum State {
@@ -85,6 +95,7 @@ final class Connection extends ByteToMessageDecoder {
   private ConnectionGroup group;
   private @Nullable Remote remote;
   private @Nullable FrameWriter writer;
+  private @Nullable ClientFrameReader clientReader;
 
   /** The listener that holds this connection as authenticated. */
   private @Nullable Listener closeListener;
@@ -93,7 +104,9 @@ final class Connection extends ByteToMessageDecoder {
   private int handshakeTickCount;
   private State state = State.HANDSHAKING;
 
-  /** Whether input waits for the listener's quota, or for the verification of the peer. */
+  /**
+   * Whether input waits for the listener's quota or budget, or for the verification of the peer.
+   */
   private boolean inputSuspended;
 
   Connection(ConnectionGroup group, Channel channel, Handshake handshake) {
@@ -112,6 +125,14 @@ final class Connection extends ByteToMessageDecoder {
         .setOption(
             EpollChannelOption.TCP_USER_TIMEOUT,
             (int) LivenessMonitor.HEARTBEAT_TIMEOUT.toMillis());
+    if (!isOutbound()) {
+      channel
+          .config()
+          .setRecvByteBufAllocator(
+              new LimitedReadAllocator(
+                  channel.config().getRecvByteBufAllocator(),
+                  () -> clientReader == null ? Integer.MAX_VALUE : clientReader.getReadBytesMax()));
+    }
     group.addConnection(this);
     // Deferred, so that no listener runs inside the send that found the socket closed.
     channel.closeFuture().addListener(future -> group.loop.execute(this::onClosed));
@@ -133,6 +154,11 @@ final class Connection extends ByteToMessageDecoder {
       Remote authenticated = Objects.requireNonNull(remote);
       writer = new FrameWriter(group, channel, authenticated, liveness);
       closeListener = group.listener;
+      InputBudget inputBudget = group.listener.getInputBudget();
+      if (inputBudget != null) {
+        clientReader =
+            new ClientFrameReader(inputBudget, () -> group.listener.deferInput(this::resumeInput));
+      }
       group.listener.onAuthenticated(this, authenticated);
     } else if (next == State.MOVING) {
       // Both belong to the thread that the channel leaves.
@@ -142,6 +168,11 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   private void onClosed() {
+    if (clientReader != null) {
+      clientReader.close();
+      clientReader = null;
+      transitionTo(State.CLOSED);
+    }
     updateBudget();
     group.removeConnection(this);
     if (closeListener != null) {
@@ -220,7 +251,15 @@ final class Connection extends ByteToMessageDecoder {
 
   void onTick() {
     updateBudget();
-    LivenessMonitor.Action action = liveness.onTick();
+    if (clientReader != null && clientReader.isWaiting()) {
+      // The client's input is in the socket.
+      liveness.onBytesReceived();
+      liveness.onDataReceived();
+    }
+    LivenessMonitor.Action action =
+        clientReader != null && !inputSuspended && clientReader.checkStalled()
+            ? LivenessMonitor.Action.CLOSE
+            : liveness.onTick();
     if (state == State.HANDSHAKING) {
       if (++handshakeTickCount > HANDSHAKE_TICK_COUNT_MAX) {
         close();
@@ -254,15 +293,33 @@ final class Connection extends ByteToMessageDecoder {
     if (state == State.MOVING) {
       return;
     }
-    if (!inputSuspended && group.listener.acceptsInput()) {
+    if (state == State.CLOSED
+        || (inputSuspended
+            && clientReader != null
+            && input.readableBytes() > SUSPENDED_BYTES_MAX)) {
+      input.skipBytes(input.readableBytes());
+      close();
+    } else if (!inputSuspended && group.listener.acceptsInput()) {
       handleFrames(input);
     } else {
       deferInput(input);
     }
+    chargeInput(input);
+  }
+
+  private void chargeInput(ByteBuf input) {
+    if (clientReader != null) {
+      clientReader.setBufferedBytes(input.isReadable() ? input.capacity() : 0);
+    }
+  }
+
+  private boolean canReadAhead(ByteBuf input) {
+    return input.readableBytes() <= DEFERRED_BYTES_MAX
+        && (clientReader == null || clientReader.canReadAhead());
   }
 
   private void deferInput(ByteBuf input) {
-    if (input.readableBytes() > DEFERRED_BYTES_MAX) {
+    if (!canReadAhead(input)) {
       channel.config().setAutoRead(false);
     }
     if (!inputSuspended) {
@@ -285,7 +342,8 @@ final class Connection extends ByteToMessageDecoder {
   void resumeInput() {
     inputSuspended = false;
     handleFrames(internalBuffer());
-    if (!inputSuspended || internalBuffer().readableBytes() <= DEFERRED_BYTES_MAX) {
+    chargeInput(internalBuffer());
+    if (!inputSuspended || canReadAhead(internalBuffer())) {
       channel.config().setAutoRead(true);
     }
   }
@@ -300,9 +358,16 @@ final class Connection extends ByteToMessageDecoder {
           deferInput(input);
           return;
         }
-        Frame frame = FrameCodec.getForThread().readFrame(input, payloadBytesMax);
+        Frame frame =
+            clientReader == null
+                ? FrameCodec.getForThread().readFrame(input, payloadBytesMax)
+                : clientReader.readFrame(input);
         if (frame == null) {
           liveness.onDataReceived();
+          if (clientReader != null && clientReader.isWaiting()) {
+            inputSuspended = true;
+            channel.config().setAutoRead(false);
+          }
           return;
         }
         onFrame(frame);

@@ -46,7 +46,8 @@ final class FrameWriter {
     if (queuedBytes > 0 || batch != null) {
       updateBudget();
     }
-    if (budget.isFull(queuedBytes)
+    // Thousands of clients with one large reply each would exceed any budget.
+    if (budget.isFull(remote.isNode() ? queuedBytes : queuedBytes + frame.length())
         || group.shaper.classifyOutput(remote) == TrafficShaper.Action.DROP) {
       return;
     }
