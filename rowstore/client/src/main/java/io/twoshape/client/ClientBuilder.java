@@ -130,7 +130,7 @@ public final class ClientBuilder {
             seedNodes,
             settings);
     try {
-      return new TwoshapeClient(runtime, runtime.connect().map().getShardCount());
+      return new TwoshapeClient(runtime, runtime.connect(seedNodes.size()).map().getShardCount());
     } catch (RuntimeException e) {
       runtime.close();
       throw e;

@@ -10,8 +10,10 @@ import io.twoshape.protocol.Result;
 import io.twoshape.rpc.loop.NettyEventLoop;
 import io.twoshape.rpc.transport.NettyNetwork;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -79,21 +81,36 @@ final class ClientRuntime implements AutoCloseable {
   }
 
   /**
-   * Fetches the first description. A refused connection fails it at once, with the node's reason.
+   * Fetches the first description. If a seed refuses the connection, its reason fails the call as
+   * soon as every seed has disconnected, or at the timeout.
    */
-  ClusterDescription connect() {
+  ClusterDescription connect(int seedCount) {
     CompletableFuture<ClusterDescription> future = new CompletableFuture<>();
+    CompletableFuture<TwoshapeException> rejection = new CompletableFuture<>();
+    Set<Integer> disconnectedIds = new HashSet<>();
     loop.execute(
-        () ->
-            network.addRejectionListener(
-                reason -> {
-                  if (!future.completeExceptionally(
-                      TwoshapeException.from(
-                          new Result.Refused(reason.getCode(), reason.getMessage(), 0)))) {
-                    LOG.warn("{}", reason.getMessage());
-                  }
-                }));
-    return awaitDescription(future);
+        () -> {
+          network.addRejectionListener(
+              reason -> {
+                if (future.isDone() && !future.isCompletedExceptionally()) {
+                  LOG.warn("{}", reason.getMessage());
+                }
+                rejection.complete(
+                    TwoshapeException.from(
+                        new Result.Refused(reason.getCode(), reason.getMessage(), 0)));
+              });
+          network.addDisconnectListener(
+              nodeId -> {
+                if (disconnectedIds.add(nodeId) && disconnectedIds.size() == seedCount) {
+                  var unused = rejection.thenAccept(future::completeExceptionally);
+                }
+              });
+        });
+    try {
+      return awaitDescription(future);
+    } catch (UnavailableException e) {
+      throw rejection.getNow(e);
+    }
   }
 
   ClusterDescription describeCluster() {

@@ -1,6 +1,7 @@
 package io.twoshape.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -24,6 +25,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Collections;
@@ -381,5 +383,25 @@ class TwoshapeClientTest {
     Row.Builder wideRow = Row.builder();
     IntStream.range(0, 300).forEach(index -> wideRow.set("c" + index, 1));
     assertThatThrownBy(wideRow.build()::encode).hasMessageContaining("row has 300 columns");
+  }
+
+  @Test
+  void connectsAlthoughASeedRefusesIt() throws IOException {
+    NettyNetwork otherCluster =
+        NettyNetwork.listen(
+            serverLoop,
+            new NodeInfo(1, NodeInfo.Role.STORE, Site.A, "127.0.0.1", 0, 0),
+            new NodeCredentials("other", "a", "b", "c", null));
+    serverLoop.execute(otherCluster::startAccepting);
+    Files.writeString(
+        directory.resolve("seeds.txt"),
+        "127.0.0.1:" + otherCluster.getPort(),
+        StandardOpenOption.APPEND);
+
+    // Each client begins with a random seed.
+    for (int count = 0; count < 20; count++) {
+      assertThatCode(() -> TwoshapeClient.builder().clusterDirectory(directory).connect().close())
+          .doesNotThrowAnyException();
+    }
   }
 }
