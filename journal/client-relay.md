@@ -37,7 +37,7 @@ A route belongs to a node, not to a shard, so one search serves all of that node
 
 Adopting a relay repeats every request in flight, which is the worst reaction to overload. Two rules prevent it. The 20 ms of step 3 cover a leader that resumes
 from a pause and answers on both routes at once. And a node whose client input has been waiting for 150 ms drops relayed requests, which would otherwise overtake
-that backlog. The cost is that a cut-off client gets no service from a leader that stays overloaded. Both rules come from reasoning, not from a failed run.
+that backlog. The cost was that a cut-off client [got no service](relay-under-overload.md) from a leader that stayed overloaded. Both rules come from reasoning, not from a failed run.
 `RelayScheduleTest` has a case for each, which fails without its rule.
 
 Only an answered direct *probe* ends a detour. Any direct reply would not do: after a one-way cut, replies to held requests still arrive.

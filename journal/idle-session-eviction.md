@@ -20,4 +20,4 @@ The client starts a new session after 2 s of idleness. An eviction within that t
 
 ## Alternatives and cost
 
-Repeating the write in a new session is [unsafe](client-sessions.md). Clients that write rarely now create more sessions: at worst 400 clients create 200 per second and shard, and a write stays resumable for about three minutes (calculated).
+Repeating the write in a new session is [unsafe](client-sessions.md). Clients that write rarely now create more sessions: at worst 400 clients create 200 per second and shard, and a write stays resumable for about three minutes (calculated). Such clients also use up the quota of future sessions sooner if their clocks are fast.

@@ -1,9 +1,13 @@
 package io.twoshape.storenode;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.runtime.Peer;
+import io.twoshape.expectedfailure.ExpectedFailure;
+import io.twoshape.rpc.security.NodeCredentials;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.ClusterInitializer;
 import io.twoshape.server.config.NodeEntry;
@@ -71,6 +75,21 @@ final class HostBundlesTest {
     assertThat(Path.of("../../docs/deployment.md"))
         .content()
         .contains("[Install]\nWantedBy=multi-user.target");
+  }
+
+  @Test
+  @ExpectedFailure("tokens that can change a phase")
+  void bundleOfAStoreHostCannotChangeAPhase() throws IOException {
+    NodeCredentials credentials =
+        cluster.getCredentials().loadNodeCredentials(cluster.getConfig(), "a2.test");
+    try (Stream<Path> files = Files.list(cluster.getBundleDirectory("a2.test"))) {
+      assertThat(
+              files
+                  .filter(file -> file.toString().endsWith(".token"))
+                  .map(file -> credentials.findRole(contentOf(file.toFile()).strip())))
+          .as("tokens that can change a phase")
+          .doesNotContain(Peer.Role.OPERATOR, Peer.Role.NODE);
+    }
   }
 
   private List<String> listKeyFiles(String host) throws IOException {

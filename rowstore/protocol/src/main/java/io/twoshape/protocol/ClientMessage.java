@@ -24,6 +24,8 @@ public sealed interface ClientMessage {
    * @param shapeDefinitionId the definition that the shape must have, or 0 for any
    * @param callerName the client on whose behalf a gateway sends this; null for the sender itself
    * @param ageMillis the time since the first attempt. Held writes resume oldest first.
+   * @param deadlineNanos the time on the receiver's monotonic clock after which it must not apply
+   *     this write, or 0 for none
    */
   @Tag(1)
   record Request(
@@ -35,8 +37,32 @@ public sealed interface ClientMessage {
       long shapeDefinitionId,
       Operation operation,
       @Nullable String callerName,
-      int ageMillis)
-      implements ClientMessage {}
+      int ageMillis,
+      long deadlineNanos)
+      implements ClientMessage {
+    public Request(
+        long callId,
+        int shard,
+        long epoch,
+        String table,
+        @Nullable String shape,
+        long shapeDefinitionId,
+        Operation operation,
+        @Nullable String callerName,
+        int ageMillis) {
+      this(
+          callId,
+          shard,
+          epoch,
+          table,
+          shape,
+          shapeDefinitionId,
+          operation,
+          callerName,
+          ageMillis,
+          0);
+    }
+  }
 
   /**
    * The answer to one attempt.
@@ -47,6 +73,7 @@ public sealed interface ClientMessage {
    * @param mapVersion the version of the replying node's shard map
    * @param mirrorLatencyMaxMillis unless it is 0, the client should mirror its requests for this
    *     node to the other site, and report those that take longer
+   * @param clockNanos the replying node's monotonic clock, or 0 if unknown
    */
   @Tag(2)
   record Reply(
@@ -55,11 +82,12 @@ public sealed interface ClientMessage {
       int otherSiteLeaderId,
       long mapVersion,
       int mirrorLatencyMaxMillis,
-      Result result)
+      Result result,
+      long clockNanos)
       implements ClientMessage {
     public Reply(
         long callId, EpochSummary epoch, int otherSiteLeaderId, long mapVersion, Result result) {
-      this(callId, epoch, otherSiteLeaderId, mapVersion, 0, result);
+      this(callId, epoch, otherSiteLeaderId, mapVersion, 0, result, 0);
     }
   }
 
@@ -74,9 +102,14 @@ public sealed interface ClientMessage {
   @Tag(4)
   record ClusterDescription(long callId, ShardMap map, Epoch epoch) implements ClientMessage {}
 
-  /** Asks a store node to pass {@code request} to store node {@code nodeId}, and its reply back. */
+  /**
+   * Asks a store node to pass {@code request} to store node {@code nodeId}, and its reply back.
+   *
+   * @param unreachable whether the node has been silent on the direct route for longer than a
+   *     backlog explains
+   */
   @Tag(5)
-  record Relay(int nodeId, Request request) implements ClientMessage {}
+  record Relay(int nodeId, Request request, boolean unreachable) implements ClientMessage {}
 
   /** A copy of a get or a write, which a shard's leader evaluates and never applies. */
   @Tag(6)

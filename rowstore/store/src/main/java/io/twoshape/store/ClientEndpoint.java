@@ -129,7 +129,8 @@ final class ClientEndpoint {
       network.send(
           relay.nodeId(),
           RelayMessage.PROTOCOL,
-          new RelayMessage.Request(client.id(), client.name(), relay.request()));
+          new RelayMessage.Request(
+              client.id(), client.name(), relay.request(), relay.unreachable()));
     }
   }
 
@@ -178,7 +179,7 @@ final class ClientEndpoint {
   private void receiveRelayedRequest(int relayId, RelayMessage.Request relayed) {
     // An overloaded node is silent too. If relayed requests overtook its backlog, every client
     // would repeat its requests through a relay.
-    if (network.getClientBacklogNanos() > RELAY_BACKLOG_NANOS_MAX) {
+    if (!relayed.unreachable() && network.getClientBacklogNanos() > RELAY_BACKLOG_NANOS_MAX) {
       return;
     }
     receiveCall(
@@ -305,6 +306,7 @@ final class ClientEndpoint {
         leader == null ? NodeInfo.NO_NODE : leader.getOtherSiteLeaderId(),
         shardMaps.get().version(),
         mirrorLease.getLatencyMaxMillis(),
-        result);
+        result,
+        loop.nanoTime());
   }
 }

@@ -17,7 +17,8 @@ public sealed interface RelayMessage {
 
   /** A request that its receiver answers itself, so it cannot travel in a cycle. */
   @Tag(1)
-  record Request(int clientId, String clientName, ClientMessage.Request request)
+  record Request(
+      int clientId, String clientName, ClientMessage.Request request, boolean unreachable)
       implements RelayMessage {}
 
   /** The answer to a {@link Request}. */

@@ -3,6 +3,7 @@ package io.twoshape.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.protocol.Result;
 import io.twoshape.simulator.workload.AppClient;
 import io.twoshape.store.state.ShardChange;
@@ -78,8 +79,24 @@ final class ClockSkewScheduleTest extends ScriptedCluster {
         .hasOnlyElementsOfType(Result.Written.class);
   }
 
+  @Test
+  @ExpectedFailure("the request id has expired")
+  void correctedClocksOfAWholeSiteExpireNoNewSession() {
+    jumpStoreClocks(Duration.ofSeconds(20));
+    writeInNewSessions(fastClient, SESSION_COUNT);
+    jumpStoreClocks(Duration.ofSeconds(-20));
+
+    assertThat(writeInNewSessions(client, 1)).hasOnlyElementsOfType(Result.Written.class);
+  }
+
+  private void jumpStoreClocks(Duration offset) {
+    getStoreNodes(Site.A).forEach(node -> node.getProcess().getLoop().jumpWallClock(offset));
+    runMillis(2_000);
+  }
+
   /** Sends each write in a session of its own, as an HTTP client with idempotency keys does. */
   private List<Result> writeInNewSessions(AppClient writer, int count) {
+
     return Stream.generate(
             () ->
                 harness.<Result>awaitCallback(

@@ -190,6 +190,17 @@ class RelayScheduleTest extends ScriptedCluster {
   }
 
   @Test
+  void leaderWithALastingBacklogServesAClientThatCannotReachIt() {
+    SimNode leader = waitForLeader(Site.A, 0);
+    leader.getProcess().setClientBacklog(Duration.ofMillis(200));
+    cutClientLinks(List.of(leader), LostMessages.BOTH);
+
+    assertThat(timeWrite()).isLessThan(Duration.ofSeconds(4));
+    assertThat(timeWrite()).isLessThan(Duration.ofMillis(15));
+    leader.getProcess().setClientBacklog(Duration.ZERO);
+  }
+
+  @Test
   void contractGateSeesTheRelayedClient() {
     cutClientLinks(List.of(waitForLeader(Site.A, 0)), LostMessages.BOTH);
     runMillis(5000);

@@ -259,7 +259,8 @@ final class Call extends IntrusiveList.Element<Call> implements CallHandle {
         options.shapeDefinitionId(),
         payload.createOperation(),
         options.callerName(),
-        ageMillis);
+        ageMillis,
+        attempt.node.convertDeadline(deadlineNanos));
   }
 
   /** Builds a read at epoch 0, which no replica defers. */

@@ -82,11 +82,16 @@ final class Dispatcher implements FailureDetector.Sender {
   }
 
   private void onReply(Peer sender, Reply reply) {
+    rpcClient.onDirectReply(sender.id());
     PendingRequest request = rpcClient.removeRequest(reply.callId());
     NodeChannel node =
         request instanceof Attempt attempt
             ? attempt.node
             : cluster.findNode(request == null ? sender.id() : request.nodeId());
+    // Without its request, a relayed reply cannot be attributed to a node.
+    if (node != null && request != null) {
+      node.observeClock(reply.clockNanos(), loop.nanoTime());
+    }
     boolean recovered = node != null && detector.observeReply(node, sender.id());
     if (request instanceof Attempt attempt) {
       detector.removeAttempt(attempt);

@@ -57,6 +57,11 @@ final class NodeChannel {
   private long lastMirroredReplyNanos;
   private int mirrorLatencyMaxMillis;
 
+  /**
+   * The node's monotonic clock minus this client's, less the last reply's transit; 0 if unknown.
+   */
+  private long clockOffsetNanos;
+
   NodeChannel(NodeInfo node, int index, long nowNanos) {
     id = node.id();
     site = node.site();
@@ -145,6 +150,17 @@ final class NodeChannel {
     if (state instanceof Suspected suspected && suspected.firstRelayedReplyNanos() == null) {
       reconnectDeadlineNanos = nowNanos + RECONNECT_NANOS;
     }
+  }
+
+  void observeClock(long clockNanos, long nowNanos) {
+    clockOffsetNanos = clockNanos == 0 ? 0 : clockNanos - nowNanos;
+  }
+
+  /**
+   * Returns a time on the node's clock that is not after {@code deadlineNanos}, or 0 if unknown.
+   */
+  long convertDeadline(long deadlineNanos) {
+    return clockOffsetNanos == 0 ? 0 : deadlineNanos + clockOffsetNanos;
   }
 
   void recordReplyToRequest(long sentNanos) {

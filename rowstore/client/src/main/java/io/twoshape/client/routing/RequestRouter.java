@@ -43,7 +43,7 @@ public final class RequestRouter {
     this.loop = loop;
     this.settings = settings;
     cluster = new ClusterView(loop, network, seeds);
-    rpcClient = new RpcClient(network, loop.getRandom());
+    rpcClient = new RpcClient(loop, network);
     dispatcher = new Dispatcher(loop, network, cluster, rpcClient);
     fence = new WriteFence(loop, rpcClient, dispatcher);
   }

@@ -1,13 +1,16 @@
 package io.twoshape.client.routing;
 
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
 import io.twoshape.client.routing.Call.Attempt;
+import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
 import io.twoshape.protocol.ClientMessage;
 import io.twoshape.protocol.ClientMessage.Reply;
 import io.twoshape.protocol.ClientMessage.Request;
+import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Sends requests and matches replies to them by call id. */
@@ -15,12 +18,20 @@ final class RpcClient implements DirectRpc {
   /** A pending request that is no attempt of a call. */
   record Callback(long callId, int nodeId, Consumer<Reply> onReply) implements PendingRequest {}
 
+  /** A node with a backlog serves its connections in turn, so it is rarely silent for this long. */
+  private static final Duration DIRECT_ROUTE_TIMEOUT = Duration.ofSeconds(2);
+
+  /** By node id, the first request through a relay since the node's last direct reply. */
+  private final IntObjectMap<Long> firstRelayedNanos = new IntObjectHashMap<>();
+
+  private final EventLoop loop;
   private final Network network;
   private final PendingRequests pending;
 
-  RpcClient(Network network, RandomGenerator random) {
+  RpcClient(EventLoop loop, Network network) {
+    this.loop = loop;
     this.network = network;
-    pending = new PendingRequests(random);
+    pending = new PendingRequests(loop.getRandom());
   }
 
   /** Returns the id for the next call of {@link #sendAttempt}. */
@@ -57,7 +68,17 @@ final class RpcClient implements DirectRpc {
     network.send(
         nextHopId,
         ClientMessage.PROTOCOL,
-        nextHopId == nodeId ? request : new ClientMessage.Relay(nodeId, request));
+        nextHopId == nodeId ? request : createRelay(nodeId, request));
+  }
+
+  private ClientMessage createRelay(int nodeId, Request request) {
+    long startNanos = firstRelayedNanos.computeIfAbsent(nodeId, unused -> loop.nanoTime());
+    return new ClientMessage.Relay(
+        nodeId, request, loop.hasElapsed(DIRECT_ROUTE_TIMEOUT, startNanos));
+  }
+
+  void onDirectReply(int nodeId) {
+    firstRelayedNanos.remove(nodeId);
   }
 
   /** Stops waiting for a reply, and returns the request if it was still pending. */

@@ -57,7 +57,7 @@ public final class RequestGate {
     this.epochs = epochs;
     this.log = log;
     this.deferredCalls = deferredCalls;
-    this.writes = new WriteHandler(shard, settings, clock, log, this::releaseDeferredCalls);
+    this.writes = new WriteHandler(shard, loop, settings, clock, log, this::releaseDeferredCalls);
     this.reads = new ReadHandler(shard, loop, network);
     this.parallelReads = new ParallelReads(shard, loop, network, settings, log, this::repeatRead);
   }
@@ -120,7 +120,9 @@ public final class RequestGate {
     if (writes.replyIfDuplicate(call, write) || !checkEpoch(call, log.getProposedEpoch())) {
       return;
     }
+    // After its timeout, a write could overwrite what another client has written since.
     if (log.isOverloaded()
+        || call.isExpired(loop.nanoTime())
         || write.sequence() - write.completedBelow() > Limits.SESSION_WINDOW_MAX) {
       refuseAttempt(call, ErrorCode.OVERLOADED);
     } else {

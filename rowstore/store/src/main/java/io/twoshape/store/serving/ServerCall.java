@@ -61,6 +61,10 @@ public record ServerCall(
     return request.operation() instanceof Operation.Write;
   }
 
+  boolean isExpired(long nowNanos) {
+    return request.deadlineNanos() != 0 && nowNanos - request.deadlineNanos() >= 0;
+  }
+
   /** Returns when the first attempt would have arrived here. */
   long estimateFirstArrivalNanos() {
     return arrivalNanos - TimeUnit.MILLISECONDS.toNanos(request.ageMillis());

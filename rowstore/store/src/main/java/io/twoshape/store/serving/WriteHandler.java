@@ -2,6 +2,7 @@ package io.twoshape.store.serving;
 
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
+import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.lsm.NotCachedException;
 import io.twoshape.protocol.Operation;
 import io.twoshape.protocol.Result;
@@ -10,7 +11,6 @@ import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.MedianClock;
 import io.twoshape.store.shard.ShardContext;
 import io.twoshape.store.shard.StoreSettings;
-import io.twoshape.store.state.SessionTable;
 import io.twoshape.store.state.ShardChange;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -29,7 +29,7 @@ final class WriteHandler {
               ErrorCode.CANCELLED, "the client aborted the write before it applied", 0));
 
   private final ShardContext shard;
-  private final StoreSettings settings;
+  private final SessionEvictor evictor;
   private final LeaderLog log;
   private final Runnable onSessionsExpired;
   private final FutureSessionQuota futureSessionQuota;
@@ -38,12 +38,13 @@ final class WriteHandler {
 
   WriteHandler(
       ShardContext shard,
+      EventLoop loop,
       StoreSettings settings,
       MedianClock clock,
       LeaderLog log,
       Runnable onSessionsExpired) {
     this.shard = shard;
-    this.settings = settings;
+    evictor = new SessionEvictor(shard, loop, settings, clock);
     this.log = log;
     this.onSessionsExpired = onSessionsExpired;
     futureSessionQuota = new FutureSessionQuota(shard, settings, clock);
@@ -123,6 +124,7 @@ final class WriteHandler {
     Deque<ServerCall> attempts = new ArrayDeque<>(2);
     attempts.add(call);
     uncommittedCalls.put(id, attempts);
+    int futureBytes = futureSessionQuota.reserveBytes(write.session(), evaluation.result());
     log.append(
         new ShardChange.Write(
             deduplicationEntry,
@@ -132,25 +134,23 @@ final class WriteHandler {
             evaluation.lossyCountDelta()),
         () -> {
           uncommittedCalls.remove(id);
+          futureSessionQuota.commitBytes(futureBytes);
           attempts.removeFirst().reply(deduplicationEntry.result());
           attempts.forEach(
               retry -> replyIfDuplicate(retry, (Operation.Write) retry.request().operation()));
         });
-    expireSessionsIfFull();
+    expireSessions(evictor.selectEvictions(write.session()));
   }
 
   List<ServerCall> listUncommittedCalls() {
     return uncommittedCalls.values().stream().flatMap(Deque::stream).toList();
   }
 
-  private void expireSessionsIfFull() {
-    SessionTable sessions = shard.state().getSessions();
-    int bytesMax = settings.sessionBytesMax();
-    if (sessions.estimateBytes() > bytesMax) {
+  private void expireSessions(List<SessionId> sessions) {
+    if (!sessions.isEmpty()) {
       expiringSessions = true;
       log.append(
-          new ShardChange.ExpireSessions(
-              sessions.selectOldestSessions(sessions.estimateBytes() - bytesMax * 9L / 10)),
+          new ShardChange.ExpireSessions(sessions),
           () -> {
             expiringSessions = false;
             onSessionsExpired.run();

@@ -33,4 +33,9 @@ public record StoreSettings(
   public int getPatchBytesMax() {
     return Math.clamp(sendWindowBytesMax / 8, 0, Integer.MAX_VALUE);
   }
+
+  /** Returns the size of all of a node's deduplication tables. They take 2.5 times that in heap. */
+  public long getNodeSessionBytesMax() {
+    return sendWindowBytesMax / 2;
+  }
 }

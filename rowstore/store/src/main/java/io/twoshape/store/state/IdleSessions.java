@@ -64,6 +64,11 @@ final class IdleSessions {
         : CODEC.read(new ByteReader(content.getBuffer(), offsets[index], getLength(index)));
   }
 
+  long getSessionBytes(SessionId id) {
+    int index = findIndex(id);
+    return index == NOT_FOUND ? 0 : estimatedBytes[index];
+  }
+
   /** Removes a session that is here, and returns its estimated size. */
   long removeSession(SessionId id) {
     int index = findIndex(id);

@@ -103,6 +103,17 @@ public final class SessionTable {
     return estimatedBytes;
   }
 
+  /** Returns one session's part of {@link #estimateBytes}; 0 if it is unknown. */
+  public long estimateSessionBytes(SessionId id) {
+    Session active = activeSessions.get(id);
+    return active != null ? active.estimateBytes() : idleSessions.getSessionBytes(id);
+  }
+
+  /** Returns the most that a write with {@code result} adds to {@link #estimateBytes}. */
+  public static int estimateGrowthBytes(Result result) {
+    return ENTRY_BYTES + new CachedResponse(0, result).estimateBytes();
+  }
+
   public List<SessionId> listSessionsCreatedAfter(long timeMillis) {
     return streamByLastUse()
         .map(SessionSize::id)

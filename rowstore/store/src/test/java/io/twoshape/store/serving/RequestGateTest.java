@@ -18,10 +18,14 @@ import io.twoshape.store.shard.TestShard;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sends requests to a leader that has committed epoch 1. */
 final class RequestGateTest implements ServerCall.Origin {
+  private static final int HEAP_BYTES = 1 << 20;
   private static final Operation READ = new Operation.Get("key");
   private static final Operation WRITE =
       new Operation.Write(
@@ -37,7 +41,7 @@ final class RequestGateTest implements ServerCall.Origin {
           shard.context,
           shard.loop,
           network,
-          StoreSettings.DEFAULTS,
+          StoreSettings.forHardware(HEAP_BYTES, 4, 4),
           new MedianClock(shard.context.self(), shard.loop, network, shard.context.shardMaps()),
           shard,
           shard.log,
@@ -175,5 +179,60 @@ final class RequestGateTest implements ServerCall.Origin {
     sendRequest(1, retry);
 
     assertThat(results).hasSize(3).containsOnly(results.getFirst());
+  }
+
+  @Test
+  void sessionsStayWithinTheirShareOfTheHeapAndABusyOneSurvives() {
+    List<Mutation> mutations = ((Operation.Write) WRITE).mutations();
+    long startMillis = shard.loop.currentTimeMillis();
+    sendRequest(1, new Operation.Write(new SessionId(startMillis + 3_600_000, 0), 1, 1, mutations));
+    for (int index = 1; index <= 8000; index++) {
+      sendRequest(
+          1,
+          new Operation.Write(
+              new SessionId(shard.loop.currentTimeMillis(), index), 1, 1, mutations));
+      sendRequest(1, new Operation.Write(new SessionId(startMillis, 0), index, index, mutations));
+      commitChanges();
+    }
+    commitChanges();
+
+    assertThat(shard.context.state().getSessions().estimateBytes()).isLessThan(HEAP_BYTES / 5);
+    assertThat(results).hasSize(16_001).hasOnlyElementsOfType(Result.Written.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4000})
+  void longRefusalsFromTheFutureExpireNoOtherSession(int sessionCount) {
+    List<Mutation> invalid =
+        List.of(
+            new Mutation(
+                Mutation.Kind.PUT, "key", Row.of("x".repeat(300), 1), Mutation.ANY_VERSION));
+    long futureMillis = shard.loop.currentTimeMillis() + 3_600_000;
+    sendWrites(
+        4000,
+        index ->
+            new Operation.Write(
+                new SessionId(futureMillis, index % sessionCount), index, 1, invalid));
+    results.clear();
+    sendWrites(
+        80_000,
+        index ->
+            new Operation.Write(
+                new SessionId(shard.loop.currentTimeMillis(), index),
+                1,
+                1,
+                ((Operation.Write) WRITE).mutations()));
+
+    assertThat(results.stream().filter(Result.Written.class::isInstance).count()).isEqualTo(80_000);
+  }
+
+  private void sendWrites(int count, IntFunction<Operation> createWrite) {
+    for (int index = 1; index <= count; index++) {
+      sendRequest(1, createWrite.apply(index));
+      if (index % 200 == 0) {
+        commitChanges();
+      }
+    }
+    commitChanges();
   }
 }

@@ -1,0 +1,23 @@
+# Keyed HTTP writes exhausted the heap
+
+Found by an independent test of the row store's core.
+
+## How it showed
+
+With 64 shards on three nodes of 512 MiB, all three ran out of heap after 1.5 million writes with an `Idempotency-Key`.
+
+## Cause
+
+Each shard's session table could grow to 10 MB, whatever the heap and the number of replicas.
+
+## Fix
+
+`SessionEvictor` gives each table an equal share of a node's budget. Above it, the leader selects the oldest sessions, and evicts those that stay unused for 5 s. Tables that an older version filled shrink at their next writes.
+
+## Test
+
+`RequestGateTest.sessionsStayWithinTheirShareOfTheHeapAndABusyOneSurvives`.
+
+## Alternatives and cost
+
+Evicting at once would fail the open writes of a hot shard, which alone can exceed a share of 288 KB. Keys are forgotten sooner on small nodes: after about 4,500 further ones per shard in that configuration.

@@ -1,0 +1,53 @@
+package io.twoshape.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.row.ErrorCode;
+import io.twoshape.expectedfailure.ExpectedFailure;
+import io.twoshape.protocol.Result;
+import io.twoshape.simruntime.MessageFilter;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/**
+ * An attempt reaches its leader after its call has ended and another client has written the row.
+ */
+class DelayedWriteScheduleTest extends ScriptedCluster {
+  private static final String KEY = findKey(0);
+
+  @Test
+  void timedOutWriteOverwritesNoLaterWrite() {
+    MessageFilter attempts = holdClientMessages();
+    CompletableFuture<Result> result = startWrite(client, createPut(KEY, "status", "earlier"));
+    assertThat(awaitResult(result, Result.Refused.class).code())
+        .isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+
+    assertLaterWriteSurvives(attempts);
+  }
+
+  @Test
+  @ExpectedFailure("expected: \"later\".*but was: \"earlier\"")
+  void cancelledWriteOverwritesNoLaterWrite() {
+    MessageFilter attempts = holdClientMessages();
+    var call = client.write("v1", createPut(KEY, "status", "earlier"), _ -> {});
+    runMillis(10);
+    call.cancel();
+
+    assertLaterWriteSurvives(attempts);
+  }
+
+  private MessageFilter holdClientMessages() {
+    writeRow(createPut(KEY, "status", "first"));
+    return network.hold(message -> message.from() == client.getProcess().getId());
+  }
+
+  private void assertLaterWriteSurvives(MessageFilter attempts) {
+    awaitResult(
+        startWrite(harness.startClient(Site.A), createPut(KEY, "status", "later")),
+        Result.Written.class);
+    attempts.release();
+    runMillis(100);
+    assertThat(readRow("v1", KEY).columns().getText("status")).isEqualTo("later");
+  }
+}
