@@ -68,7 +68,10 @@ final class ContinentalFormat {
       hasCountry |= cityStart - postalStart > 1 || !tokens.isInteger(postalStart);
       streetEnd = findUnitStart(tokens, postalStart);
     }
-    if (!isStreet(tokens, streetEnd, hasCountry)) {
+    if (!isStreet(tokens, streetEnd, hasCountry)
+        || (tokens.declinesAmbiguities()
+            && (Ambiguities.isAmbiguousContinental(tokens, streetEnd, postalStart, countryStart)
+                || !Gazetteer.confirmsCity(tokens, cityStart, cityEnd, CONTINENTAL_COUNTRY)))) {
       return;
     }
     tokens.addField(0, streetEnd, fields);

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 record DeliveryLine(int streetStart, int streetEnd, int unitStart, int unitEnd, int unitHyphen) {
   /** In "12-14 King St", numbers this close may be a range of houses instead of unit and house. */
-  private static final int HOUSE_RANGE_MAX = 10;
+  static final int HOUSE_RANGE_MAX = 10;
 
   /** Both parts must be recognizable apart too, which a unit named as a direction is not. */
   private static final Pattern UNIT_AND_HOUSE_NUMBER =
@@ -86,7 +86,7 @@ record DeliveryLine(int streetStart, int streetEnd, int unitStart, int unitEnd, 
         && StreetGrammar.matchName(tokens, nameStart, streetEnd) == Match.OPEN;
   }
 
-  private boolean hasUnit() {
+  boolean hasUnit() {
     return unitStart < unitEnd;
   }
 

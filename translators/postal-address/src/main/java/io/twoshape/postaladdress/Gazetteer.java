@@ -11,6 +11,7 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.primitives.Longs;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,9 @@ final class Gazetteer {
   private static final Region[] STATES_BY_ZIP_PREFIX = new Region[1000];
   private static final Region[][] PROVINCES_BY_LETTER = new Region[Ascii.MAX + 1][0];
 
+  private static final Map<TokenClass, HashIndex> CITIES_BY_COUNTRY =
+      new EnumMap<>(TokenClass.class);
+
   static {
     Arrays.fill(STATES_BY_ZIP_PREFIX, UNKNOWN);
     loadCities("us-cities.txt");
@@ -43,10 +47,16 @@ final class Gazetteer {
     Lexicon.readSections("postal-prefixes.txt")
         .forEach(
             (names, prefixes) -> prefixes.forEach(prefix -> addPrefix(prefix, addRegion(names))));
+    Lexicon.readSections("us-postal-cities.txt")
+        .forEach((name, cities) -> addRegion(name).postalCities = indexCities(cities));
+    Lexicon.readSections("other-cities.txt")
+        .forEach(
+            (name, cities) -> CITIES_BY_COUNTRY.put(TokenClass.valueOf(name), indexCities(cities)));
   }
 
   private static final class Region {
     HashIndex cities = HashIndex.create();
+    HashIndex postalCities = HashIndex.create();
 
     private final long[] nameHashes;
 
@@ -63,6 +73,20 @@ final class Gazetteer {
 
   static boolean contains(Tokens tokens, int start, int regionStart) {
     return start < regionStart && findCityStart(tokens, start, regionStart) == start;
+  }
+
+  /** Returns whether any list has the city, in {@code country}. */
+  static boolean confirmsCity(Tokens tokens, int start, int end, TokenClass country) {
+    return tokens.isPhrase(start, end, TokenClass.CITY)
+        || contains(tokens, start, end)
+        || containsFurtherCity(tokens, start, end, country);
+  }
+
+  /** Searches the lists of version 4, which no grammar uses to find a boundary. */
+  static boolean containsFurtherCity(Tokens tokens, int start, int end, TokenClass country) {
+    HashIndex cities =
+        CITIES_BY_COUNTRY.getOrDefault(country, findRegion(tokens, end).postalCities);
+    return cities.findEntry(tokens.hashPhrase(start, end)) != 0;
   }
 
   /**
@@ -140,12 +164,13 @@ final class Gazetteer {
 
   private static void loadCities(String resourceName) {
     Lexicon.readSections(resourceName)
-        .forEach(
-            (names, cities) -> {
-              LongStream.Builder hashes = LongStream.builder();
-              cities.forEach(city -> addSpellings(city, hashes));
-              addRegion(names).cities = HashIndex.create(hashes.build().distinct().toArray());
-            });
+        .forEach((names, cities) -> addRegion(names).cities = indexCities(cities));
+  }
+
+  private static HashIndex indexCities(List<String> cities) {
+    LongStream.Builder hashes = LongStream.builder();
+    cities.forEach(city -> addSpellings(city, hashes));
+    return HashIndex.create(hashes.build().distinct().toArray());
   }
 
   /**

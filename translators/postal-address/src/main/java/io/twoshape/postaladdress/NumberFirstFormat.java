@@ -32,7 +32,7 @@ record NumberFirstFormat(TokenClass countries, TokenClass regions, PostalCodeFor
   private static final int MANHATTAN_PREFIX_END = 103;
 
   /**
-   * Adds the six fields, or adds none and returns false.
+   * Adds the six fields, or none. Returns false if another format may fit.
    *
    * @param omitsRegion whether the city directly precedes the postal code: Port Washington 11050
    */
@@ -90,6 +90,9 @@ record NumberFirstFormat(TokenClass countries, TokenClass regions, PostalCodeFor
     }
     if (!isUnambiguous) {
       return false;
+    }
+    if (tokens.declinesAmbiguities() && Ambiguities.isAmbiguous(tokens, line, cityEnd, countries)) {
+      return true;
     }
     line.addFields(tokens, fields);
     tokens.addFieldWithoutFinalPeriod(line.getCityStart(), cityEnd, fields);

@@ -35,6 +35,14 @@ public sealed class PostalAddressTranslator implements Translator {
     }
   }
 
+  /** The translator of release 0.2.0, which also splits {@link Ambiguities}. */
+  public static final class Version3 extends PostalAddressTranslator {
+    @Override
+    public int getVersion() {
+      return 3;
+    }
+  }
+
   @Override
   public String getName() {
     return "postal-address";
@@ -42,7 +50,7 @@ public sealed class PostalAddressTranslator implements Translator {
 
   @Override
   public int getVersion() {
-    return 3;
+    return 4;
   }
 
   @Override

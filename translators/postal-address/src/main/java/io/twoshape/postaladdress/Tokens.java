@@ -35,10 +35,12 @@ final class Tokens {
 
   private int count;
   private boolean version2;
+  private boolean declinesAmbiguities;
 
   /** Removes the tokens, and returns the text for the next ones. */
   DecodedText clear(int translatorVersion) {
     version2 = translatorVersion == 2;
+    declinesAmbiguities = translatorVersion >= 4;
     Arrays.fill(masks, 0);
     Arrays.fill(lengths, 0);
     count = 0;
@@ -75,6 +77,11 @@ final class Tokens {
   /** Returns whether the grammars must reproduce {@link PostalAddressTranslator.Version2}. */
   boolean isVersion2() {
     return version2;
+  }
+
+  /** Returns whether the translator's version applies {@link Ambiguities}. */
+  boolean declinesAmbiguities() {
+    return declinesAmbiguities;
   }
 
   int getCount() {

@@ -73,7 +73,7 @@ class PostalAddressTranslatorTest {
 
   @Test
   void splitsMostCompleteAddresses() {
-    assertThat(findUnparsed(NORTH_AMERICAN)).hasSizeLessThan(NORTH_AMERICAN.size() / 20);
+    assertThat(findUnparsed(NORTH_AMERICAN)).hasSizeLessThan(NORTH_AMERICAN.size() / 17);
     assertThat(findUnparsed(OTHER)).hasSizeLessThan(OTHER.size() / 10);
     assertThat(findUnparsed(EVALUATION)).hasSizeLessThan(EVALUATION.size() / 15);
   }
@@ -187,7 +187,7 @@ class PostalAddressTranslatorTest {
   @Test
   void keepsEveryTokenOfFuzzedAddresses() {
     assertThat(fuzzAddresses().stream().filter(text -> assertKeepsTokens(text)).count())
-        .isGreaterThan(10_000);
+        .isGreaterThan(8_000);
   }
 
   /**
@@ -196,7 +196,7 @@ class PostalAddressTranslatorTest {
   @Test
   void resultsChangeOnlyWithTheVersion() {
     assertThat(Map.entry(TRANSLATOR.getVersion(), computeDigest(TRANSLATOR)))
-        .isEqualTo(Map.entry(3, 3_693_151_465L));
+        .isEqualTo(Map.entry(4, 2_593_350_986L));
   }
 
   /**
@@ -209,6 +209,23 @@ class PostalAddressTranslatorTest {
 
     assertThat(Map.entry(released.getVersion(), computeDigest(released)))
         .isEqualTo(Map.entry(2, 3_464_161_554L));
+  }
+
+  @Test
+  void version3HasTheResultsOfTheRelease() {
+    Translator released = new PostalAddressTranslator.Version3();
+    assertThat(Map.entry(released.getVersion(), computeDigest(released)))
+        .isEqualTo(Map.entry(3, 3_693_151_465L));
+  }
+
+  @Test
+  void declinesTheSplitsOfVersion3ThatHaveASecondReading() {
+    assertThat(loadExamples("second-readings.txt"))
+        .allSatisfy(
+            example -> {
+              assertThat(new PostalAddressTranslator.Version3().split(example.text())).isNotNull();
+              assertThat(splitText(example.text())).isNull();
+            });
   }
 
   @Test
