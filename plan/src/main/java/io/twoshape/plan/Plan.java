@@ -112,6 +112,10 @@ public record Plan(
     return versions;
   }
 
+  long computeTimeZoneChecksum() {
+    return operations.stream().mapToLong(PlanOperation::computeTimeZoneChecksum).sum();
+  }
+
   /**
    * Returns {@code current} with this plan's migration at stage EXPANDED, or throws {@link
    * InvalidInputException} if the plan does not fit it.

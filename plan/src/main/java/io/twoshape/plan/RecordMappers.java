@@ -8,6 +8,7 @@ import io.twoshape.core.schema.RecordMapper;
 import io.twoshape.core.schema.Shape;
 import io.twoshape.core.schema.Table;
 import io.twoshape.plan.input.InvalidInputException;
+import io.twoshape.plan.operation.CelVersions;
 import io.twoshape.plan.operation.PlanOperation;
 import io.twoshape.plan.record.TableMapper;
 import io.twoshape.plan.spi.Translator;
@@ -68,9 +69,20 @@ public final class RecordMappers {
     List<PlanOperation> operations = OPERATIONS.getIfPresent(key);
     if (operations == null) {
       // Parsed outside the cache's lock, so that an event loop never waits for another thread.
-      operations = Plan.restore(table, attempt).operations();
+      operations = restoreOperations(table, attempt);
       OPERATIONS.put(key, operations);
     }
     return operations;
+  }
+
+  /** Under other time zone rules, this node would derive other values at the same row version. */
+  private static List<PlanOperation> restoreOperations(Table table, Migration.Attempt attempt) {
+    Plan plan = Plan.restore(table, attempt);
+    return CelVersions.findOtherTimeZoneDatabase(attempt.translatorVersions())
+        .filter(_ -> plan.computeTimeZoneChecksum() != attempt.timeZoneChecksum())
+        .map(
+            name ->
+                plan.operations().stream().map(each -> each.requireTimeZoneDatabase(name)).toList())
+        .orElse(plan.operations());
   }
 }

@@ -60,7 +60,8 @@ final class TableExpansion {
             Migration.Stage.EXPANDED,
             plan.getTranslatorVersions(),
             previous == null ? 0 : attempt,
-            previous == null ? List.of() : listAttempts(previous));
+            previous == null ? List.of() : listAttempts(previous),
+            plan.computeTimeZoneChecksum());
 
     return new Table(
         table.id(),

@@ -16,6 +16,7 @@ import java.util.Map;
  *     attempt or a discard. A shard that reaches it raises the table's version floor
  * @param earlierAttempts the attempts whose columns this one keeps, newest first. Releases before
  *     0.3.0 stored none
+ * @param timeZoneChecksum covers the rules of the time zones that the plan names, or is 0
  */
 public record Migration(
     String planName,
@@ -26,11 +27,16 @@ public record Migration(
     Stage stage,
     @Since(2) Map<String, Integer> translatorVersions,
     @Since(2) long floorEpoch,
-    @Since(3) List<Attempt> earlierAttempts) {
+    @Since(3) List<Attempt> earlierAttempts,
+    @Since(3) long timeZoneChecksum) {
 
   /** What is needed to repeat the translations of the attempt {@code number}. */
   public record Attempt(
-      long number, String planName, String planText, Map<String, Integer> translatorVersions) {}
+      long number,
+      String planName,
+      String planText,
+      Map<String, Integer> translatorVersions,
+      long timeZoneChecksum) {}
 
   /** Which shapes are served and stored. */
   public enum Stage {
@@ -58,11 +64,12 @@ public record Migration(
         newStage,
         translatorVersions,
         newFloorEpoch,
-        earlierAttempts);
+        earlierAttempts,
+        timeZoneChecksum);
   }
 
   /** Returns the current attempt. */
   public Attempt describeAttempt() {
-    return new Attempt(attempt, planName, planText, translatorVersions);
+    return new Attempt(attempt, planName, planText, translatorVersions, timeZoneChecksum);
   }
 }

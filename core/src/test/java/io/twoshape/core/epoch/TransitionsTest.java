@@ -96,7 +96,8 @@ class TransitionsTest {
             Migration.Stage.EXPANDED,
             Map.of(),
             0,
-            List.of());
+            List.of(),
+            0);
     return List.of(
         new Transition.Expand(
             new Table(

@@ -3,9 +3,7 @@ package io.twoshape.plan.operation;
 import com.google.common.base.Utf8;
 import dev.cel.common.CelAbstractSyntaxTree;
 import dev.cel.common.CelValidationException;
-import dev.cel.common.ast.CelConstant;
 import dev.cel.common.ast.CelExpr;
-import dev.cel.common.navigation.CelNavigableAst;
 import dev.cel.common.navigation.CelNavigableExpr;
 import dev.cel.common.types.CelType;
 import dev.cel.common.types.NullableType;
@@ -45,7 +43,6 @@ final class CelExpressions {
   private final List<String> outputNames;
   private final List<CelRuntime.Program> programs = new ArrayList<>();
   private final List<CelExpr> trees = new ArrayList<>();
-  private boolean usesNamedTimeZone;
 
   CelExpressions(
       YamlNode expressions, List<String> inputNames, List<String> outputNames, int version) {
@@ -59,11 +56,6 @@ final class CelExpressions {
         CelAbstractSyntaxTree tree = compileExpression(compiler, name);
         trees.add(tree.getExpr());
         programs.add(CelPrograms.createProgram(tree, version));
-        usesNamedTimeZone |=
-            CelNavigableAst.fromAst(tree)
-                .getRoot()
-                .allNodes()
-                .anyMatch(node -> mayUseNamedTimeZone(node.expr().callOrDefault()));
       } catch (CelEvaluationException e) {
         throw createError(name, e.getMessage());
       }
@@ -84,10 +76,6 @@ final class CelExpressions {
                         .allNodes()
                         .anyMatch(node -> node.expr().identOrDefault().name().equals(name)))
         .toList();
-  }
-
-  boolean usesNamedTimeZone() {
-    return usesNamedTimeZone;
   }
 
   /**
@@ -149,16 +137,6 @@ final class CelExpressions {
       case CelByteString bytes -> bytes.size();
       default -> 0;
     };
-  }
-
-  /** Only the literal UTC and literal offsets are independent of the time zone database. */
-  private static boolean mayUseNamedTimeZone(CelExpr.CelCall call) {
-    if (!CelCorrections.isTimeAccessor(call.function()) || call.args().isEmpty()) {
-      return false;
-    }
-    CelConstant zone = call.args().getFirst().constantOrDefault();
-    return zone.getKind() != CelConstant.Kind.STRING_VALUE
-        || !zone.stringValue().matches("UTC|[+-]?\\d+:\\d+");
   }
 
   private static CelCompilerBuilder createCompiler() {

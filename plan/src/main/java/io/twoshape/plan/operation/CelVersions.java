@@ -3,6 +3,7 @@ package io.twoshape.plan.operation;
 import java.time.zone.ZoneRulesProvider;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * What the result of a transform depends on besides its expressions. Nodes report these names, and
@@ -20,15 +21,24 @@ public final class CelVersions {
 
   public static final List<Integer> ALL = List.of(UNCORRECTED, CORRECTED);
 
+  private static final String TIME_ZONE_PREFIX = "tzdb-";
+
   /** The release is part of the name, such as tzdb-2025b, because it is not a number. */
-  private static final String TIME_ZONE_DATABASE =
-      "tzdb-" + ZoneRulesProvider.getVersions("Etc/UTC").lastKey();
+  static final String TIME_ZONE_DATABASE =
+      TIME_ZONE_PREFIX + ZoneRulesProvider.getVersions("Etc/UTC").lastKey();
 
   private CelVersions() {}
 
   /** Returns the versions that this process has, by name. */
   public static Map<String, List<Integer>> listAvailableVersions() {
     return Map.of(NAME, ALL, TIME_ZONE_DATABASE, List.of(1));
+  }
+
+  /** Returns the time zone database in {@code versions}, unless it is this process's. */
+  public static Optional<String> findOtherTimeZoneDatabase(Map<String, Integer> versions) {
+    return versions.keySet().stream()
+        .filter(name -> name.startsWith(TIME_ZONE_PREFIX) && !name.equals(TIME_ZONE_DATABASE))
+        .findFirst();
   }
 
   static Map<String, Integer> listRequiredVersions(int version, boolean usesNamedTimeZone) {

@@ -115,6 +115,21 @@ public abstract sealed class PlanOperation
         .orElse(Map.of());
   }
 
+  /** Returns a checksum of the time zone rules that this operation uses here, or 0. */
+  public long computeTimeZoneChecksum() {
+    return 0;
+  }
+
+  /** Returns an operation that fails on every row, if this one uses a named time zone. */
+  public PlanOperation requireTimeZoneDatabase(String missingName) {
+    return this;
+  }
+
+  /** Returns whether this process fails on rows that other nodes may translate. */
+  public boolean lacksTimeZoneDatabase() {
+    return false;
+  }
+
   /** Returns the constraint on the target columns, whose ids are {@code targetIds}. */
   public Optional<UnparsedConstraint> createConstraint(List<Integer> targetIds) {
     return Optional.empty();

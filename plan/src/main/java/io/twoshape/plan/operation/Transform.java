@@ -1,11 +1,14 @@
 package io.twoshape.plan.operation;
 
 import dev.cel.common.ast.CelExpr;
+import io.twoshape.core.row.ErrorCode;
+import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.schema.Column;
 import io.twoshape.plan.input.YamlNode;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** {@code transform}: one CEL expression for each column of either shape. */
@@ -13,6 +16,8 @@ public final class Transform extends PlanOperation {
   private final CelExpressions up;
   private final CelExpressions down;
   private final int version;
+  private final TimeZones timeZones;
+  private final @Nullable String missingDatabase;
 
   Transform(YamlNode node, int version) {
     super(
@@ -37,6 +42,18 @@ public final class Transform extends PlanOperation {
             getInputNames(Direction.DOWN),
             getOutputNames(Direction.DOWN),
             version);
+    timeZones =
+        TimeZones.findIn(Stream.concat(up.getTrees().stream(), down.getTrees().stream()).toList());
+    missingDatabase = null;
+  }
+
+  private Transform(Transform original, String missingDatabase) {
+    super(original.getPosition(), original.getSources(), original.getTargets());
+    up = original.up;
+    down = original.down;
+    version = original.version;
+    timeZones = original.timeZones;
+    this.missingDatabase = missingDatabase;
   }
 
   /** Returns the syntax tree of each output's expression. */
@@ -46,8 +63,22 @@ public final class Transform extends PlanOperation {
 
   @Override
   public Map<String, Integer> getTranslatorVersions() {
-    return CelVersions.listRequiredVersions(
-        version, up.usesNamedTimeZone() || down.usesNamedTimeZone());
+    return CelVersions.listRequiredVersions(version, !timeZones.arguments().isEmpty());
+  }
+
+  @Override
+  public long computeTimeZoneChecksum() {
+    return timeZones.computeChecksum();
+  }
+
+  @Override
+  public PlanOperation requireTimeZoneDatabase(String missingName) {
+    return timeZones.arguments().isEmpty() ? this : new Transform(this, missingName);
+  }
+
+  @Override
+  public boolean lacksTimeZoneDatabase() {
+    return missingDatabase != null;
   }
 
   @Override
@@ -69,10 +100,20 @@ public final class Transform extends PlanOperation {
   public @Nullable Object translateOutput(
       Direction direction, @Nullable Object[] inputs, int outputIndex) {
     try {
-      return getExpressions(direction).evaluate(inputs, outputIndex, outputIndex + 1)[outputIndex];
+      return requireRunnable(direction).evaluate(inputs, outputIndex, outputIndex + 1)[outputIndex];
     } catch (RuntimeException | StackOverflowError e) {
       throw createFailure(direction, e);
     }
+  }
+
+  private CelExpressions requireRunnable(Direction direction) {
+    if (missingDatabase != null) {
+      throw new RefusalException(
+          ErrorCode.TRANSLATION_FAILED,
+          "the migration uses the time zone rules of %s, and this node's JDK has %s; restore the earlier JDK, or update every node and run 'migrate amend' with the same plan"
+              .formatted(missingDatabase, CelVersions.TIME_ZONE_DATABASE));
+    }
+    return getExpressions(direction);
   }
 
   private CelExpressions getExpressions(Direction direction) {
@@ -81,11 +122,11 @@ public final class Transform extends PlanOperation {
 
   @Override
   @Nullable Object[] translateUp(@Nullable Object[] sourceValues) {
-    return up.evaluate(sourceValues);
+    return requireRunnable(Direction.UP).evaluate(sourceValues);
   }
 
   @Override
   @Nullable Object[] translateDown(@Nullable Object[] targetValues) {
-    return down.evaluate(targetValues);
+    return requireRunnable(Direction.DOWN).evaluate(targetValues);
   }
 }

@@ -79,7 +79,9 @@ final class RecordConverter {
       return null;
     } catch (RefusalException e) {
       return new Failure(
-          e, earlierAttempts.stream().anyMatch(attempt -> tryConvert(cells, group, attempt)));
+          e,
+          !group.operation.lacksTimeZoneDatabase()
+              && earlierAttempts.stream().anyMatch(attempt -> tryConvert(cells, group, attempt)));
     }
   }
 

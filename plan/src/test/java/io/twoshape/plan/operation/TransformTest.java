@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -219,27 +220,8 @@ class TransformTest {
 
   @Test
   void migrationWithoutARecordedVersionKeepsVersionOneUntilAmended() {
-    Table baseline =
-        SchemaFile.parse(
-                "schema.yaml",
-                "{table: t, shape: v1, key: {name: id, type: text}, columns: [{name: text, type: text}, {name: missing, type: text}]}")
-            .getFirst();
     Plan plan = createPlan("[text, missing].join(' ')", "{}");
-    Table current = plan.attach(baseline, 2);
-    Migration released =
-        new Migration(
-            plan.name(),
-            plan.text(),
-            "",
-            2,
-            current.migration().target(),
-            Migration.Stage.DUAL,
-            Map.of(),
-            0,
-            List.of());
-    Table table =
-        new Table(
-            1, "t", baseline.key(), baseline.shape(), released, List.of(), current.nextColumnId());
+    Table table = createRunningTable(plan, Map.of(), 0);
 
     RecordMapper mapper = RecordMappers.create(table);
     byte[] record = mapper.put(null, "v1", Row.of("text", "Cher"), 1);
@@ -250,6 +232,52 @@ class TransformTest {
         .hasMessageNotContaining("Cher");
     assertThatThrownBy(() -> amended.put(null, "v1", Row.of("text", "Cher"), 2))
         .hasMessageContaining("join() requires strings; to skip nulls");
+  }
+
+  @Test
+  void nodeWithOtherTimeZoneRulesTranslatesNothingUntilAnAmendment() {
+    Plan plan = createPlan("string(timestamp(0).getHours('Europe/Oslo'))", "{}");
+    Map<String, Integer> versions = Map.of("cel", 2, "tzdb-1999a", 1);
+    Row row = Row.of("text", "Europe/Oslo");
+    Function<Table, Object> translateRow =
+        table -> {
+          RecordMapper mapper = RecordMappers.create(table);
+          return mapper.read(mapper.put(null, "v1", row, 1), "v2").get("result");
+        };
+    Table changedZone = createRunningTable(plan, versions, 1);
+    Table amended = plan.amend(changedZone, 3);
+    Table unchangedZone =
+        createRunningTable(plan, versions, amended.migration().timeZoneChecksum());
+
+    assertThatThrownBy(() -> translateRow.apply(changedZone))
+        .hasMessageContaining("tzdb-1999a")
+        .hasMessageContaining("migrate amend");
+    assertThat(translateRow.apply(amended)).isEqualTo("1");
+    assertThat(translateRow.apply(unchangedZone)).isEqualTo("1");
+  }
+
+  private static Table createRunningTable(
+      Plan plan, Map<String, Integer> versions, long timeZoneChecksum) {
+    Table baseline =
+        SchemaFile.parse(
+                "schema.yaml",
+                "{table: t, shape: v1, key: {name: id, type: text}, columns: [{name: text, type: text}, {name: missing, type: text}]}")
+            .getFirst();
+    Table current = plan.attach(baseline, 2);
+    Migration running =
+        new Migration(
+            plan.name(),
+            plan.text(),
+            "",
+            2,
+            current.migration().target(),
+            Migration.Stage.DUAL,
+            versions,
+            0,
+            List.of(),
+            timeZoneChecksum);
+    return new Table(
+        1, "t", baseline.key(), baseline.shape(), running, List.of(), current.nextColumnId());
   }
 
   /** The other overloads take any value, as those of ==, in and dyn do, or only dispatch. */

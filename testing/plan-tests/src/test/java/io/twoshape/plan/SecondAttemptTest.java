@@ -160,7 +160,8 @@ class SecondAttemptTest {
             Stage.DUAL,
             translatorVersions,
             0,
-            List.of());
+            List.of(),
+            0);
     return new Table(
         1,
         table.name(),
