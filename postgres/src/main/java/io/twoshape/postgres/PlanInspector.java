@@ -15,6 +15,7 @@ import io.twoshape.postgres.catalog.CatalogColumn;
 import io.twoshape.postgres.catalog.CatalogTable;
 import io.twoshape.postgres.catalog.DriverSchema;
 import io.twoshape.postgres.replication.MoveChecks;
+import io.twoshape.postgres.shape.PartialTransforms;
 import io.twoshape.postgres.shape.PlanTrial;
 import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.sql.DatabaseException;
@@ -148,6 +149,9 @@ final class PlanInspector {
                     + earlier.planName()
                     + "; roll that back to baseline, and run 'migrate discard' first");
       }
+      PartialTransforms.requireSameExpressions(Plan.restore(table, earlier), plan);
+    } else {
+      PartialTransforms.requireConnectedColumns(plan);
     }
     if (!Transitions.isMigrating(epoch)) {
       return plan.attach(table, epoch.number() + 1);

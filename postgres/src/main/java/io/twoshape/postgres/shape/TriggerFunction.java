@@ -183,6 +183,7 @@ record TriggerFunction(ShapeLayout layout, Mode mode) {
         ELSIF source_changed OR abs(%1$s) IS DISTINCT FROM %2$s THEN
           %7$s
         END IF;
+        %9$s
         %8$s
         """
         .formatted(
@@ -195,7 +196,8 @@ record TriggerFunction(ShapeLayout layout, Mode mode) {
             functions.formatInspection("NEW"),
             translation.isDeferred(),
             formatConversion(functions),
-            translation.isDeferred() ? formatRequeue(translation) : formatLossCheck(functions));
+            translation.isDeferred() ? formatRequeue(translation) : formatLossCheck(functions),
+            PartialTransforms.formatRestoration(layout, translation, mode != Mode.RECORD_FAILURES));
   }
 
   /** The queue names a row by its key. */
