@@ -28,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,12 +70,13 @@ final class CelExpressions {
   /** Returns, for each output, whether its expression has an identifier. */
   List<Predicate<String>> listNameTests() {
     return trees.stream()
-        .<Predicate<String>>map(
+        .map(
             tree ->
-                name ->
-                    CelNavigableExpr.fromExpr(tree)
-                        .allNodes()
-                        .anyMatch(node -> node.expr().identOrDefault().name().equals(name)))
+                CelNavigableExpr.fromExpr(tree)
+                    .allNodes()
+                    .map(node -> node.expr().identOrDefault().name())
+                    .collect(Collectors.toSet()))
+        .<Predicate<String>>map(names -> names::contains)
         .toList();
   }
 

@@ -1,6 +1,7 @@
 package io.twoshape.plan.operation;
 
 import io.twoshape.core.row.RefusalException;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -19,7 +20,7 @@ public final class ColumnDependencies {
   public record Columns(BitSet inputs, BitSet outputs) {}
 
   private final PlanOperation operation;
-  private final List<Columns> components;
+  private final List<Columns> components = new ArrayList<>();
   private final List<BitSet> sourcesByTarget;
   private final List<BitSet> targetsBySource;
 
@@ -31,7 +32,9 @@ public final class ColumnDependencies {
     sourcesByTarget = resolveConstants(up, down);
     targetsBySource = resolveConstants(down, up);
     this.operation = operation;
-    components = IntStream.range(0, down.size()).mapToObj(this::findComponent).distinct().toList();
+    for (int sourceIndex = 0; sourceIndex < down.size(); sourceIndex++) {
+      addComponent(sourceIndex);
+    }
   }
 
   /** Returns whether some output does not depend on some input. */
@@ -94,7 +97,10 @@ public final class ColumnDependencies {
     return components;
   }
 
-  private Columns findComponent(int sourceIndex) {
+  private void addComponent(int sourceIndex) {
+    if (components.stream().anyMatch(component -> component.inputs().get(sourceIndex))) {
+      return;
+    }
     BitSet sources = new BitSet();
     BitSet targets = new BitSet();
     sources.set(sourceIndex);
@@ -105,7 +111,7 @@ public final class ColumnDependencies {
       sources.or(findReaders(targetsBySource, targets));
       targets.stream().mapToObj(sourcesByTarget::get).forEach(sources::or);
     }
-    return new Columns(sources, targets);
+    components.add(new Columns(sources, targets));
   }
 
   private List<BitSet> listInputSets(Direction direction) {

@@ -63,7 +63,7 @@ record FieldEdits(PlanOperation operation, int fieldCount) {
     int keptLength =
         Strings.commonPrefix(text, original).length()
             + Strings.commonSuffix(text, original).length();
-    return 2 * keptLength >= Math.min(text.length(), original.length());
+    return keptLength > 0 && 2 * keptLength >= Math.min(text.length(), original.length());
   }
 
   /** Returns {@code fields} with the value at {@code index} that joins to {@code text}, or null. */

@@ -1,5 +1,6 @@
 package io.twoshape.plan.operation;
 
+import com.google.common.base.Suppliers;
 import dev.cel.common.ast.CelExpr;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.RefusalException;
@@ -8,6 +9,7 @@ import io.twoshape.plan.input.YamlNode;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,13 @@ public final class Transform extends PlanOperation {
   private final CelExpressions down;
   private final int version;
   private final TimeZones timeZones;
+  private final Supplier<Optional<ColumnDependencies>> dependencies =
+      Suppliers.memoize(
+          () ->
+              Optional.of(
+                      new ColumnDependencies(
+                          this, direction -> getExpressions(direction).listNameTests()))
+                  .filter(ColumnDependencies::isPartial));
   private final @Nullable String missingDatabase;
 
   Transform(YamlNode node, int version) {
@@ -91,9 +100,7 @@ public final class Transform extends PlanOperation {
 
   @Override
   public Optional<ColumnDependencies> findPartialDependencies() {
-    return Optional.of(
-            new ColumnDependencies(this, direction -> getExpressions(direction).listNameTests()))
-        .filter(ColumnDependencies::isPartial);
+    return dependencies.get();
   }
 
   @Override

@@ -69,6 +69,12 @@ final class RecordConverter {
     if (group.isAddedColumn() && !group.hasInput(cells, Direction.DOWN)) {
       restoreTombstone(cells, group);
     }
+    if (cells.getAttempt() != 0 && group.isWrittenInBothShapes(cells)) {
+      // An attempt can resolve such a group for good, whether or not its backfill stored that.
+      earlierAttempts.reversed().stream()
+          .filter(attempt -> attempt.number() > cells.getAttempt())
+          .forEach(attempt -> tryConvert(cells, group, attempt));
+    }
     try {
       if (earlierAttempts.isEmpty() && cells.getAttempt() != 0) {
         // A release before 0.3.0 began this later attempt, and its replicas must end up equal.

@@ -52,7 +52,7 @@ BEGIN
     carried[index] := value;
   END LOOP;
   RETURN CASE WHEN carried IS NOT NULL
-    AND 2 * (twoshape.measure_common_prefix(original, edited) + twoshape.measure_common_prefix(reverse(original), reverse(edited))) >= least(length(original), length(edited))
+    AND 2 * (twoshape.measure_common_prefix(original, edited) + twoshape.measure_common_prefix(reverse(original), reverse(edited))) >= greatest(least(length(original), length(edited)), 1)
     AND least(cardinality(string_to_array(edited, separator)), cardinality(fields)) <= greatest(num_nonnulls(VARIADIC fields), cardinality(string_to_array(original, separator)))
   THEN carried END;
 END $$;
