@@ -1,0 +1,13 @@
+# A discard restored an outdated value
+
+**Found by** a review of the project's records, and an independent test of the promises.
+
+**How it showed.** If the current `down` failed on a row, a discard gave it the value that some earlier attempt had stored, which could be older than one that clients had read.
+
+**Cause.** The plans of earlier attempts were gone, so only the stored cell was left.
+
+**Fix.** Reads and the discard both use [the newest plan that translates the value](amendment-fails-on-a-row.md). A discard therefore changes nothing that the old shape reads, and needs no gate. The reproduction expects a refusal, and so still reports a failure; its row reads the same before the amendment, after it and after the discard.
+
+**Test.** `WrittenValuesTest.amendmentWhoseDownFailsChangesNoValueEvenInADiscard`.
+
+**Remains.** 0.2.0 recorded no earlier plans. A row that its amendment made unreadable stays so until it is written or the plan is corrected, and a discard gives it the stored value (`SecondAttemptTest`).
