@@ -41,6 +41,11 @@ public interface NodeDriver {
   /** Returns whether the live store node runs start-up work that takes its cores and will end. */
   boolean isWarmingUp(int nodeId);
 
+  /** Returns whether the live store node runs with an expired TLS certificate. */
+  default boolean isCertificateExpired(int nodeId) {
+    return false;
+  }
+
   /** Returns null if the shard's leader at {@code site} has not reported recently. */
   @Nullable ReplicaSet getReplicaSet(Site site, int shard);
 

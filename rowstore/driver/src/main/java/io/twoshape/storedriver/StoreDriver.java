@@ -1,5 +1,6 @@
 package io.twoshape.storedriver;
 
+import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ClusterManager;
 import io.twoshape.core.driver.DatabaseDriver;
@@ -124,8 +125,28 @@ public final class StoreDriver implements DatabaseDriver {
               createTranslatorGate(expand.table()),
               new DiskSpaceGate(shards, nodes, placement.getMap(), query).createGate());
       case Transition.Amend amend -> List.of(createTranslatorGate(amend.table()));
-      default -> List.of();
+      default ->
+          query.to().sealed()
+              ? listCertificateGates(query.from().primarySite().getOther())
+              : List.of();
     };
+  }
+
+  /** Established connections survive a certificate's expiry, so no other gate notices it. */
+  private List<Gate> listCertificateGates(Site target) {
+    List<Integer> nodeIds =
+        placement.getMap().getNodeIds(NodeInfo.Role.STORE, target).stream()
+            .filter(nodes::isCertificateExpired)
+            .toList();
+    return nodeIds.isEmpty()
+        ? List.of()
+        : List.of(
+            new Gate(
+                "certificates",
+                false,
+                "the certificates of nodes "
+                    + nodeIds
+                    + " have expired, so clients cannot connect; replace them and restart those nodes"));
   }
 
   @Override

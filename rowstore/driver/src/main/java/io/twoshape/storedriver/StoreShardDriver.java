@@ -257,6 +257,11 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
   }
 
   @Override
+  public boolean isCertificateExpired(int nodeId) {
+    return isLive(nodeId) && getReports().findHeartbeat(nodeId).orElseThrow().certificateExpired();
+  }
+
+  @Override
   public boolean isWarmingUp(int nodeId) {
     return isLive(nodeId) && getReports().findHeartbeat(nodeId).orElseThrow().warmingUp();
   }

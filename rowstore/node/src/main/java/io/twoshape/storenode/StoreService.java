@@ -10,6 +10,7 @@ import io.twoshape.lsm.LsmStores;
 import io.twoshape.lsm.RowCompression;
 import io.twoshape.protocol.ShardMap;
 import io.twoshape.rpc.loop.NettyEventLoop;
+import io.twoshape.rpc.security.TlsIdentity;
 import io.twoshape.rpc.transport.NettyNetwork;
 import io.twoshape.server.config.MemoryBudget;
 import io.twoshape.server.config.ProcessorBudget;
@@ -65,6 +66,10 @@ final class StoreService implements NodeService {
                         runtime.openStateDisk(),
                         runtime.raft(),
                         new LsmStores(rowsDisk, runtime.loop(), storage)));
+    TlsIdentity tls = runtime.credentials().tls();
+    if (tls != null) {
+      store.setCertificateExpiryMillis(tls.readExpiryMillis());
+    }
   }
 
   @Override

@@ -64,6 +64,7 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
   private Epoch epoch = Epoch.INITIAL;
   private WorkOrder workOrder = WorkOrder.NONE;
   private boolean warmingUp;
+  private volatile long certificateExpiryMillis = Long.MAX_VALUE;
 
   public StoreNode(
       Config config,
@@ -206,6 +207,15 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
   @Override
   public List<ShapeUsage> getShapeUsage() {
     return traffic.getShapeUsage();
+  }
+
+  @Override
+  public boolean isCertificateExpired() {
+    return getClock().getTimeMillis() >= certificateExpiryMillis;
+  }
+
+  public void setCertificateExpiryMillis(long expiryMillis) {
+    certificateExpiryMillis = expiryMillis;
   }
 
   @Override

@@ -28,11 +28,8 @@ public record TlsIdentity(Path caCertificate, Path certificate, Path privateKey)
    * Builds the context of a listener. Netty uses BoringSSL if netty-tcnative is on the class path.
    */
   public SslContext createServerContext() {
-    try (InputStream input = Files.newInputStream(certificate)) {
-      X509Certificate[] chain =
-          CertificateFactory.getInstance("X.509")
-              .generateCertificates(input)
-              .toArray(X509Certificate[]::new);
+    try {
+      X509Certificate[] chain = readCertificates(certificate);
       return SslContextBuilder.forServer(
               readPrivateKey(chain[0].getPublicKey().getAlgorithm()), chain)
           .protocols(TLS_PROTOCOL)
@@ -40,6 +37,27 @@ public record TlsIdentity(Path caCertificate, Path certificate, Path privateKey)
     } catch (IOException | GeneralSecurityException | RuntimeException e) {
       throw new IllegalArgumentException(
           "cannot load certificate " + certificate + " with key " + privateKey, e);
+    }
+  }
+
+  /** Returns when the certificate or its authority expires. */
+  public long readExpiryMillis() {
+    try {
+      return Math.min(
+          readCertificates(certificate)[0].getNotAfter().toInstant().toEpochMilli(),
+          readCertificates(caCertificate)[0].getNotAfter().toInstant().toEpochMilli());
+    } catch (IOException | GeneralSecurityException e) {
+      throw new IllegalArgumentException(
+          "cannot load certificate " + certificate + " or " + caCertificate, e);
+    }
+  }
+
+  private static X509Certificate[] readCertificates(Path file)
+      throws IOException, GeneralSecurityException {
+    try (InputStream input = Files.newInputStream(file)) {
+      return CertificateFactory.getInstance("X.509")
+          .generateCertificates(input)
+          .toArray(X509Certificate[]::new);
     }
   }
 

@@ -175,6 +175,8 @@ class AuthenticationTest extends NetworkFixture {
     NodeCredentials credentials =
         createCredentials("cluster", createIdentity("127.0.0.1", lifetime));
     Instant expiry = Instant.now().plus(lifetime);
+    assertThat(credentials.tls().readExpiryMillis())
+        .isBetween(expiry.minusSeconds(60).toEpochMilli(), expiry.toEpochMilli());
     Endpoint server = startNode(address, credentials);
     Endpoint prober = startNode(allocateNode(address.id() + 1, Site.B), credentials);
     BlockingQueue<String> connectedProbes = new LinkedBlockingQueue<>();

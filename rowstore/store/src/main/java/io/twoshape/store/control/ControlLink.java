@@ -65,6 +65,10 @@ public final class ControlLink {
 
     boolean isWarmingUp();
 
+    default boolean isCertificateExpired() {
+      return false;
+    }
+
     boolean isDiskHung();
 
     /** Returns whether the operator has stated that the disk is not an old copy. */

@@ -100,7 +100,8 @@ public sealed interface ControlMessage {
       Usage usage,
       TrafficTotals traffic,
       long requestDelayMillis,
-      boolean warmingUp) {}
+      boolean warmingUp,
+      boolean certificateExpired) {}
 
   /**
    * Who uses which shape.

@@ -103,6 +103,7 @@ final class NodeReportBuilder {
             loop.nanoTime(),
             Math.max(network.getClientBacklogNanos(), node.getWriteBacklogNanos()),
             traffic.writeLatency()),
-        node.isWarmingUp());
+        node.isWarmingUp(),
+        node.isCertificateExpired());
   }
 }
