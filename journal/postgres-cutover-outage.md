@@ -8,7 +8,7 @@
 
 **Fix.** In part. No [step of the driver](postgres-both-sites-closed.md) or [router](postgres-router-leaves-pool-paused.md) keeps the sites closed once the fault ends, and a [standby can be dropped](postgres-leader-crash-strands-copy.md) as status says.
 
-**Test.** `PostgresMoveFaultsIT` kills and pauses each component at a seal, under recorded writers, and prints the pauses. In one run on a busy machine they were 130-168 ms without a fault, and at most 1.7 s with one.
+**Test.** `PostgresMoveFaultsIT` kills and pauses each component at a seal, under recorded writers, and prints the pauses. In three runs on a busy machine they were 103-212 ms without a fault, and up to 1.3 s with one, or 2.1 s while a killed router restarted.
 In `MoveKnownIssuesIT`, `someSiteOpensIfTheTargetStopsAfterTheDrain` and `libpqWithBothHostsFindsThePrimary` are expected to fail.
 
 **Why the rest has no fix.** A target that has stopped looks like one that is cut off and open, so reopening the source could give two writable sites.

@@ -11,3 +11,5 @@
 **Test.** `CatalogComparisonIT.restoredSchemaIsEqualAlthoughItsExpressionsPrintDifferently` has such an expression in nine kinds of object.
 
 **Rejected.** Each site's text at the copy as a baseline. A move that 0.2.0 began has none, contract changes the text, and it would hide a restore that is itself wrong.
+
+**Found in the fix.** A restore gives an attached partition `DEFAULT NULL`, and an extension's operator families differ between versions 17 and 18. Neither counts as a difference.

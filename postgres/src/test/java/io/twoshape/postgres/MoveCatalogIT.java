@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.epoch.Transition;
 import io.twoshape.postgres.replication.MoveChecks;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.Sql;
@@ -74,7 +75,10 @@ final class MoveCatalogIT {
         "admin",
         "ALTER ROLE twoshape IN DATABASE $DATABASE SET TimeZone = 'Pacific/Chatham'");
     String blockers = shard.inspectPlan(PLAN).blockers().toString();
-    move.runSql(Site.B, "admin", roles + "ALTER ROLE watcher SUPERUSER");
+    move.runSql(
+        Site.B,
+        "admin",
+        roles + "ALTER ROLE watcher SUPERUSER; CREATE ROLE local_monitor LOGIN IN ROLE pg_monitor");
     assertThat(blockers)
         .contains("has: role watcher", "has: role bulk_reader", "BYPASSRLS of role watcher")
         .contains("app.tenant of role app", "GRANT gatekeeper TO twoshape", "default TimeZone")
@@ -98,6 +102,13 @@ final class MoveCatalogIT {
     assertThat(shard.queryAsAdmin(Site.B, DATABASE_GRANTS)).isEqualTo(expected);
     shard.rollBackTo(Phase.READ_FLIP);
     assertThat(shard.queryAsAdmin(Site.A, DATABASE_GRANTS)).isEqualTo(expected);
+
+    // A seal of release 0.2.0 has recorded only the grantees.
+    shard.applyTransition(CUTOVER);
+    move.runSql(
+        Site.A, "twoshape", "UPDATE twoshape.control SET connect_roles = '{dropped,PUBLIC}'");
+    shard.applyTransition(new Transition.Abort());
+    assertThat(move.isOpen(Site.A)).isTrue();
   }
 
   @Test

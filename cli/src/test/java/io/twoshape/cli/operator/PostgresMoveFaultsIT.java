@@ -2,17 +2,14 @@ package io.twoshape.cli.operator;
 
 import static org.awaitility.Awaitility.await;
 
-import io.twoshape.cli.support.CommandRun;
+import io.twoshape.cli.support.PostgresCluster;
 import io.twoshape.cli.support.TestCluster;
-import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.postgres.TestPooler;
 import io.twoshape.postgres.TestServer;
 import io.twoshape.postgres.sql.DatabaseUrl;
 import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.server.Posix;
-import io.twoshape.server.launcher.LocalCluster;
-import io.twoshape.server.launcher.PortAllocator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,7 +65,7 @@ final class PostgresMoveFaultsIT {
     if (router != null) {
       router.destroyForcibly();
     }
-    var _ = CommandRun.runProcess(buildCommand("cluster stop"));
+    new PostgresCluster(root).close();
   }
 
   @Test
@@ -107,6 +104,8 @@ final class PostgresMoveFaultsIT {
     awaitWrites(writers, source);
     long startNanos = System.nanoTime();
     List<ProcessHandle> processes = listProcesses(component, source, leaderId);
+    // The first native call takes longer than a seal.
+    Posix.sendSignal(processes.getFirst(), Posix.SIGCONT);
     Process command;
     try (SqlSession listener =
         new SqlSession(getUrl(source), "twoshape test", TestCluster.TIMEOUT)) {
@@ -198,21 +197,7 @@ final class PostgresMoveFaultsIT {
     try (SqlSession owner = serverA.connect("shop", "owner")) {
       owner.execute(RecordedSqlWriters.TABLES);
     }
-    String topology =
-        """
-        database: postgres
-        first_port: %d
-        settings: {memory_mib: 512, jvm_options: "-Dtwoshape.rehearsal=false"}
-        sites:
-          a: {control: [127.0.0.1, 127.0.0.1, 127.0.0.1], databases: ["postgresql://twoshape@%s"]}
-          b: {control: [127.0.0.1, 127.0.0.1, 127.0.0.1], databases: ["postgresql://twoshape@%s"]}
-        """
-            .formatted(
-                new PortAllocator(root).allocateNode(1, NodeInfo.Role.CONTROL, Site.A).port(),
-                getUrl(Site.A),
-                getUrl(Site.B));
-    runCommand("cluster init " + Files.writeString(root.resolve("topology.yaml"), topology));
-    runCommand("node start --host 127.0.0.1");
+    new PostgresCluster(root).startNodes(getUrl(Site.A), getUrl(Site.B));
   }
 
   private void startRouter() throws IOException {
@@ -223,7 +208,7 @@ final class PostgresMoveFaultsIT {
   }
 
   private TestCluster getCluster() {
-    return new TestCluster(LocalCluster.attach(root.resolve("cluster")));
+    return new PostgresCluster(root).attachNodes();
   }
 
   private TestServer getServer(Site site) {
@@ -235,20 +220,14 @@ final class PostgresMoveFaultsIT {
   }
 
   private void runCommand(String arguments) {
-    CommandRun.runProcess(buildCommand(arguments)).assertExitStatus(0);
+    new PostgresCluster(root).runCommand(arguments);
   }
 
   private Process startProcess(String arguments) throws IOException {
-    return buildCommand(arguments)
+    return new PostgresCluster(root)
+        .buildCommand(arguments)
         .redirectErrorStream(true)
         .redirectOutput(ProcessBuilder.Redirect.appendTo(root.resolve("commands.log").toFile()))
         .start();
-  }
-
-  private ProcessBuilder buildCommand(String arguments) {
-    ProcessBuilder builder =
-        new ProcessBuilder(CommandRun.createCommandLine(root.resolve("cluster"), arguments));
-    builder.environment().put("PGPASSWORD", TestServer.PASSWORD);
-    return builder;
   }
 }

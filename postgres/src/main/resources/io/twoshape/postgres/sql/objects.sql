@@ -1,6 +1,7 @@
 -- Everything that must be equal at both sites: a name, a definition, and a script that prints the object's expressions.
 -- A restored expression can print differently, so unequal scripts are compared by their results.
-, candidates (catalog, id, owner, acl, acl_kind, fields) AS (
+, extension_families AS (SELECT objid FROM pg_depend WHERE classid = 'pg_opfamily'::regclass AND deptype = 'e'),
+candidates (catalog, id, owner, acl, acl_kind, fields) AS (
   SELECT tableoid, oid, relowner, relacl, CASE relkind WHEN 'S' THEN 's' ELSE 'r' END, NULL::jsonb FROM pg_class WHERE relkind NOT IN ('i', 'I', 't', 'c')
   UNION ALL SELECT tableoid, oid, nspowner, nspacl, 'n', NULL FROM pg_namespace WHERE nspname !~ '^(pg_|information_schema$|twoshape)'
   UNION ALL SELECT tableoid, oid, proowner, proacl, 'f', NULL FROM pg_proc
@@ -19,8 +20,8 @@
   UNION ALL SELECT tableoid, oid, NULL, NULL, NULL, to_jsonb(t) FROM pg_ts_parser AS t
   UNION ALL SELECT tableoid, oid, NULL, NULL, NULL, to_jsonb(t) FROM pg_ts_template AS t
   UNION ALL SELECT tableoid, oid, NULL, NULL, NULL, to_jsonb(t) FROM pg_am AS t
-  UNION ALL SELECT tableoid, oid, NULL, NULL, NULL, to_jsonb(t) FROM pg_amop AS t
-  UNION ALL SELECT tableoid, oid, NULL, NULL, NULL, to_jsonb(t) FROM pg_amproc AS t
+  UNION ALL SELECT tableoid, oid, NULL, NULL, NULL, to_jsonb(t) FROM pg_amop AS t WHERE amopfamily NOT IN (TABLE extension_families)
+  UNION ALL SELECT tableoid, oid, NULL, NULL, NULL, to_jsonb(t) FROM pg_amproc AS t WHERE amprocfamily NOT IN (TABLE extension_families)
   UNION ALL SELECT tableoid, oid, NULL, NULL, NULL, to_jsonb(t) FROM pg_cast AS t
   UNION ALL SELECT tableoid, oid, NULL, NULL, NULL, to_jsonb(t) FROM pg_transform AS t),
 -- An id below 16384 is built in, as is 2200, that of schema public.
@@ -53,6 +54,8 @@ definitions (name, definition, query) AS (
   SELECT name, ROW(format_type(atttypid, atttypmod), attnotnull, attidentity, attgenerated, attcollation::regcollation, ARRAY(SELECT unnest(attfdwoptions) ORDER BY 1))::text,
     'SELECT ' || pg_get_expr(adbin, adrelid) || ' AS value FROM ' || relation
   FROM columns LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+    -- pg_dump writes DEFAULT NULL for a partition that lacks its parent's default.
+    AND (pg_get_expr(adbin, adrelid) !~ '^NULL::' OR atttypid IN (SELECT oid FROM pg_type WHERE typdefaultbin IS NOT NULL))
   UNION ALL
   SELECT 'the column order of ' || relation, array_agg(attname ORDER BY attnum)::text, NULL FROM columns GROUP BY relation
   UNION ALL

@@ -5,11 +5,12 @@ named AS (
   WHERE refclassid = 'pg_authid'::regclass AND (dbid = database.oid OR classid = 'pg_database'::regclass AND objid = database.oid)
   INTERSECT SELECT oid FROM pg_roles WHERE rolname <> current_user),
 used AS (
+  -- Each server has its own administrators and monitoring roles.
   SELECT oid FROM pg_roles WHERE NOT rolsuper AND rolname <> current_user AND (
-    EXISTS (SELECT FROM named WHERE pg_has_role(pg_roles.oid, id, 'MEMBER'))
+    EXISTS (SELECT FROM named WHERE pg_has_role(pg_roles.oid, id, 'USAGE, SET'))
     -- A grant to PUBLIC or to a predefined role leaves no dependency.
-    OR rolcanlogin AND has_database_privilege(oid, current_database(), 'CONNECT') AND (
-      EXISTS (SELECT FROM pg_roles AS predefined WHERE predefined.rolname ~ '^pg_' AND pg_has_role(pg_roles.oid, predefined.oid, 'MEMBER'))
+    OR rolcanlogin AND NOT rolcreaterole AND has_database_privilege(oid, current_database(), 'CONNECT') AND (
+      pg_has_role(oid, 'pg_read_all_data', 'USAGE, SET') OR pg_has_role(oid, 'pg_write_all_data', 'USAGE, SET')
       OR EXISTS (SELECT FROM (SELECT tableoid, oid, relnamespace, relacl FROM pg_class WHERE reloptions IS DISTINCT FROM '{security_invoker=true}'
                               UNION ALL SELECT tableoid, oid, pronamespace, coalesce(proacl, acldefault('f', proowner)) FROM pg_proc WHERE prosecdef AND prorettype <> 'trigger'::regtype
                              ) AS objects (catalog, id, schema, acl), aclexplode(nullif(acl, '{}'))
