@@ -3,6 +3,7 @@ package io.twoshape.storenode.rows;
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.row.Row;
+import io.twoshape.core.row.RowProblem;
 import io.twoshape.core.row.VersionedRow;
 import io.twoshape.core.schema.Column;
 import io.twoshape.core.schema.Migration;
@@ -78,6 +79,11 @@ final class DryRun {
       sourceBytes += row.key().length() + before.length;
       byte[] after = Objects.requireNonNullElse(expanded.rewrite(before), before);
       addedBytes += after.length - before.length;
+      String failure = expanded.findProblem(after, RowProblem.FAILED);
+      if (failure != null) {
+        addOutcome(Outcome.FAILED, row, failure);
+        return;
+      }
       Row translated = expanded.read(after, plan.to());
       String loss = expanded.findLoss(ByteSlice.of(after));
       if (loss != null) {
