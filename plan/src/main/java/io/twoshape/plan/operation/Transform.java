@@ -117,7 +117,7 @@ public final class Transform extends PlanOperation {
     if (missingDatabase != null) {
       throw new RefusalException(
           ErrorCode.TRANSLATION_FAILED,
-          "the migration uses the time zone rules of %s, and this node's JDK has %s; restore the earlier JDK, or update every node and run 'migrate amend' with the same plan"
+          "the migration uses the time zone rules of %s, and this node's JDK has %s; give every node the same JDK, and run 'migrate amend' with the same plan"
               .formatted(missingDatabase, CelVersions.TIME_ZONE_DATABASE));
     }
     return getExpressions(direction);

@@ -14,6 +14,7 @@ import io.twoshape.core.schema.Migration;
 import io.twoshape.core.schema.Migration.Stage;
 import io.twoshape.core.schema.RecordMapper;
 import io.twoshape.core.schema.Table;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.plan.input.InvalidInputException;
 import io.twoshape.plan.record.RecordSplitter;
 import java.util.List;
@@ -131,6 +132,17 @@ class SecondAttemptTest {
     assertThatThrownBy(() -> Plan.parse("plan", ADD_DISCOUNT.text() + pin))
         .isInstanceOf(InvalidInputException.class)
         .hasMessageContaining("postal-address");
+  }
+
+  @Test
+  @ExpectedFailure("cannot translate \\[cents\\]")
+  void rowStaysReadableAfterAFailingAmendmentOfAnEarlierRelease() {
+    Table amended = createTransform("cents / (cents - 500)").amend(defective, 6);
+
+    assertThat(
+            RecordMappers.create(storeAsEarlierRelease(amended, Map.of("cel", 2)))
+                .read(writtenCents, "v1"))
+        .isEqualTo(parseRow("{'dollars':50}"));
   }
 
   @Test
