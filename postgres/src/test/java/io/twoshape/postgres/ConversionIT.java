@@ -7,7 +7,6 @@ import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
 import io.twoshape.core.row.RowProblem;
 import io.twoshape.postgres.sql.SqlSession;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -17,6 +16,22 @@ final class ConversionIT extends ShapeFixture {
       "SELECT (street, unit, city, postal_code, address_unparsed) FROM t ORDER BY id";
 
   ConversionIT() throws Exception {}
+
+  @Test
+  void brokenRolledBackTableDoesNotStopTheRepairsOfAnother() {
+    migrateTo(
+        Phase.EXPAND,
+        "CREATE TABLE u (id int PRIMARY KEY, weight int)",
+        GRAMS_PLAN.replace("table: t", "table: u"));
+    shard.rollBackTo(Phase.BASELINE);
+    owner.execute("ALTER TABLE u DROP weight CASCADE");
+    migrateTo(Phase.SITE_CUTOVER, ADDRESS_TABLE, readAddressPlan());
+    owner.execute("ALTER TABLE t ADD city text, ADD carrier text");
+    shard.waitUntil(
+        () -> newApp.queryBoolean("SELECT jsonb_exists(to_jsonb(t), 'carrier') FROM t"));
+    assertThat(newApp.queryTexts("SELECT city FROM t")).containsExactly("Boston");
+    shard.waitUntil(() -> shard.describeBlockers().contains("has a column city"));
+  }
 
   @Test
   void tableRewriteBetweenTheReadAndTheUpdateKeepsEachRowsAddress() {
@@ -41,13 +56,7 @@ final class ConversionIT extends ShapeFixture {
             + "; INSERT INTO t SELECT id, id FROM generate_series(2, 900) AS id; ALTER TABLE t ADD CONSTRAINT recent CHECK (id <> 7) NOT VALID");
     shard.startMigration(GRAMS_PLAN);
     shard.waitUntil(() -> shard.describeBlockers().contains("1 row ({\"id\": 7})"));
-    List<Object> failedKeys = new ArrayList<>();
-    new PostgresRowSource(List.of(shard.shard), shard.getEpoch())
-        .listProblemRows(
-            shard.getEpoch().tables().getFirst(),
-            RowProblem.FAILED,
-            page -> page.forEach(row -> failedKeys.add(row.key())));
-    assertThat(failedKeys).containsExactly("{\"id\": 7}");
+    assertThat(listProblemKeys(RowProblem.FAILED)).containsExactly("{\"id\": 7}");
     owner.execute("ALTER TABLE t DROP CONSTRAINT recent");
     shard.advanceTo(Phase.DUAL_SHAPE);
     assertThat(newApp.queryLong("SELECT count(grams) FROM t")).isEqualTo(900);
@@ -105,6 +114,7 @@ final class ConversionIT extends ShapeFixture {
   @Test
   void triggerAndViewFollowTheOwnersDdl() {
     migrateTo(Phase.DUAL_SHAPE, ADDRESS_TABLE, readAddressPlan());
+    owner.execute("CREATE VIEW report AS SELECT city FROM t_v2.t");
     assertRefused(
         owner, "ALTER TABLE t ALTER address TYPE text USING upper(address)", "cannot alter type");
     owner.execute(

@@ -11,6 +11,26 @@ final class PartitionsIT extends ShapeFixture {
   PartitionsIT() throws Exception {}
 
   @Test
+  void writesToADetachedPartitionAreTranslatedWhenItReturns() {
+    migrateTo(
+        Phase.SITE_CUTOVER,
+        PARTITIONED_TABLE,
+        readAddressPlan() + GRAMS_PLAN.substring(HEADER.length()));
+    newApp.execute(
+        "INSERT INTO t (id, grams, street, city) VALUES (2, 1750, '2 Elm St', 'Salem'), (3, 1750, '3 Elm St', 'Salem')");
+    stopDriver();
+    owner.execute(
+        """
+        ALTER TABLE t DETACH PARTITION t_low; INSERT INTO t_low VALUES (4, 8);
+        UPDATE t_low SET weight = 9, address = '9 Oak Ave, Denver, CO 80202' WHERE id <= 2;
+        ALTER TABLE t ATTACH PARTITION t_low FOR VALUES FROM (0) TO (100)
+        """);
+    installContractInNextTerm();
+    assertThat(newApp.queryTexts("SELECT (grams, city) FROM t ORDER BY id"))
+        .containsExactly("(9000,Denver)", "(9000,Denver)", "(1750,Salem)", "(8000,)");
+  }
+
+  @Test
   void rowThatMovesToAnotherPartitionKeepsBothShapes() {
     migrateTo(
         Phase.DUAL_SHAPE,
@@ -38,10 +58,14 @@ final class PartitionsIT extends ShapeFixture {
     owner.execute(
         "CREATE TABLE t_loaded (LIKE t INCLUDING ALL); INSERT INTO t_loaded VALUES (201, 7); ALTER TABLE t ATTACH PARTITION t_loaded FOR VALUES FROM (200) TO (300)");
     assertRefused(newApp, "SELECT grams FROM t WHERE id = 201", "not converted yet");
+    installContractInNextTerm();
+    assertThat(newApp.queryTexts("SELECT grams FROM t ORDER BY id"))
+        .containsExactly("5000", "7000");
+  }
+
+  private void installContractInNextTerm() {
     shard.commitTransition(new Transition.Advance(false));
     shard.startNextTerm();
     shard.awaitEpoch(Site.A);
-    assertThat(newApp.queryTexts("SELECT grams FROM t ORDER BY id"))
-        .containsExactly("5000", "7000");
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.row.RowProblem;
 import io.twoshape.plan.Plan;
 import io.twoshape.postgres.sql.DatabaseUrl;
 import io.twoshape.postgres.sql.Sql;
@@ -18,6 +19,15 @@ import org.junit.jupiter.api.Test;
 /** Plans that are refused before anything changes, and similar ones that work. */
 final class PlanCheckIT extends ShapeFixture {
   PlanCheckIT() throws Exception {}
+
+  @Test
+  void lossyRowsOfColumnsWithTwoCollationsAreListed() {
+    migrateTo(
+        Phase.EXPAND,
+        "CREATE TABLE t (id int PRIMARY KEY, a text COLLATE \"POSIX\", b text COLLATE \"C\"); INSERT INTO t VALUES (1, 'a x', 'b')",
+        HEADER + "  - merge_columns: {columns: [a, b], into: ab, separator: ' '}");
+    assertThat(listProblemKeys(RowProblem.LOSSY)).containsExactly("{\"id\": 1}");
+  }
 
   @Test
   void codeThatWouldSeeTheWrongColumnsIsNamed() {

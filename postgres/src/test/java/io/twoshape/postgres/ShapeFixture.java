@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
+import io.twoshape.core.row.RowProblem;
 import io.twoshape.postgres.sql.SqlSession;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 
 /** A database whose table t migrates from shape v1 to v2, with a session for each user of it. */
@@ -80,6 +83,16 @@ abstract class ShapeFixture {
   final void emptyDatabase() {
     stopDriver();
     executeAsAdmin("DROP SCHEMA twoshape, twoshape_table_1, t_v2 CASCADE; DROP TABLE t");
+  }
+
+  final List<Object> listProblemKeys(RowProblem problem) {
+    List<Object> keys = new ArrayList<>();
+    new PostgresRowSource(List.of(shard.shard), shard.getEpoch())
+        .listProblemRows(
+            shard.getEpoch().tables().getFirst(),
+            problem,
+            page -> page.forEach(row -> keys.add(row.key())));
+    return keys;
   }
 
   final void discardShape() {

@@ -1,6 +1,7 @@
 package io.twoshape.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
@@ -15,6 +16,38 @@ import org.postgresql.PGConnection;
 /** The right behavior for the schema change's known issues, which the README lists. */
 final class ShapeKnownIssuesIT extends ShapeFixture {
   ShapeKnownIssuesIT() throws Exception {}
+
+  @Test
+  @ExpectedFailure("permission denied for schema t_v2")
+  void ownerCreatesAnIndexAfterContractWithoutAGrant() {
+    migrateTo(Phase.CONTRACT, WEIGHT_TABLE, GRAMS_PLAN);
+    assertThat(
+            owner.queryTexts(
+                "CREATE INDEX by_grams ON t_v2.t (grams); SELECT to_regclass('t_v2.by_grams')"))
+        .doesNotContainNull();
+  }
+
+  @Test
+  @ExpectedFailure("the straggler's error")
+  void contractRefusesAStragglerThatUsesItsOwnView() {
+    migrateTo(
+        Phase.CONTRACT,
+        WEIGHT_TABLE + "; CREATE VIEW notes AS SELECT note FROM t",
+        HEADER + "  - rename_column: {from: note, to: remark}");
+    assertThat(catchThrowable(() -> oldApp.execute("UPDATE notes SET note = 'old'")))
+        .as("the straggler's error")
+        .isNotNull();
+  }
+
+  @Test
+  @ExpectedFailure("has no field \"id\"")
+  void writeRightAfterARenameOfTheKeySucceeds() {
+    migrateTo(Phase.EXPAND, ADDRESS_TABLE, readAddressPlan());
+    assertThat(
+            owner.queryLong(
+                "ALTER TABLE t RENAME id TO shipment_id; INSERT INTO t VALUES (2) RETURNING shipment_id"))
+        .isEqualTo(2);
+  }
 
   @Test
   @ExpectedFailure("the city in the writing transaction")

@@ -12,6 +12,24 @@ final class WriterShapeIT extends ShapeFixture {
   WriterShapeIT() throws Exception {}
 
   @Test
+  void defaultOfAnAddedColumnAppliesToTheNewShapeOnly() {
+    migrateTo(
+        Phase.DUAL_SHAPE,
+        "CREATE TABLE t (id int PRIMARY KEY, name text)",
+        HEADER + "  - split_column: {column: name, into: [first, last], separator: ' '}");
+    owner.execute(
+        "ALTER TABLE t ALTER twoshape_3_first SET DEFAULT 'Jane', ALTER twoshape_4_last SET DEFAULT 'Doe'; INSERT INTO t VALUES (1, 'Ada King')");
+    shard.waitUntil(
+        () ->
+            owner.queryBoolean(
+                "SELECT column_default ~ 'Jane' FROM information_schema.columns WHERE column_name = 'first'"));
+    oldApp.execute("INSERT INTO t VALUES (2, 'Bo Li'), (3, NULL)");
+    newApp.execute("INSERT INTO t VALUES (4)");
+    assertThat(oldApp.queryTexts("SELECT name FROM t ORDER BY id"))
+        .containsExactly("Ada King", "Bo Li", null, "Jane Doe");
+  }
+
+  @Test
   void columnDefaultDoesNotHideTheShapeOfAnInsert() {
     migrateTo(
         Phase.DUAL_SHAPE,

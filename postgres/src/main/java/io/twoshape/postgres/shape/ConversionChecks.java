@@ -8,17 +8,16 @@ import java.util.List;
  * table's lock.
  */
 public record ConversionChecks(ShapeLayout layout) {
+  public static final String UNVERIFIED_REASON =
+      "(SELECT 'the rows have not been verified since writes bypassed the trigger; run ''migrate verify''' FROM twoshape.progress WHERE verification_id = 0)";
+
   /** Returns why contract could delete a value that the target shape lacks. */
   public List<String> listContractBlockers(SqlSession session) {
     return layout.listTranslations().isEmpty()
         ? List.of()
         : session.queryTexts(
-            """
-            SELECT * FROM coalesce(%s, (
-              SELECT 'the rows have not been verified since writes bypassed the trigger; run ''migrate verify''' FROM twoshape.progress WHERE verification_id = 0
-            )) AS reason WHERE reason IS NOT NULL
-            """
-                .formatted(formatContractReasons()));
+            "SELECT * FROM coalesce(%s, %s) AS reason WHERE reason IS NOT NULL"
+                .formatted(formatContractReasons(), UNVERIFIED_REASON));
   }
 
   String formatDualShapeCheck() {

@@ -85,10 +85,7 @@ public record PlanTrial(SqlSession session, ShapeLayout layout) {
    * Returns what contract would drop or break. The application may add such objects at any time.
    */
   public List<String> listDependents() {
-    List<String> changedNames =
-        layout.plan().operations().stream()
-            .flatMap(operation -> operation.getInputNames(Direction.UP).stream())
-            .toList();
+    List<String> changedNames = layout.listColumnNames(Direction.UP);
     List<Translation> translations = layout.listTranslations();
     List<String> blockers =
         new ArrayList<>(
@@ -112,6 +109,14 @@ public record PlanTrial(SqlSession session, ShapeLayout layout) {
                 !layout.plan().operations().stream().allMatch(PlanOperation::sharesCell)));
     blockers.addAll(
         session.queryTexts(Sql.loadScript("subscriptions"), layout.stored().quoteName()));
+    layout
+        .listConflictingNames()
+        .forEach(
+            name ->
+                blockers.add(
+                    "the table has a column "
+                        + name
+                        + ", and so has the new shape; rename or drop the former"));
     blockers.addAll(listDependents(translations.stream().map(Translation::origin).toList()));
     return blockers;
   }

@@ -172,7 +172,33 @@ public record ShapeLayout(Table table, Migration migration, Plan plan, CatalogTa
             migration.attempt(),
             stored.formatSource(),
             stored.formatKeyMatch("queue.key"),
-            formatUnconvertedCondition());
+            formatOutdatedCondition());
+  }
+
+  /** As {@link #formatUnconvertedCondition}, or a source has changed while no trigger ran. */
+  String formatOutdatedCondition() {
+    return listTranslations().stream()
+        .map(
+            translation ->
+                " OR " + createFunctions(translation).formatInspection("t") + " = 'invalid'")
+        .collect(Collectors.joining("", "(" + formatUnconvertedCondition(), ")"));
+  }
+
+  /**
+   * Returns the columns that the owner has added under a target's name since the plan was checked.
+   */
+  List<String> listConflictingNames() {
+    List<String> inputNames = listColumnNames(Direction.UP);
+    return listColumnNames(Direction.DOWN).stream()
+        .filter(name -> !inputNames.contains(name) && stored.findColumn(name).isPresent())
+        .toList();
+  }
+
+  /** Returns the names that the operations read in {@code direction}. */
+  List<String> listColumnNames(Direction direction) {
+    return plan.operations().stream()
+        .flatMap(operation -> operation.getInputNames(direction).stream())
+        .toList();
   }
 
   /** Returns the columns that discard drops. */
@@ -223,6 +249,7 @@ public record ShapeLayout(Table table, Migration migration, Plan plan, CatalogTa
   Map<String, String> mapTargetNames() {
     Map<String, String> names = new LinkedHashMap<>();
     stored.columns().forEach(column -> names.put(column.name(), column.name()));
+    listConflictingNames().forEach(names::remove);
     listReplacedColumns().forEach(column -> names.remove(column.name()));
     listTranslations().forEach(translation -> names.remove(translation.origin().name()));
     for (PlanOperation operation : plan.operations()) {

@@ -20,6 +20,7 @@ public record ShapeRepairs(SqlSession session, ShapeLayout layout) {
    */
   public String planReinstallation(TableLock lock, long lossFenceId) {
     return layout.isInstalled(session)
+            && new WriterMarks(layout).isIntact()
             && session.queryBoolean("SELECT to_regclass(?) IS NOT NULL", layout.quoteViewName())
         ? ""
         : lock.formatLock(layout)
@@ -46,7 +47,8 @@ public record ShapeRepairs(SqlSession session, ShapeLayout layout) {
             "SELECT twoshape.list_new_partitions(?::regclass)",
             row ->
                 (converts ? formatEnqueue(row.getString(1)) : "")
-                    + new TableTriggers(layout).formatPartitionCounter(row.getString(1)),
+                    + new TableTriggers(layout).formatPartitionCounter(row.getString(1))
+                    + TableTriggers.formatPartitionMark(row.getString(1)),
             layout.stored().quoteName()));
   }
 
@@ -75,6 +77,9 @@ public record ShapeRepairs(SqlSession session, ShapeLayout layout) {
             .getFirst());
   }
 
+  /**
+   * A table that was a partition before may have converted rows whose sources have changed since.
+   */
   private String formatEnqueue(String partition) {
     return """
         INSERT INTO twoshape.queue (attempt, key) SELECT %1$s, %2$s FROM (SELECT * FROM ONLY %3$s LIMIT %4$s) AS t WHERE %5$s;
@@ -85,7 +90,9 @@ public record ShapeRepairs(SqlSession session, ShapeLayout layout) {
             layout.stored().formatJsonKey("t"),
             partition,
             QUEUED_ROW_COUNT_MAX,
-            layout.formatUnconvertedCondition(),
+            layout.listTranslations().stream().anyMatch(Translation::isDeferred)
+                ? "true"
+                : layout.formatOutdatedCondition(),
             Sql.quoteText(RESTART_SCAN));
   }
 }

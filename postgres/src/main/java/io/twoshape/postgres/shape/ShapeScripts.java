@@ -189,16 +189,20 @@ public final class ShapeScripts {
     Installation expected = Installation.createExpected(layout);
     TableTriggers triggers = new TableTriggers(layout);
     StringBuilder script = new StringBuilder(formatColumns());
-    Installation.findInstalled(session, layout.table())
-        .ifPresent(
-            installed -> {
-              script.append("ALTER SCHEMA %1$s RENAME TO %1$s_replaced;\n".formatted(schema));
-              if (!installed.viewSchema().equals(expected.viewSchema())) {
-                script.append(
-                    ShapeView.formatRetirement(
-                        installed.viewSchema(), ShapeLayout.getUnqualifiedName(layout.table())));
-              }
-            });
+    Optional<Installation> previous = Installation.findInstalled(session, layout.table());
+    boolean sameAttempt =
+        previous.filter(installed -> installed.attempt() == expected.attempt()).isPresent();
+    // A new attempt scans every partition, and format 1 marked none.
+    boolean marksPartitions = !sameAttempt || previous.orElseThrow().tableHash().isEmpty();
+    previous.ifPresent(
+        installed -> {
+          script.append("ALTER SCHEMA %1$s RENAME TO %1$s_replaced;\n".formatted(schema));
+          if (!installed.viewSchema().equals(expected.viewSchema())) {
+            script.append(
+                ShapeView.formatRetirement(
+                    installed.viewSchema(), ShapeLayout.getUnqualifiedName(layout.table())));
+          }
+        });
     script.append(
         "CREATE SCHEMA %1$s; COMMENT ON SCHEMA %1$s IS %2$s;\n"
             .formatted(schema, Sql.quoteText(expected.formatComment())));
@@ -215,11 +219,11 @@ public final class ShapeScripts {
             .formatCreation()
         + triggers.formatTranslationTrigger()
         + triggers.formatCounter()
-        + new ShapeView(session, layout).formatCreation(expected.isTargetWritable())
+        + new ShapeView(session, layout).formatCreation(expected.isTargetWritable(), sameAttempt)
         + new WriterMarks(layout).formatCreation()
         + formatRemoval(schema + "_replaced")
         + """
-        SELECT twoshape.run_script(format(%3$s, relation)) FROM twoshape.list_new_partitions(%2$s) AS relation;
+        SELECT twoshape.run_script(format(%3$s, relid)) FROM pg_partition_tree(%2$s) WHERE level > 0;
         SELECT twoshape.revoke_grants('%1$s');
         GRANT USAGE ON SCHEMA %1$s TO PUBLIC; GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA %1$s TO PUBLIC;
         REVOKE EXECUTE ON FUNCTION %1$s.translate_row FROM PUBLIC;
@@ -228,7 +232,9 @@ public final class ShapeScripts {
             .formatted(
                 schema,
                 layout.stored().formatId(),
-                Sql.quoteText(triggers.formatPartitionCounter("%s")));
+                Sql.quoteText(
+                    triggers.formatPartitionCounter("%1$s")
+                        + (marksPartitions ? TableTriggers.formatPartitionMark("%1$s") : "")));
   }
 
   private String formatDiscard() {

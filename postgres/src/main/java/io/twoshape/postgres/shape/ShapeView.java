@@ -14,11 +14,18 @@ record ShapeView(SqlSession session, ShapeLayout layout) {
    * changed. The view checks its caller's privileges and policies on the table, so every role may
    * use it: a search_path silently skips a schema that its role may not use.
    */
-  String formatCreation(boolean writable) {
+  String formatCreation(boolean writable, boolean sameAttempt) {
     String creation =
         "CREATE OR REPLACE VIEW %s WITH (security_invoker) AS %s;"
             .formatted(layout.quoteViewName(), formatQuery(writable));
+    // Within an attempt, a column keeps its position when the table's owner renames it.
+    String renames =
+        "SELECT twoshape.rename_view_columns(to_regclass(%s), ARRAY[%s]::name[]);\n"
+            .formatted(
+                Sql.quoteText(layout.quoteViewName()),
+                Sql.formatList(List.copyOf(layout.mapTargetNames().values()), Sql::quoteText));
     return formatSchemaCreation()
+        + (sameAttempt ? renames : "")
         + """
         GRANT USAGE ON SCHEMA %1$s TO PUBLIC; GRANT CREATE ON SCHEMA %1$s TO CURRENT_USER;
         DO %2$s;

@@ -53,6 +53,12 @@ record TableTriggers(ShapeLayout layout) {
     return formatCountTrigger(partition, "'partition'");
   }
 
+  static String formatPartitionMark(String partition) {
+    return "COMMENT ON TRIGGER \"~twoshape_translate\" ON "
+        + partition
+        + " IS 'Its rows are converted or queued';\n";
+  }
+
   /** All tables share the counters, so only the migrating one may use them. */
   static String formatStoppedCounter(Table table, String viewSchema) {
     return formatCounterFunction(table, viewSchema, "");

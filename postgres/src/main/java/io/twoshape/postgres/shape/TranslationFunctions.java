@@ -93,7 +93,7 @@ public record TranslationFunctions(String schema, Translation translation) {
    * shapes disagree.
    */
   public String formatInspection(String alias) {
-    return "%s.inspect_%s(%s)"
+    return "%s.inspect_%s(%s) COLLATE \"C\""
         .formatted(
             schema,
             translation.index(),
@@ -102,7 +102,7 @@ public record TranslationFunctions(String schema, Translation translation) {
 
   /** As {@link #formatInspection}, before expand: 'invalid' means that the translation fails. */
   public String formatTrial(String alias) {
-    return "%s.inspect_%s(%s%s, 0)"
+    return "%s.inspect_%s(%s%s, 0) COLLATE \"C\""
         .formatted(
             schema,
             translation.index(),

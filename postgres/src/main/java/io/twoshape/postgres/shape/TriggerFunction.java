@@ -42,6 +42,15 @@ record TriggerFunction(ShapeLayout layout, Mode mode) {
         : "false";
   }
 
+  /** A function that names the key fails after a rename, until it is generated again. */
+  private String formatKeyChange() {
+    return mode == Mode.REFUSE_LOSS
+            || layout.stored().partitioned()
+            || layout.listTranslations().stream().anyMatch(Translation::isDeferred)
+        ? TranslationFunctions.formatDifference(layout.stored().key(), "NEW", "OLD")
+        : "false";
+  }
+
   private static String formatRowHash(ShapeLayout layout) {
     List<CatalogColumn> columns = new ArrayList<>(layout.stored().key());
     columns.addAll(layout.listReplacedColumns());
@@ -71,9 +80,7 @@ record TriggerFunction(ShapeLayout layout, Mode mode) {
               carried_fields text[];
             BEGIN
             """
-                .formatted(
-                    TranslationFunctions.formatDifference(layout.stored().key(), "NEW", "OLD"),
-                    formatMovedRow(layout)));
+                .formatted(formatKeyChange(), formatMovedRow(layout)));
     layout
         .listTranslations()
         .forEach(
@@ -102,7 +109,10 @@ record TriggerFunction(ShapeLayout layout, Mode mode) {
         source_changed := false;
         target_changed := false;
         IF TG_OP = 'INSERT' THEN
-          IF NEW.%1$s = %7$s OR NEW.%1$s = %8$s AND num_nonnulls(%3$s) > 0 THEN
+          IF NEW.%1$s IS DISTINCT FROM %8$s AND current_setting(%3$s, true) = 'on' THEN
+            PERFORM set_config(%3$s, '', true);
+          END IF;
+          IF NEW.%1$s = %7$s THEN
             target_changed := true;
           ELSIF NOT is_moved THEN
             source_changed := CASE WHEN NEW.%1$s < 0 THEN %4$s <> 'valid' ELSE true END;
@@ -114,9 +124,9 @@ record TriggerFunction(ShapeLayout layout, Mode mode) {
           IF %4$s <> 'valid' THEN
             RAISE 'the edited fields do not join to the text' USING ERRCODE = 'check_violation';
           END IF;
-        ELSIF NEW.%1$s IS NULL AND OLD.%1$s < 0 AND NOT %6$s THEN
+        ELSIF NEW.%1$s IS NULL AND OLD.%1$s IS NOT NULL AND NOT %6$s THEN
           NEW.%1$s := OLD.%1$s;
-          source_changed := %4$s <> 'valid';
+          source_changed := OLD.%1$s >= 0 AND %5$s OR %4$s = 'invalid';
         ELSE
           source_changed := %5$s;
           target_changed := %6$s;
@@ -126,7 +136,7 @@ record TriggerFunction(ShapeLayout layout, Mode mode) {
         .formatted(
             translation.origin().quoteName(),
             layout.migration().attempt(),
-            CatalogColumn.formatReferences("NEW", translation.targets()),
+            WriterMarks.formatFlagName(translation),
             layout.createFunctions(translation).formatInspection("NEW"),
             TranslationFunctions.formatDifference(translation.sources(), "NEW", "OLD"),
             TranslationFunctions.formatDifference(translation.targets(), "NEW", "OLD"),
@@ -140,9 +150,12 @@ record TriggerFunction(ShapeLayout layout, Mode mode) {
   private String formatSourceRules(Translation translation) {
     String origin = translation.origin().quoteName();
     if (mode == Mode.REFUSE_SOURCE) {
-      return "IF source_changed AND (TG_OP = 'INSERT' OR abs(OLD.%s) = %s) THEN PERFORM twoshape.refuse_retired_shape(%s); END IF;\n"
+      return "IF source_changed AND (TG_OP = 'INSERT' OR %s AND abs(OLD.%s) = %s) THEN PERFORM twoshape.refuse_retired_shape(%s); END IF;\n"
           .formatted(
-              origin, layout.migration().attempt(), Sql.quoteText(layout.table().shape().name()));
+              TranslationFunctions.formatDifference(translation.sources(), "NEW", "OLD"),
+              origin,
+              layout.migration().attempt(),
+              Sql.quoteText(layout.table().shape().name()));
     }
     if (!(translation.operation() instanceof SplitAtSeparator split)) {
       return "";
@@ -217,8 +230,11 @@ record TriggerFunction(ShapeLayout layout, Mode mode) {
   /** A new key could move a lossy row behind the scan that counts them. */
   private String formatLossCheck(TranslationFunctions functions) {
     return mode == Mode.REFUSE_LOSS
-        ? "IF (source_changed OR key_changed) AND %s <> 'valid' THEN RAISE 'the value cannot be recovered from the new shape, and contract has begun' USING ERRCODE = 'serialization_failure'; END IF;"
-            .formatted(functions.formatInspection("NEW"))
+        ? "IF (source_changed AND (TG_OP = 'INSERT' OR %s) OR key_changed) AND %s <> 'valid' THEN RAISE 'the value cannot be recovered from the new shape, and contract has begun' USING ERRCODE = 'serialization_failure'; END IF;"
+            .formatted(
+                TranslationFunctions.formatDifference(
+                    functions.translation().sources(), "NEW", "OLD"),
+                functions.formatInspection("NEW"))
         : "";
   }
 

@@ -4,12 +4,38 @@ import io.twoshape.plan.operation.DropColumn;
 import io.twoshape.postgres.catalog.CatalogColumn;
 import io.twoshape.postgres.sql.Sql;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Records in a new row's origin what its statement supplied. The values cannot tell: a supplied one
  * may equal the default, or the stored one.
  */
 record WriterMarks(ShapeLayout layout) {
+  private static final String FLAG_PREFIX = "twoshape.table_insert_";
+
+  static String formatFlagName(Translation translation) {
+    return Sql.quoteText(FLAG_PREFIX + translation.index());
+  }
+
+  /** Returns false if the table's owner has replaced one of the defaults. */
+  boolean isIntact() {
+    return layout.listTranslations().stream()
+        .flatMap(
+            translation -> Stream.of(layout.getMarkedTarget(translation), translation.origin()))
+        .allMatch(
+            column ->
+                layout
+                    .stored()
+                    .findColumn(column.name())
+                    .filter(WriterMarks::isMarked)
+                    .isPresent());
+  }
+
+  private static boolean isMarked(CatalogColumn column) {
+    return column.defaultValue().contains(FLAG_PREFIX);
+  }
+
   /**
    * Returns the DDL, which needs the view. Its triggers' names sort before that of the translation.
    */
@@ -34,16 +60,23 @@ record WriterMarks(ShapeLayout layout) {
    */
   private String formatDefaults(Translation translation) {
     CatalogColumn target = layout.getMarkedTarget(translation);
+    // A default that the owner has set there is meant for the new shape.
+    Optional<String> ownersDefault =
+        layout
+            .stored()
+            .findColumn(target.name())
+            .filter(column -> column.hasDefault() && !isMarked(column))
+            .map(CatalogColumn::defaultValue);
     return """
         ALTER TABLE %1$s ALTER %2$s SET DEFAULT CASE WHEN set_config(%3$s, 'on', true) IS NULL THEN NULL::%4$s END,
           ALTER %5$s SET DEFAULT CASE WHEN current_setting(%3$s, true) = 'on' THEN %6$s + length(set_config(%3$s, '', true)) ELSE %7$s END;
-        SELECT twoshape.run_script(format('ALTER VIEW %%s ALTER %%I SET DEFAULT coalesce(NULL::%%s)', attrelid::regclass, attname, format_type(atttypid, atttypmod)))
-        FROM pg_attribute WHERE attrelid = to_regclass(%8$s) AND attname = %9$s AND NOT atthasdef;
+        SELECT twoshape.run_script(format('ALTER VIEW %%s ALTER %%I SET DEFAULT %%s', attrelid::regclass, attname, %10$s))
+        FROM pg_attribute WHERE attrelid = to_regclass(%8$s) AND attname = %9$s AND (NOT atthasdef OR %11$s);
         """
         .formatted(
             layout.stored().quoteName(),
             target.quoteName(),
-            Sql.quoteText("twoshape.table_insert_" + translation.index()),
+            formatFlagName(translation),
             target.type(),
             translation.origin().quoteName(),
             Translation.TABLE_INSERT_ORIGIN,
@@ -54,23 +87,28 @@ record WriterMarks(ShapeLayout layout) {
                     .operation()
                     .getTargets()
                     .get(translation.targets().indexOf(target))
-                    .name()));
+                    .name()),
+            Sql.quoteText(ownersDefault.orElse("coalesce(NULL::" + target.type() + ")")),
+            ownersDefault.isPresent());
   }
 
-  /** An insert into the table also skips a target's default if it sets that column to null. */
+  /**
+   * An insert into the table sets no flag if it names the target, or if the owner has replaced that
+   * default. So a source with a value is overwritten only on further evidence.
+   */
   private String formatInsertTrigger(Translation translation) {
     String origin = "NEW." + translation.origin().quoteName();
     return formatTrigger(
         "insert_" + translation.index(),
         "INSERT",
-        "%s = %s AND num_nonnulls(%s) = 0"
+        "%s = %s AND num_nonnulls(%s) > 0"
             .formatted(
                 origin,
                 Translation.VIEW_INSERT_ORIGIN,
-                CatalogColumn.formatReferences("NEW", translation.targets())),
-        "IF num_nonnulls(%s) > 0 AND NOT %s AND NOT %s THEN %s := NULL; END IF;"
+                CatalogColumn.formatReferences("NEW", translation.sources())),
+        "IF NOT (%s AND %s) AND NOT %s THEN %s := NULL; END IF;"
             .formatted(
-                CatalogColumn.formatReferences("NEW", translation.sources()),
+                translation.sources().stream().anyMatch(CatalogColumn::hasDefault),
                 TriggerFunction.formatTargetSession(layout),
                 formatViewLock(),
                 origin));

@@ -2,8 +2,10 @@ package io.twoshape.postgres.steering;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.schema.Table;
 import io.twoshape.postgres.catalog.DriverSchema;
+import io.twoshape.postgres.shape.ConversionChecks;
 import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.shape.ShapeRepairs;
 import io.twoshape.postgres.shape.ShapeScripts;
@@ -14,6 +16,10 @@ import io.twoshape.postgres.term.Orders;
 import io.twoshape.postgres.term.Reconciler;
 import io.twoshape.postgres.term.ShardTerm;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -26,7 +32,7 @@ public final class ShapeMaintainer extends Reconciler {
   private static final Duration STANDBY_INTERVAL = Duration.ofSeconds(2);
 
   private final Site site;
-  private final TableLock lock = new TableLock();
+  private final Map<Integer, TableLock> locksByTableId = new HashMap<>();
   private boolean bypassed;
 
   public ShapeMaintainer(ShardTerm term, Site site) {
@@ -73,24 +79,41 @@ public final class ShapeMaintainer extends Reconciler {
                 script);
           }
         };
+    List<DatabaseException> failures = new ArrayList<>();
     for (ShapeLayout layout : ShapeLayout.listInstalled(session, epoch)) {
-      ShapeRepairs repairs = new ShapeRepairs(session, layout);
-      boolean converts =
-          epoch.primarySite() == site
-              && !layout.table().isRolledBack()
-              && !layout.listTranslations().isEmpty();
-      String triggerModes = repairs.planTriggerModes();
-      runScript.accept(
-          triggerModes + (converts && !triggerModes.isEmpty() ? ShapeRepairs.RESTART_SCAN : ""));
-      lock.runTransaction(
-          () ->
-              runScript.accept(
-                  repairs.planReinstallation(lock, converts ? control.lossFenceId() : 0)));
-      runScript.accept(repairs.planNewPartitions(converts));
-      runScript.accept(repairs.planDetachedPartitions());
-      if (converts) {
-        reportBypass(repairs.findBypass(), runScript);
+      try {
+        repairTable(new ShapeRepairs(session, layout), epoch, control.lossFenceId(), runScript);
+      } catch (DatabaseException e) {
+        failures.add(e);
       }
+    }
+    if (!failures.isEmpty()) {
+      throw failures.getLast();
+    }
+  }
+
+  private void repairTable(
+      ShapeRepairs repairs, Epoch epoch, long lossFenceId, Consumer<String> runScript) {
+    Table table = repairs.layout().table();
+    boolean converts =
+        epoch.primarySite() == site
+            && !table.isRolledBack()
+            && !repairs.layout().listTranslations().isEmpty();
+    String triggerModes = repairs.planTriggerModes();
+    runScript.accept(
+        triggerModes + (converts && !triggerModes.isEmpty() ? ShapeRepairs.RESTART_SCAN : ""));
+    TableLock lock = locksByTableId.computeIfAbsent(table.id(), _ -> new TableLock());
+    lock.runTransaction(
+        () -> runScript.accept(repairs.planReinstallation(lock, converts ? lossFenceId : 0)));
+    runScript.accept(repairs.planDetachedPartitions());
+    if (converts) {
+      reportBypass(repairs.findBypass(), runScript);
+    }
+    runScript.accept(repairs.planNewPartitions(converts));
+    if (converts && epoch.phase().compareTo(Phase.READ_FLIP) >= 0) {
+      repairs
+          .session()
+          .execute("SELECT twoshape.raise_if_present(" + ConversionChecks.UNVERIFIED_REASON + ")");
     }
   }
 

@@ -206,16 +206,22 @@ final class RowConverter {
     int valueCount = 0;
     for (Translation translation : layout.listTranslations()) {
       String origin = translation.origin().quoteName();
+      // A null origin makes the trigger derive the targets again, unless they agree with the
+      // source.
+      String recheck =
+          "CASE WHEN abs(t.%1$s) <> %2$s THEN t.%1$s END"
+              .formatted(origin, layout.migration().attempt());
       if (!translation.isDeferred()) {
-        assignments.add(origin + " = t." + origin);
+        assignments.add(origin + " = " + recheck);
         continue;
       }
-      for (CatalogColumn column :
-          Stream.concat(Stream.of(translation.origin()), translation.targets().stream()).toList()) {
+      String unlessWritten = "%s = CASE WHEN t." + origin + " < 0 THEN %s ELSE batch.value_%s END";
+      valueNames.append(", value_").append(valueCount);
+      assignments.add(unlessWritten.formatted(origin, recheck, valueCount++ + "::bigint"));
+      for (CatalogColumn target : translation.targets()) {
         valueNames.append(", value_").append(valueCount);
         assignments.add(
-            "%1$s = CASE WHEN t.%2$s < 0 THEN t.%1$s ELSE batch.value_%3$s::%4$s END"
-                .formatted(column.quoteName(), origin, valueCount++, column.type()));
+            unlessWritten.formatted(target.quoteName(), "t." + target.quoteName(), valueCount++));
       }
     }
     List<CatalogColumn> key = layout.stored().key();

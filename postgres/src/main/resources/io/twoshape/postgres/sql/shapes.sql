@@ -23,18 +23,26 @@ BEGIN
 END $$;
 SELECT twoshape.drop_public_enqueue();
 
+CREATE OR REPLACE FUNCTION twoshape.list_lock_holders(table_id regclass) RETURNS TABLE (process_id int, start_time timestamptz) LANGUAGE sql AS $$
+  SELECT pid, xact_start FROM pg_locks JOIN pg_stat_activity USING (pid)
+  WHERE datname = current_database() AND pid <> pg_backend_pid() AND granted AND coalesce(pg_partition_root(relation), relation) = table_id
+$$;
+
 -- The first lock blocks no client, and cancels autovacuum after deadlock_timeout. Clients queue behind the second.
 CREATE OR REPLACE FUNCTION twoshape.lock_table(table_id regclass, view_name text, timeout_ms int) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   SET LOCAL lock_timeout = '2s';
   EXECUTE format('LOCK %s IN SHARE UPDATE EXCLUSIVE MODE', table_id);
+  -- A long wait behind a long transaction, such as that of pg_dump, would stall them in vain.
+  IF EXISTS (SELECT FROM twoshape.list_lock_holders(table_id) WHERE start_time < clock_timestamp() - interval '3 s') THEN
+    timeout_ms := least(timeout_ms, 50);
+  END IF;
   PERFORM set_config('lock_timeout', timeout_ms::text, true);
   -- Clients also lock the view before its table.
   EXECUTE 'LOCK ' || concat_ws(', ', to_regclass(view_name), table_id);
 EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
   RAISE 'lock timeout on table %; it is retried, and the oldest transaction that holds its lock is that of process %', table_id, (
-    SELECT pid FROM pg_locks JOIN pg_stat_activity USING (pid)
-    WHERE datname = current_database() AND granted AND coalesce(pg_partition_root(relation), relation) = table_id ORDER BY xact_start LIMIT 1)
+    SELECT process_id FROM twoshape.list_lock_holders(table_id) ORDER BY start_time LIMIT 1)
   USING ERRCODE = 'lock_not_available';
 END $$;
 
@@ -54,10 +62,10 @@ CREATE OR REPLACE FUNCTION twoshape.find_fired_trigger(table_id regclass) RETURN
   WHERE current_setting('session_replication_role') <> 'replica' AND NOT tgisinternal AND tgenabled = 'O' AND tgname !~ 'twoshape_' LIMIT 1
 $$;
 
--- A partition inherits no statement trigger, so one without it is new.
+-- Each ATTACH PARTITION clones the row trigger, but not the comment that the driver gives it.
 CREATE OR REPLACE FUNCTION twoshape.list_new_partitions(table_id regclass) RETURNS SETOF regclass LANGUAGE sql AS $$
   SELECT relid FROM pg_partition_tree(table_id)
-  WHERE level > 0 AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relid AND tgname = 'twoshape_count')
+  WHERE level > 0 AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relid AND tgname = '~twoshape_translate' AND obj_description(oid, 'pg_trigger') IS NOT NULL)
 $$;
 
 CREATE OR REPLACE FUNCTION twoshape.raise_if_present(message text) RETURNS void LANGUAGE plpgsql STRICT AS $$
@@ -91,8 +99,22 @@ BEGIN
   RETURN true;
 END $$;
 
-CREATE OR REPLACE FUNCTION twoshape.has_write_lock(relation_name text) RETURNS boolean LANGUAGE sql AS $$
-  SELECT EXISTS (SELECT FROM pg_catalog.pg_locks WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock' AND relation = to_regclass(relation_name))
+-- pg_locks is slow, so a transaction remembers the lock once it has seen it.
+CREATE OR REPLACE FUNCTION twoshape.has_write_lock(relation_name text) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  IF current_setting('twoshape.locked_relation', true) = relation_name THEN
+    RETURN true;
+  END IF;
+  PERFORM set_config('twoshape.locked_relation', relation_name, true) FROM pg_catalog.pg_locks
+  WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock' AND relation = to_regclass(relation_name);
+  RETURN FOUND;
+END $$;
+
+-- CREATE OR REPLACE VIEW cannot rename a column. Two columns may swap names.
+CREATE OR REPLACE FUNCTION twoshape.rename_view_columns(view_id regclass, names name[]) RETURNS void LANGUAGE sql AS $$
+  SELECT twoshape.run_script(string_agg(format('ALTER VIEW %s RENAME %I TO twoshape_renamed_%s;', view_id, attname, attnum), '')
+                          || string_agg(format('ALTER VIEW %s RENAME twoshape_renamed_%s TO %I;', view_id, attnum, names[attnum]), ''))
+  FROM pg_attribute WHERE attrelid = view_id AND attname <> names[attnum] HAVING count(*) > 0
 $$;
 
 -- Includes the owner. A shape's schema is first in the search_path, so a table that is created there would hide another.
