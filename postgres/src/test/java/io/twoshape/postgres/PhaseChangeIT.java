@@ -67,7 +67,8 @@ final class PhaseChangeIT extends ShapeFixture {
   }
 
   @Test
-  void rollbackGetsItsLockAmongOverlappingTransactions() throws Exception {
+  void amongOverlappingTransactionsARollbackGetsItsLockAndAnAdvanceNeedsALongerTimeout()
+      throws Exception {
     AtomicBoolean running = new AtomicBoolean(true);
     List<Future<?>> clients = new ArrayList<>();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -87,6 +88,11 @@ final class PhaseChangeIT extends ShapeFixture {
                   }));
         }
         shard.rollBackTo(Phase.EXPAND);
+        assertRefused(newApp, NEW_SHAPE_WRITE, "cannot update view");
+        shard.commitTransition(new Transition.Advance(false));
+        awaitProblem("raise twoshape.control.lock_timeout_ms");
+        executeAsAdmin("UPDATE twoshape.control SET lock_timeout_ms = 1000");
+        shard.awaitEpoch(Site.A);
       } finally {
         running.set(false);
       }
@@ -94,7 +100,6 @@ final class PhaseChangeIT extends ShapeFixture {
     for (Future<?> client : clients) {
       client.get();
     }
-    assertRefused(newApp, NEW_SHAPE_WRITE, "cannot update view");
   }
 
   @Test

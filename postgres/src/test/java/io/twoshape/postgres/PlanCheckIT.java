@@ -40,7 +40,7 @@ final class PlanCheckIT extends ShapeFixture {
         .contains("expands a whole row");
     assertThat(
             describeBlockersWithTrigger(
-                "INSERT INTO history SELECT row_to_json(NEW.*) WHERE NEW.* IS DISTINCT FROM OLD.*"))
+                "INSERT INTO history SELECT row_to_json(NEW.*, true) WHERE (NEW.*) IS DISTINCT FROM (OLD.*)"))
         .isEmpty();
     owner.execute(
         "CREATE FUNCTION add_item() RETURNS void LANGUAGE sql AS 'UPDATE t SET weight = weight + 3'");

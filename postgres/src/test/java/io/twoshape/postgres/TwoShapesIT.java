@@ -194,7 +194,8 @@ final class TwoShapesIT {
     shard.finishPurge();
     assertThat(oldApp.queryTexts(query)).containsExactly("50", "9", "3");
     assertThat(listLeftovers()).isEmpty();
-    assertThatThrownBy(() -> newApp.execute(query)).hasMessageContaining("does not exist");
+    assertThatThrownBy(() -> newApp.execute("SELECT * FROM items"))
+        .hasMessageContaining("does not exist any more");
   }
 
   @Test

@@ -5,6 +5,7 @@ import io.twoshape.postgres.catalog.CatalogColumn;
 import io.twoshape.postgres.shape.ShapeScripts.Script;
 import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -95,7 +96,7 @@ record ContractScript(SqlSession session, ShapeLayout layout) {
   }
 
   /** Once the purge has validated a check, SET NOT NULL needs no scan. */
-  static Script planNotNullColumns(SqlSession session, Table table, TableLock lock) {
+  static Script planNotNullColumns(SqlSession session, Table table) {
     return session
         .queryRows(
             """
@@ -103,7 +104,9 @@ record ContractScript(SqlSession session, ShapeLayout layout) {
             FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = conkey[1] WHERE starts_with(conname, ?) AND conislocal
             """,
             row ->
-                new Script(lock.formatLock(row.getString(1), row.getString(1)), row.getString(2)),
+                new Script(
+                    TableLock.formatLock(row.getString(1), row.getString(1), Duration.ZERO),
+                    row.getString(2)),
             formatNotNullPrefix(table))
         .stream()
         .reduce(Script.EMPTY, Script::append);

@@ -34,6 +34,10 @@ record Installation(long attempt, TriggerFunction.Mode mode, String viewSchema, 
         .findFirst();
   }
 
+  boolean isCompatibleWith(Installation installed) {
+    return attempt == installed.attempt && mode == installed.mode && !installed.tableHash.isEmpty();
+  }
+
   boolean isTargetWritable() {
     return mode != TriggerFunction.Mode.RECORD_FAILURES;
   }

@@ -1,6 +1,7 @@
 package io.twoshape.postgres.shape;
 
 import com.google.common.collect.Streams;
+import io.twoshape.core.schema.Migration;
 import io.twoshape.plan.operation.Direction;
 import io.twoshape.plan.operation.DropColumn;
 import io.twoshape.plan.operation.PlanOperation;
@@ -106,7 +107,8 @@ public record PlanTrial(SqlSession session, ShapeLayout layout) {
                     .filter(_ -> translations.isEmpty())
                     .map(drop -> drop.getInputNames(Direction.UP).getFirst())
                     .toList(),
-                !layout.plan().operations().stream().allMatch(PlanOperation::sharesCell)));
+                !layout.plan().operations().stream().allMatch(PlanOperation::sharesCell),
+                layout.migration().stage() == Migration.Stage.EXPANDED));
     blockers.addAll(
         session.queryTexts(Sql.loadScript("subscriptions"), layout.stored().quoteName()));
     layout

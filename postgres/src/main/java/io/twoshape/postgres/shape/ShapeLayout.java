@@ -85,9 +85,17 @@ public record ShapeLayout(Table table, Migration migration, Plan plan, CatalogTa
         .equals(Optional.of(Installation.createExpected(this)));
   }
 
-  /** Returns the layout once {@link #isInstalled}, which background work must wait for. */
+  /**
+   * Returns the layout once background work can use its triggers, which may predate the owner's
+   * last DDL.
+   */
   public static Optional<ShapeLayout> findInstalled(SqlSession session, Table table) {
-    return findByTriggers(session, table).filter(layout -> layout.isInstalled(session));
+    return findByTriggers(session, table)
+        .filter(
+            layout ->
+                Installation.findInstalled(session, table)
+                    .filter(Installation.createExpected(layout)::isCompatibleWith)
+                    .isPresent());
   }
 
   static String getUnqualifiedName(Table table) {

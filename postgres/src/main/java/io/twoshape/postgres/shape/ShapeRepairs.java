@@ -18,12 +18,12 @@ public record ShapeRepairs(SqlSession session, ShapeLayout layout) {
   /**
    * The view is gone after DROP COLUMN ... CASCADE, and its name then leads to the source shape.
    */
-  public String planReinstallation(TableLock lock, long lossFenceId) {
+  public String planReinstallation(long lossFenceId) {
     return layout.isInstalled(session)
             && new WriterMarks(layout).isIntact()
             && session.queryBoolean("SELECT to_regclass(?) IS NOT NULL", layout.quoteViewName())
         ? ""
-        : lock.formatLock(layout)
+        : TableLock.formatLock(layout)
             + new ShapeScripts(session, layout).formatInstallation(lossFenceId);
   }
 

@@ -74,8 +74,8 @@ public final class ShapeScripts {
    * Returns the statements that start or stop refusing lossy writes. The lock waits for the writes
    * without the fence.
    */
-  public static String planLossFence(ShapeLayout layout, long lossFenceId, TableLock lock) {
-    return (lossFenceId > 0 ? lock.formatLock(layout) : "")
+  public static String planLossFence(ShapeLayout layout, long lossFenceId) {
+    return (lossFenceId > 0 ? TableLock.formatLock(layout) : "")
         + new TriggerFunction(layout, TriggerFunction.selectMode(layout, lossFenceId))
             .formatCreation();
   }
@@ -83,7 +83,7 @@ public final class ShapeScripts {
   private static Script planTable(SqlSession session, Table table, TableLock lock) {
     Migration migration = table.migration();
     if (migration == null) {
-      return ContractScript.planNotNullColumns(session, table, lock);
+      return ContractScript.planNotNullColumns(session, table);
     }
     Optional<Installation> installed = Installation.findInstalled(session, table);
     if (migration.target().name().equals(table.shape().name())
@@ -98,7 +98,9 @@ public final class ShapeScripts {
     if (migration.stage() == Migration.Stage.CONTRACTED) {
       // The first check spares the clients a lock that would be in vain.
       return new Script(
-          checks.formatContractCheck() + lock.formatLock(layout) + checks.formatContractCheck(),
+          checks.formatContractCheck()
+              + TableLock.formatLock(layout)
+              + checks.formatContractCheck(),
           "DROP VIEW IF EXISTS "
               + layout.quoteViewName()
               + ";\n"
@@ -107,12 +109,14 @@ public final class ShapeScripts {
               + new ContractScript(session, layout).formatChanges());
     }
     Installation expected = Installation.createExpected(layout);
-    boolean opens =
-        expected.isTargetWritable() && installed.filter(Installation::isTargetWritable).isEmpty();
+    boolean writable = installed.filter(Installation::isTargetWritable).isPresent();
+    boolean opens = !writable && expected.isTargetWritable();
+    boolean closes = writable && !expected.isTargetWritable();
     return installed.equals(Optional.of(expected))
         ? Script.EMPTY
         : new Script(
-            lock.formatLock(layout) + (opens ? checks.formatDualShapeCheck() : ""),
+            (closes ? lock.formatRollbackLock(layout) : TableLock.formatLock(layout))
+                + (opens ? checks.formatDualShapeCheck() : ""),
             new ShapeScripts(session, layout).formatInstallation(0));
   }
 
@@ -128,7 +132,13 @@ public final class ShapeScripts {
             : ShapeLayout.findByTriggers(session, table)
                 .map(layout -> new ShapeScripts(session, layout));
     return new Script(
-        scripts.map(each -> lock.formatLock(each.layout)).orElse(""),
+        scripts
+            .map(
+                each ->
+                    installed.isTargetWritable()
+                        ? lock.formatRollbackLock(each.layout)
+                        : TableLock.formatLock(each.layout))
+            .orElse(""),
         table.isRolledBack()
             ? scripts
                     .map(each -> each.formatInstallation(0))

@@ -5,8 +5,9 @@ import io.twoshape.postgres.sql.Sql;
 import java.time.Duration;
 
 /**
- * One thread's exclusive lock on a migrating table. Clients queue behind the request, so its
- * timeout starts short. It grows with each failure, or overlapping transactions would starve it.
+ * The exclusive lock on a migrating table. Clients queue behind the request, so it waits only for
+ * twoshape.control.lock_timeout_ms. An instance lengthens that wait for a rollback, which
+ * overlapping transactions would otherwise keep from closing the target shape.
  */
 public final class TableLock {
   private static final Duration TIMEOUT_MIN = Duration.ofMillis(50);
@@ -22,7 +23,10 @@ public final class TableLock {
   private Duration longTimeout = TIMEOUT_MIN;
   private long longWaitNanos = System.nanoTime();
 
-  /** Runs one try of {@code transaction}, which builds its statements with {@link #formatLock}. */
+  /**
+   * Runs one try of {@code transaction}, which builds its statements with {@link
+   * #formatRollbackLock}.
+   */
   public void runTransaction(Runnable transaction) {
     boolean longWait = System.nanoTime() - longWaitNanos >= 0;
     timeout = longWait ? longTimeout : TIMEOUT_MIN;
@@ -40,12 +44,16 @@ public final class TableLock {
     }
   }
 
-  String formatLock(ShapeLayout layout) {
-    return formatLock(layout.stored().quoteName(), layout.quoteViewName());
+  String formatRollbackLock(ShapeLayout layout) {
+    return formatLock(layout.stored().quoteName(), layout.quoteViewName(), timeout);
   }
 
-  String formatLock(String table, String view) {
+  static String formatLock(ShapeLayout layout) {
+    return formatLock(layout.stored().quoteName(), layout.quoteViewName(), Duration.ZERO);
+  }
+
+  static String formatLock(String table, String view, Duration longTimeout) {
     return "SELECT twoshape.lock_table(%s, %s, %s);\n"
-        .formatted(Sql.quoteText(table), Sql.quoteText(view), timeout.toMillis());
+        .formatted(Sql.quoteText(table), Sql.quoteText(view), longTimeout.toMillis());
   }
 }

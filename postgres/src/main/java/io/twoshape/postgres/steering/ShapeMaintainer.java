@@ -9,7 +9,6 @@ import io.twoshape.postgres.shape.ConversionChecks;
 import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.shape.ShapeRepairs;
 import io.twoshape.postgres.shape.ShapeScripts;
-import io.twoshape.postgres.shape.TableLock;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.postgres.term.Orders;
@@ -17,9 +16,7 @@ import io.twoshape.postgres.term.Reconciler;
 import io.twoshape.postgres.term.ShardTerm;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -32,7 +29,6 @@ public final class ShapeMaintainer extends Reconciler {
   private static final Duration STANDBY_INTERVAL = Duration.ofSeconds(2);
 
   private final Site site;
-  private final Map<Integer, TableLock> locksByTableId = new HashMap<>();
   private boolean bypassed;
 
   public ShapeMaintainer(ShardTerm term, Site site) {
@@ -102,9 +98,7 @@ public final class ShapeMaintainer extends Reconciler {
     String triggerModes = repairs.planTriggerModes();
     runScript.accept(
         triggerModes + (converts && !triggerModes.isEmpty() ? ShapeRepairs.RESTART_SCAN : ""));
-    TableLock lock = locksByTableId.computeIfAbsent(table.id(), _ -> new TableLock());
-    lock.runTransaction(
-        () -> runScript.accept(repairs.planReinstallation(lock, converts ? lossFenceId : 0)));
+    runScript.accept(repairs.planReinstallation(converts ? lossFenceId : 0));
     runScript.accept(repairs.planDetachedPartitions());
     if (converts) {
       reportBypass(repairs.findBypass(), runScript);

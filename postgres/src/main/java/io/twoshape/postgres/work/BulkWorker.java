@@ -11,7 +11,6 @@ import io.twoshape.postgres.catalog.DriverSchema;
 import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.shape.ShapeRepairs;
 import io.twoshape.postgres.shape.ShapeScripts;
-import io.twoshape.postgres.shape.TableLock;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.postgres.term.Orders;
@@ -36,7 +35,6 @@ public final class BulkWorker extends Reconciler {
   private record RunKey(long workId, long primarySince, String copyId) {}
 
   private final BooleanSupplier isStreaming;
-  private final TableLock tableLock = new TableLock();
   private volatile Progress progress = Progress.UNKNOWN;
   private volatile long rewriteId;
   private volatile ShardStatus.Verification verification = ShardStatus.Verification.NONE;
@@ -106,16 +104,13 @@ public final class BulkWorker extends Reconciler {
     }
     layout = current;
     if (control.lossFenceId() != order.lossFenceId()) {
-      tableLock.runTransaction(
-          () ->
-              session.execute(
-                  "UPDATE twoshape.control SET loss_fence_id = ?; "
-                      + term.formatFence(epoch)
-                      + "SELECT twoshape.run_script(?)",
-                  order.lossFenceId(),
-                  layout == null
-                      ? ""
-                      : ShapeScripts.planLossFence(layout, order.lossFenceId(), tableLock)));
+
+      session.execute(
+          "UPDATE twoshape.control SET loss_fence_id = ?; "
+              + term.formatFence(epoch)
+              + "SELECT twoshape.run_script(?)",
+          order.lossFenceId(),
+          layout == null ? "" : ShapeScripts.planLossFence(layout, order.lossFenceId()));
     }
     if (order.paused()) {
       return IDLE_INTERVAL;

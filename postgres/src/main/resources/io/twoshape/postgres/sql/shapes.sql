@@ -29,19 +29,21 @@ CREATE OR REPLACE FUNCTION twoshape.list_lock_holders(table_id regclass) RETURNS
 $$;
 
 -- The first lock blocks no client, and cancels autovacuum after deadlock_timeout. Clients queue behind the second.
-CREATE OR REPLACE FUNCTION twoshape.lock_table(table_id regclass, view_name text, timeout_ms int) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION twoshape.lock_table(table_id regclass, view_name text, long_timeout_ms int) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  timeout_ms int := (SELECT lock_timeout_ms FROM twoshape.control);
 BEGIN
   SET LOCAL lock_timeout = '2s';
   EXECUTE format('LOCK %s IN SHARE UPDATE EXCLUSIVE MODE', table_id);
   -- A long wait behind a long transaction, such as that of pg_dump, would stall them in vain.
-  IF EXISTS (SELECT FROM twoshape.list_lock_holders(table_id) WHERE start_time < clock_timestamp() - interval '3 s') THEN
-    timeout_ms := least(timeout_ms, 50);
+  IF NOT EXISTS (SELECT FROM twoshape.list_lock_holders(table_id) WHERE start_time < clock_timestamp() - interval '3 s') THEN
+    timeout_ms := greatest(timeout_ms, long_timeout_ms);
   END IF;
   PERFORM set_config('lock_timeout', timeout_ms::text, true);
   -- Clients also lock the view before its table.
   EXECUTE 'LOCK ' || concat_ws(', ', to_regclass(view_name), table_id);
 EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
-  RAISE 'lock timeout on table %; it is retried, and the oldest transaction that holds its lock is that of process %', table_id, (
+  RAISE 'lock timeout on table %, whose oldest holder is process %; wait for it or, if transactions always overlap, raise twoshape.control.lock_timeout_ms', table_id, (
     SELECT process_id FROM twoshape.list_lock_holders(table_id) ORDER BY start_time LIMIT 1)
   USING ERRCODE = 'lock_not_available';
 END $$;

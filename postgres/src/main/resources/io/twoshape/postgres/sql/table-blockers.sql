@@ -1,7 +1,7 @@
 -- What stops a change of shape. Parameters: the table; the view's schema; the columns that the plan replaces, translates, changes the meaning of,
--- reuses the names of, and compares with their defaults; and whether it adds or drops any column.
-WITH plan (table_id, view_schema, replaced, translated, retired, reused, compared, changes_columns) AS (
-  SELECT ?::regclass, ?::name, ?::name[], ?::name[], ?::name[], ?::name[], ?::name[], ?::boolean),
+-- reuses the names of, and compares with their defaults; whether it adds or drops any column; and whether it is being started.
+WITH plan (table_id, view_schema, replaced, translated, retired, reused, compared, changes_columns, is_starting) AS (
+  SELECT ?::regclass, ?::name, ?::name[], ?::name[], ?::name[], ?::name[], ?::name[], ?::boolean, ?::boolean),
 tables AS (SELECT table_id AS oid FROM plan UNION SELECT relid FROM plan, pg_partition_tree(table_id)),
 columns AS (SELECT pg_attribute.* FROM plan, tables JOIN pg_attribute ON attrelid = oid WHERE attname = ANY (replaced))
 SELECT format('role %I does not own table %s; run GRANT %s TO %1$I', current_user, tables.oid, relowner::regrole)
@@ -42,7 +42,7 @@ UNION
 -- A whole row as one argument or in a comparison still fits.
 SELECT format('trigger %I expands a whole row, whose columns the plan changes; name the columns in function %s first', tgname, tgfoid::regproc)
 FROM plan, tables JOIN pg_trigger ON tgrelid = tables.oid JOIN pg_proc ON pg_proc.oid = tgfoid,
-  regexp_replace(prosrc, '(row|json\w*|hstore)\s*\(\s*\w+\.\*\s*\)|\w+\.\*\s*(is\s+(not\s+)?distinct\s+from|[*<>!=]+)\s*\w+\.\*', '', 'gi') AS body
+  regexp_replace(prosrc, '(row|json\w*|hstore)\s*\([^()]*\)|\w+\.\*[\s)]*(is\s+(not\s+)?distinct\s+from|[*<>!=]+)[\s(]*\w+\.\*', '', 'gi') AS body
 WHERE changes_columns AND NOT tgisinternal AND pronamespace::regnamespace::text NOT LIKE 'twoshape%'
   AND (body ~* '(\mnew|\mold|\$\d+)\s*\)?\s*\.\s*\*' OR num_nonnulls(tgoldtable, tgnewtable) > 0 AND body ~* '(\mselect|[,.])\s*\*')
 UNION
@@ -67,7 +67,7 @@ UNION
 SELECT format('%s may read only some columns of table %s, and the view reads all; grant it SELECT on the table, or on a view of those columns instead',
               CASE grantee WHEN 0 THEN 'PUBLIC' ELSE 'role ' || grantee::regrole END, table_id)
 FROM plan JOIN pg_attribute ON attrelid = table_id AND NOT attisdropped, aclexplode(attacl)
-WHERE privilege_type = 'SELECT' AND NOT has_table_privilege(grantee, table_id, 'SELECT')
+WHERE is_starting AND privilege_type = 'SELECT' AND NOT has_table_privilege(grantee, table_id, 'SELECT')
 UNION
 SELECT format('backfill must not fire trigger %I; run GRANT SET ON PARAMETER session_replication_role TO %I', tgname, current_user)
 FROM plan, tables JOIN pg_trigger ON tgrelid = tables.oid
