@@ -9,3 +9,5 @@
 **Fix.** The text's own mark shows that both shapes are written. Both stay if the new `down` gives the text; otherwise the text is split anew. The attempts in between are replayed, so the result does not depend on their backfills. An attempt that an earlier release began keeps the old rule, since its replicas may be at different cursors.
 
 **Test.** `WrittenValuesTest.amendmentKeepsTheTextOfACarriedEdit`, and `SecondAttemptTest.attemptThatAnEarlierReleaseBeganKeepsItsConversion`.
+
+**Remains.** The backfill of such an attempt marks the text as derived. The record then equals that of a new-shape write, so no later amendment can tell them apart.

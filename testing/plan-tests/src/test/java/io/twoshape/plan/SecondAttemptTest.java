@@ -30,6 +30,8 @@ class SecondAttemptTest {
               "schema",
               "{table: accounts, shape: v1, key: {name: id, type: text}, columns: [{name: dollars, type: integer}]}")
           .getFirst();
+  private static final String SPLIT =
+      "split_column: {column: location, into: [aisle, bin], separator: '%s'}";
   private static final Plan ADD_DISCOUNT =
       createPlan(ACCOUNTS, "add_column: {column: discount, type: integer, default: 10}");
 
@@ -147,17 +149,26 @@ class SecondAttemptTest {
 
   @Test
   void attemptThatAnEarlierReleaseBeganKeepsItsConversion() {
-    String split = "split_column: {column: location, into: [aisle, bin], separator: '-'}";
+    amendCarriedEditAsEarlierRelease("/").assertRow("v1", "{'location':'A-7/shelf 13'}");
+  }
+
+  @Test
+  @ExpectedFailure("A-7/shelf 13")
+  void carriedEditOutlivesAnAmendmentOfAnEarlierRelease() {
+    amendCarriedEditAsEarlierRelease("-")
+        .runPlan(SPLIT.formatted("/"))
+        .assertRow("v1", "{'location':'A-7-shelf 13'}");
+  }
+
+  private static StoredRow amendCarriedEditAsEarlierRelease(String separator) {
     StoredRow row =
         new StoredRow(StoredRow.parseTable("location text"))
-            .runPlan(split)
+            .runPlan(SPLIT.formatted("-"))
             .putRow("v2", "{'aisle':'A-7','bin':'shelf 12'}")
             .putRow("v1", "{'location':'A-7-shelf 13'}")
-            .runPlan(split.replace("'-'", "'/'"));
-
+            .runPlan(SPLIT.formatted(separator));
     row.setTable(storeAsEarlierRelease(row.getTable(), Map.of()));
-
-    row.rewriteRecord().assertRow("v1", "{'location':'A-7/shelf 13'}");
+    return row.rewriteRecord();
   }
 
   private static Table storeAsEarlierRelease(Table table, Map<String, Integer> translatorVersions) {
