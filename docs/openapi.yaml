@@ -29,7 +29,10 @@ paths:
       summary: Read a row
       parameters:
         - $ref: "#/components/parameters/ReadShape"
+        - {name: If-Match, in: header, description: The row's expected version., schema: {type: string}}
+        - {name: If-None-Match, in: header, description: The versions that the caller has., schema: {type: string}}
       responses:
+        "304": {description: The row has a version of If-None-Match.}
         "200":
           description: The row, with its version as ETag.
           content:

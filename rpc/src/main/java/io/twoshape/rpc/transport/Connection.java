@@ -228,6 +228,10 @@ final class Connection extends ByteToMessageDecoder {
     Objects.requireNonNull(writer, "connection is not authenticated").write(frame);
   }
 
+  boolean isHandshaking() {
+    return state == State.HANDSHAKING;
+  }
+
   boolean isOutbound() {
     return handshake instanceof InitiatorHandshake;
   }

@@ -14,14 +14,7 @@ import org.junit.jupiter.api.Test;
 class AcceptorTest extends NetworkFixture {
   @Test
   void releasesEveryConnectionThatClosesOnAnIoThread() {
-    LocalIdentity self =
-        new LocalIdentity(
-            "cluster", 1, "node-1", Site.A, CREDENTIALS.toClientCredentials(Peer.Role.NODE));
-    Acceptor acceptor =
-        new Acceptor(
-            new ConnectionGroup(loop, self, 1 << 20, new ConnectionTest.IdleListener()),
-            self,
-            CREDENTIALS);
+    Acceptor acceptor = createAcceptor(Long.MAX_VALUE);
     for (int round = 0; round < 4; round++) {
       List<EmbeddedChannel> channels =
           loop.call(
@@ -45,5 +38,25 @@ class AcceptorTest extends NetworkFixture {
           .forEach(channel -> channel.close().syncUninterruptibly());
       closed.join();
     }
+  }
+
+  @Test
+  void closesTheOldestHandshakesBeyondItsMemory() {
+    Acceptor acceptor = createAcceptor(8 << 10);
+    List<EmbeddedChannel> channels =
+        loop.call(() -> Stream.generate(() -> new EmbeddedChannel(acceptor)).limit(4).toList());
+
+    assertThat(channels).extracting(Channel::isOpen).containsExactly(false, false, true, true);
+  }
+
+  private Acceptor createAcceptor(long handshakeBytesMax) {
+    LocalIdentity self =
+        new LocalIdentity(
+            "cluster", 1, "node-1", Site.A, CREDENTIALS.toClientCredentials(Peer.Role.NODE));
+    return new Acceptor(
+        new ConnectionGroup(loop, self, 1 << 20, new ConnectionTest.IdleListener()),
+        self,
+        CREDENTIALS,
+        handshakeBytesMax);
   }
 }
