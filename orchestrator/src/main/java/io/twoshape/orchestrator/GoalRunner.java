@@ -181,7 +181,9 @@ final class GoalRunner {
       return deadline == GoalDeadline.State.EXPIRED ? abandonGoal(goal, "timed out") : List.of();
     }
     if (step == null) {
-      return epochs.isActive() ? goal.finishWith(createDoneResult(goal)) : List.of();
+      return epochs.isActive() && !voterMoves.areVotersFollowing()
+          ? goal.finishWith(createDoneResult(goal))
+          : List.of();
     }
     if (step.isIrreversible() && attachment.isDetached()) {
       return abandonGoal(goal, "stopped polling before an irreversible step");
@@ -207,9 +209,7 @@ final class GoalRunner {
       return List.of();
     }
     if (step.to().sealed()) {
-      if (voterMoves.tryRepeatPreflight(goal)) {
-        return List.of();
-      }
+
       List<Change> voterMove = voterMoves.planMove(goal);
       if (!voterMove.isEmpty()) {
         return voterMove;

@@ -2,7 +2,6 @@ package io.twoshape.orchestrator;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.Gate;
-import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.DecisionSite;
 import io.twoshape.orchestrator.log.Change;
@@ -10,10 +9,6 @@ import io.twoshape.orchestrator.log.Goal;
 import io.twoshape.orchestrator.membership.ControlVoters;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses where a cutover is decided. A move of the control voters to the target is stored in the
@@ -23,47 +18,14 @@ import org.jspecify.annotations.Nullable;
 final class VoterMovePlanner {
   private static final Duration MOVE_TIMEOUT = Duration.ofSeconds(5);
 
-  /**
-   * The lag, beyond the link's round trip, of a stream without a backlog: 20 ms of batching and a
-   * commit.
-   */
-  private static final long USUAL_LAG_MILLIS = 25;
-
-  /**
-   * With the voters at the target, a link cut during the drain leaves no writable site. A backlog
-   * prolongs the drain.
-   */
-  private static final long BACKLOG_MILLIS_MAX = 10;
-
-  private static final int LAG_SAMPLE_COUNT_MAX = 5;
-
   private final LeaderContext context;
   private final ControlVoters voters;
   private final ControlQuorums quorums;
-  private int lagSampleCount;
-
-  /** The shards whose lag was high in each sample of the current series. */
-  private Set<Integer> backloggedShards = Set.of();
 
   VoterMovePlanner(LeaderContext context, ControlVoters voters, ControlQuorums quorums) {
     this.context = context;
     this.voters = voters;
     this.quorums = quorums;
-  }
-
-  /**
-   * Returns whether to measure the lag again: one high sample may be a collector pause, and no
-   * backlog.
-   */
-  boolean tryRepeatPreflight(Goal goal) {
-    sampleLags();
-    boolean repeating =
-        context.getDecisionSite() == DecisionSite.SOURCE
-            && findFixedSite(goal) == null
-            && hasBacklog()
-            && ++lagSampleCount < LAG_SAMPLE_COUNT_MAX;
-    lagSampleCount = repeating ? lagSampleCount : 0;
-    return repeating;
   }
 
   /**
@@ -101,10 +63,17 @@ final class VoterMovePlanner {
                     : "no seal within " + MOVE_TIMEOUT.toSeconds() + " s")));
   }
 
+  /** Until this is false, switching the old site off would stop the control log. */
+  boolean areVotersFollowing() {
+    return voters.isSiteChangeDue();
+  }
+
   Gate createVotersGate(Command.Goal command) {
     String name = "control-voters";
     Site site = context.state().getVoterSite();
-    if (voters.areVotersSettled()) {
+    // The replacement of a control node may be waiting for a dead one, which only an advance can
+    // afford.
+    if (command instanceof Command.Advance ? voters.areVotersSettled() : voters.areVotersAtSite()) {
       return new Gate(name, true, "the control voters are at site " + site);
     }
     if (command instanceof Command.Rollback rollback
@@ -117,45 +86,28 @@ final class VoterMovePlanner {
           true,
           "site " + site + " has no control quorum, so site " + site.getOther() + " will decide");
     }
-    return new Gate(name, false, "the control voters have not finished moving to site " + site);
+    return new Gate(
+        name,
+        false,
+        "the control voters have not finished moving to site "
+            + site
+            + ": "
+            + voters.describeMove());
   }
 
   private DecisionSite chooseSite(Goal goal) {
-    return Objects.requireNonNullElse(
-        findFixedSite(goal), hasBacklog() ? DecisionSite.SOURCE : DecisionSite.TARGET);
-  }
-
-  /** Returns null if the lag decides. */
-  private @Nullable DecisionSite findFixedSite(Goal goal) {
     // The gate lets this pass only for a rollback whose source cannot hold the voters.
-    if (!voters.areVotersSettled()) {
+    if (!voters.areVotersAtSite()) {
       return DecisionSite.TARGET;
     }
-    Site source = context.getEpoch().primarySite();
-    if (goal.abortCount() > 0
-        || goal.voterMoveStartMillis() != 0
-        || !quorums.hasQuorum(source.getOther())) {
-      return DecisionSite.SOURCE;
-    }
-    if (goal.command() instanceof Command.PhaseChange change && change.decideAt() != null) {
-      return change.decideAt();
-    }
-    return context.driver().getCapabilities().decidesAtTarget() ? null : DecisionSite.SOURCE;
-  }
-
-  private boolean hasBacklog() {
-    return !backloggedShards.isEmpty();
-  }
-
-  private void sampleLags() {
-    long lagMillisMax =
-        context.shards().getLinkRoundTrip().toMillis() + USUAL_LAG_MILLIS + BACKLOG_MILLIS_MAX;
-    Set<Integer> previous = backloggedShards;
-    backloggedShards =
-        context.listStatuses(context.getEpoch().primarySite()).stream()
-            .filter(status -> status.replication().lagMillis() > lagMillisMax)
-            .map(ShardStatus::shard)
-            .filter(shard -> lagSampleCount == 0 || previous.contains(shard))
-            .collect(Collectors.toSet());
+    boolean requested =
+        goal.command() instanceof Command.PhaseChange change
+            && change.decideAt() == DecisionSite.TARGET;
+    return requested
+            && goal.abortCount() == 0
+            && goal.voterMoveStartMillis() == 0
+            && quorums.hasQuorum(context.getEpoch().primarySite().getOther())
+        ? DecisionSite.TARGET
+        : DecisionSite.SOURCE;
   }
 }

@@ -24,11 +24,11 @@ import org.junit.jupiter.params.provider.NullSource;
 
 /**
  * The scripted store fails any test in which both sites are writable. Each test runs with the
- * default decision site, which is the target here, and with the source.
+ * default decision site, which is the source, and with the target.
  */
 @ParameterizedClass
 @NullSource
-@EnumSource(value = DecisionSite.class, names = "SOURCE")
+@EnumSource(value = DecisionSite.class, names = "TARGET")
 class CutoverTest {
 
   private static final Duration PAUSE_MAX = Duration.ofSeconds(2);
@@ -51,7 +51,7 @@ class CutoverTest {
   private long sealNumber;
 
   CutoverTest(DecisionSite decideAt) {
-    decidesAtSource = decideAt == DecisionSite.SOURCE;
+    decidesAtSource = decideAt != DecisionSite.TARGET;
     cutoverCommand = new Command.Advance(Phase.SITE_CUTOVER, true).withDecisionSite(decideAt);
     rollbackCommand = new Command.Rollback(Phase.READ_FLIP, true).withDecisionSite(decideAt);
   }
@@ -265,7 +265,8 @@ class CutoverTest {
     cluster.world.getNetwork().setSiteLinkCut(true);
     cluster.assertDone(request);
     if (decidesAtSource) {
-      cluster.assertBlocked(rollbackCommand, "control-voters");
+      cluster.assertBlocked(
+          rollbackCommand.withDecisionSite(DecisionSite.SOURCE), "control-voters");
     } else {
       cluster.awaitVoters(4, 5, 6);
       cluster.startCommand(rollbackCommand);

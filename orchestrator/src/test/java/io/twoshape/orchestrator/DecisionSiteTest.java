@@ -30,7 +30,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Where the control voters are before, during and after a cutover, and the gates on its rollback.
  */
 class DecisionSiteTest {
-  private static final Command.Advance CUTOVER = new Command.Advance(Phase.SITE_CUTOVER, false);
+  private static final Command.Advance CUTOVER =
+      new Command.Advance(Phase.SITE_CUTOVER, false).withDecisionSite(DecisionSite.TARGET);
   private static final Command.Rollback ROLLBACK = new Command.Rollback(Phase.READ_FLIP, false);
 
   enum Interruption {
@@ -49,8 +50,8 @@ class DecisionSiteTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"65, , TARGET", "66, , SOURCE", "200, TARGET, TARGET", "0, SOURCE, SOURCE"})
-  void backlogChoosesTheSiteUnlessTheOperatorDoes(
+  @CsvSource({"0, , SOURCE", "200, TARGET, TARGET", "0, SOURCE, SOURCE"})
+  void sourceDecidesUnlessTheOperatorChoosesTheTarget(
       long lagMillis, DecisionSite option, DecisionSite expectedSite) {
     store.getShard(Site.A, 5).lagMillis = lagMillis;
     CommandRequest request = cluster.startCommand(CUTOVER.withDecisionSite(option));
@@ -63,31 +64,6 @@ class DecisionSiteTest {
             expectedSite == DecisionSite.SOURCE ? List.of(1, 2, 3) : List.of(4, 5, 6));
     cluster.assertDone(request);
     assertThat(listDecisionSites()).containsExactly(expectedSite);
-  }
-
-  @Test
-  void briefLagIsNoBacklog() {
-    cluster.world.runFor(Duration.ofSeconds(3));
-    store.getShard(Site.A, 5).lagMillis = 100;
-    CommandRequest request = cluster.startCommand(CUTOVER);
-    cluster.world.runFor(Duration.ofMillis(150));
-    store.getShard(Site.A, 5).lagMillis = 30;
-
-    cluster.assertDone(request);
-    assertThat(listDecisionSites()).containsExactly(DecisionSite.TARGET);
-  }
-
-  @Test
-  void lagThatMovesFromShardToShardIsNoBacklog() {
-    cluster.world.runFor(Duration.ofSeconds(3));
-    store.getShard(Site.A, 5).lagMillis = 100;
-    CommandRequest request = cluster.startCommand(CUTOVER);
-    cluster.world.runFor(Duration.ofMillis(150));
-    store.getShard(Site.A, 5).lagMillis = 30;
-    store.getShard(Site.A, 6).lagMillis = 100;
-
-    cluster.assertDone(request);
-    assertThat(listDecisionSites()).containsExactly(DecisionSite.TARGET);
   }
 
   @Test
@@ -202,7 +178,7 @@ class DecisionSiteTest {
     cluster.runCommand(CUTOVER);
     cluster.members.subList(0, 3).forEach(member -> member.process.crash());
 
-    cluster.runCommand(ROLLBACK);
+    cluster.runCommand(ROLLBACK.withDecisionSite(DecisionSite.TARGET));
 
     assertThat(listDecisionSites()).containsExactly(DecisionSite.TARGET, DecisionSite.SOURCE);
   }

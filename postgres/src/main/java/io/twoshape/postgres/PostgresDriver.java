@@ -158,7 +158,7 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
 
   @Override
   public Capabilities getCapabilities() {
-    return new Capabilities(/* hasCatalog= */ true, /* decidesAtTarget= */ false);
+    return new Capabilities(/* hasCatalog= */ true);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.twoshape.raft;
 
+import java.util.List;
 import java.util.function.Consumer;
 
 /** The local replica of one group. Use it on the event loop only. */
@@ -43,6 +44,15 @@ public interface RaftGroup {
    * {@code version}.
    */
   void setTargetMembership(long version, Membership target, int preferredLeaderId);
+
+  /** Drops the goal. A swap that has begun ends with the leader's own set of voters. */
+  void clearTargetMembership();
+
+  /** Returns whether all voters are being replaced, so that the group may depend on both sets. */
+  boolean isSwappingVoters();
+
+  /** Returns the learners that have never caught up, and so cannot be promoted. */
+  List<Integer> getJoiningLearnerIds();
 
   /**
    * Declares, from inside {@link StateMachine#apply}, that the command cannot be applied locally.

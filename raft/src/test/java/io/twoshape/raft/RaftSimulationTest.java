@@ -3,6 +3,7 @@ package io.twoshape.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
@@ -29,6 +30,38 @@ class RaftSimulationTest {
   @ValueSource(longs = 1365) // It elects a leader that needs a snapshot and cannot commit.
   void staysSafeAndConvergesAfterRandomFaults(long seed) {
     runSimulation(seed);
+  }
+
+  /**
+   * Random targets are rarely disjoint from the voters, so this requests a swap every few faults.
+   */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void staysSafeAndConvergesWhileAllVotersAreSwapped(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    RaftTestCluster cluster =
+        new RaftTestCluster(seed, RaftSettings.DEFAULTS.withLogSize(1024, 3), 6, 1);
+    Duration roundTrip = Duration.ofNanos(200_000L << random.nextInt(8));
+    cluster.network.setRoundTrips(roundTrip, roundTrip);
+    cluster.bootstrap(3);
+    RaftFaultInjector faults = new RaftFaultInjector(cluster, 3);
+    for (int swapIndex = 0; swapIndex < 4; swapIndex++) {
+      List<Integer> voters = cluster.targets.get(0).membership().voters();
+      List<Integer> others =
+          cluster.listNodeIds().stream().filter(id -> !voters.contains(id)).toList();
+      cluster.setTarget(new Membership(others, voters), 0);
+      cluster.runUntil(
+          () ->
+              cluster.findLeader(0).filter(leader -> leader.group.isSwappingVoters()).isPresent());
+      for (int faultIndex = 0; faultIndex < 8; faultIndex++) {
+        runLoad(cluster, random, random.nextInt(12));
+        faults.injectFault();
+      }
+      faults.healAll();
+      cluster.world.runFor(RaftTestCluster.SETTLE_TIME);
+      cluster.awaitConvergence();
+      cluster.commitCommands(1);
+    }
   }
 
   @Test

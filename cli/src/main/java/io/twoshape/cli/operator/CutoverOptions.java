@@ -16,6 +16,6 @@ final class CutoverOptions {
       names = "--decide-at",
       paramLabel = "SITE",
       description =
-          "Where the control voters are during a cutover: source, or target for a shorter pause (default: target, unless replication lags).")
+          "Where the control voters are during a cutover: source (default), or target, which shortens the pause by a round trip but needs the target to abort.")
   @Nullable DecisionSite decideAt;
 }

@@ -16,10 +16,8 @@ public interface DatabaseDriver {
    * What differs between databases.
    *
    * @param hasCatalog whether tables come from the database, and not from schema files
-   * @param decidesAtTarget whether the control voters move before a seal by default. That saves a
-   *     link round trip, but a link cut during the seal then leaves no site writable
    */
-  record Capabilities(boolean hasCatalog, boolean decidesAtTarget) {}
+  record Capabilities(boolean hasCatalog) {}
 
   /** A step, and the operator's options that may open its gates. */
   record GateQuery(

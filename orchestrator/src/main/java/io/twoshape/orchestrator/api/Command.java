@@ -65,7 +65,7 @@ public sealed interface Command {
     /** Returns whether to switch sites although a store node is saturated. */
     boolean allowSaturated();
 
-    /** Returns where a cutover is decided, or null to choose by the replication lag. */
+    /** Returns where a cutover is decided, or null for the source if that can hold the voters. */
     @Nullable DecisionSite decideAt();
 
     PhaseChange withTarget(Phase target);

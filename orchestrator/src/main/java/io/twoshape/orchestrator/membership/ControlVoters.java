@@ -7,6 +7,7 @@ import io.twoshape.raft.Membership;
 import io.twoshape.raft.RaftGroup;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
@@ -16,25 +17,27 @@ import java.util.function.Predicate;
 public final class ControlVoters {
   private final ControlState state;
   private final RaftGroup group;
-  private Membership target;
 
   public ControlVoters(ControlState state, RaftGroup group) {
     this.state = state;
     this.group = group;
     // A target left from an earlier term of this node may name the other site.
-    target = group.getStatus().membership();
-    group.setTargetMembership(target, NodeInfo.NO_NODE);
+    group.clearTargetMembership();
   }
 
   /**
    * Starts the membership change that is due, if any. The caller keeps it outside a write pause.
    */
   public void moveVoters() {
-    Membership next = computeTarget(group.getStatus());
-    if (!next.equals(target)) {
-      target = next;
-      group.setTargetMembership(next, NodeInfo.NO_NODE);
-    }
+    computeTarget(group.getStatus())
+        .ifPresentOrElse(
+            target -> group.setTargetMembership(target, NodeInfo.NO_NODE),
+            group::clearTargetMembership);
+  }
+
+  /** Returns whether the control log depends on no node of the other site. */
+  public boolean areVotersAtSite() {
+    return !group.isSwappingVoters() && listRemoteVoters(group.getStatus()).isEmpty();
   }
 
   /** Returns whether every voter is at that site, and no membership change is running or due. */
@@ -43,27 +46,51 @@ public final class ControlVoters {
     List<Integer> voters = status.membership().voters();
     return !status.changingMembership()
         && listCandidates().containsAll(voters)
-        && voters.containsAll(computeTarget(status).voters());
+        && computeTarget(status).map(target -> voters.containsAll(target.voters())).orElse(true);
+  }
+
+  /** Returns whether the voters are changing sites, or can start to. */
+  public boolean isSiteChangeDue() {
+    return group.isSwappingVoters()
+        || (!areVotersAtSite() && computeTarget(group.getStatus()).isPresent());
+  }
+
+  public String describeMove() {
+    GroupStatus status = group.getStatus();
+    List<Integer> failedIds =
+        listCandidates().stream().filter(id -> !isHealthy(status, id)).toList();
+    return "they are nodes "
+        + status.membership().voters()
+        + (failedIds.isEmpty() ? "" : "; start or remove nodes " + failedIds);
   }
 
   public boolean isMoving() {
     return group.getStatus().changingMembership();
   }
 
-  private Membership computeTarget(GroupStatus status) {
+  /** Returns empty while the site has no healthy majority. */
+  private Optional<Membership> computeTarget(GroupStatus status) {
     List<Integer> candidates = listCandidates();
     List<Integer> currentVoters = status.membership().voters();
-    Predicate<Integer> isHealthy =
-        id -> id == status.leaderId() || status.healthyMembers().contains(id);
-    if (2 * candidates.stream().filter(isHealthy).count() <= candidates.size()) {
-      return status.membership();
+    if (2 * candidates.stream().filter(id -> isHealthy(status, id)).count() <= candidates.size()) {
+      return Optional.empty();
     }
-    // A failed candidate stays a learner, unless the group would then have fewer voters than now.
-    Predicate<Integer> isPreferred = isHealthy.or(currentVoters::contains);
+    // A failed candidate stays a learner, unless the group would then have fewer voters than
+    // before.
+    Predicate<Integer> isPreferred = id -> isHealthy(status, id) || currentVoters.contains(id);
+    List<Integer> remoteVoters = listRemoteVoters(status);
+    int previousCount = (remoteVoters.isEmpty() ? currentVoters : remoteVoters).size();
     List<Integer> voters =
         candidates.stream()
+            // A replacement waits for a node that has never started, but a change of site does not.
+            .filter(
+                isPreferred.or(
+                    id ->
+                        remoteVoters.isEmpty()
+                            || (status.membership().contains(id)
+                                && !group.getJoiningLearnerIds().contains(id))))
             .sorted(Comparator.comparing(isPreferred.negate()::test))
-            .limit(Math.max(currentVoters.size(), candidates.stream().filter(isPreferred).count()))
+            .limit(Math.max(previousCount, candidates.stream().filter(isPreferred).count()))
             .sorted()
             .toList();
     List<Integer> learners =
@@ -72,7 +99,23 @@ public final class ControlVoters {
             .map(NodeInfo::id)
             .filter(id -> !voters.contains(id) && !mustLeave(id, currentVoters))
             .toList();
-    return new Membership(voters, learners);
+    return Optional.of(new Membership(voters, learners));
+  }
+
+  private static boolean isHealthy(GroupStatus status, int nodeId) {
+    return nodeId == status.leaderId() || status.healthyMembers().contains(nodeId);
+  }
+
+  private List<Integer> listRemoteVoters(GroupStatus status) {
+    return status.membership().voters().stream()
+        .filter(
+            id ->
+                state
+                    .getMembership()
+                    .findNode(id)
+                    .filter(node -> node.site() == state.getVoterSite())
+                    .isEmpty())
+        .toList();
   }
 
   /**

@@ -1,8 +1,8 @@
 package io.twoshape.raft.consensus;
 
 import io.twoshape.raft.consensus.RaftMessage.VoteRequest;
+import io.twoshape.raft.log.Configuration;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 
@@ -10,7 +10,7 @@ import java.util.random.RandomGenerator;
 final class Candidate implements Role {
   private final Replica replica;
   private final VoteRequest request;
-  private final List<Integer> voters;
+  private final Configuration configuration;
   private final Set<Integer> grantedIds = new HashSet<>();
   private final int timeoutTicks;
   private int elapsedTicks;
@@ -25,7 +25,7 @@ final class Candidate implements Role {
             preVote,
             random.nextLong(),
             replica.log.getLastPosition());
-    voters = replica.log.getLastConfiguration().getVoters();
+    configuration = replica.log.getLastConfiguration();
     int timeoutTicksMax = replica.elections.getTimeoutTicks();
     timeoutTicks = random.nextInt(timeoutTicksMax / 2, timeoutTicksMax) + 1;
   }
@@ -48,7 +48,7 @@ final class Candidate implements Role {
 
   @Override
   public void onTick(boolean heartbeatDue) {
-    boolean timedOut = ++elapsedTicks >= timeoutTicks;
+    boolean timedOut = ++elapsedTicks >= timeoutTicks + getLinkTicks();
     if ((timedOut || request.preVote()) && replica.node.isSyncStalled()) {
       replica.transitionToFollower(replica.getTerm(), 0);
     } else if (timedOut) {
@@ -82,7 +82,7 @@ final class Candidate implements Role {
     }
     grantedIds.add(voterId);
     if (grantedIds.contains(replica.node.nodeId)
-        && Quorum.hasMajority(voters, grantedIds::contains)) {
+        && Quorum.hasQuorum(configuration, grantedIds::contains)) {
       if (request.preVote()) {
         replica.transitionToCandidate();
       } else {
@@ -91,8 +91,18 @@ final class Candidate implements Role {
     }
   }
 
+  /** During a swap, votes may cross a link whose round trip exceeds the election timeout. */
+  private int getLinkTicks() {
+    return configuration.isSwapping()
+        ? configuration.getVoters().stream()
+            .mapToInt(replica.node.roundTrips::getTicks)
+            .max()
+            .orElse(0)
+        : 0;
+  }
+
   private void requestVotes() {
-    for (int voterId : voters) {
+    for (int voterId : configuration.getVoters()) {
       if (voterId != replica.node.nodeId && !grantedIds.contains(voterId)) {
         replica.node.send(voterId, request);
       }

@@ -7,6 +7,7 @@ final class FollowerHealth {
   private final Timing timing;
   private RaftMessage.@Nullable AppendReply lastReply;
   private int silentTicks;
+  private int linkTicks;
 
   /**
    * A recent commit index. A follower keeps up if it syncs and applies that within an election
@@ -28,14 +29,16 @@ final class FollowerHealth {
     silentTicks = -graceTicks;
   }
 
-  void onTick(long commitIndex) {
+  /** {@code newLinkTicks} is the part of each reply's delay that does not count. */
+  void onTick(long commitIndex, int newLinkTicks) {
+    linkTicks = newLinkTicks;
     silentTicks++;
-    if (++goalAgeTicks > timing.electionTicks()) {
+    if (++goalAgeTicks > timing.electionTicks() + linkTicks) {
       keepingUp = false;
     }
     if (lastReply != null
         && Math.min(lastReply.appliedIndex(), lastReply.durableIndex()) >= goalIndex) {
-      keepingUp = goalAgeTicks <= timing.electionTicks();
+      keepingUp = goalAgeTicks <= timing.electionTicks() + linkTicks;
       goalIndex = commitIndex;
       goalAgeTicks = 0;
     }
@@ -43,7 +46,7 @@ final class FollowerHealth {
   }
 
   boolean isAnswering() {
-    return silentTicks < timing.getFollowerLivenessTicks();
+    return silentTicks < timing.getFollowerLivenessTicks() + (lastReply == null ? linkTicks : 0);
   }
 
   /** A follower of a new leader counts until its first reply is overdue. */

@@ -22,7 +22,7 @@ final class Leader implements Role {
   private final Map<Integer, Progress> followers = new LinkedHashMap<>();
   private final ReadQueue reads = new ReadQueue();
   private final Reconfigurer reconfigurer;
-  private List<Integer> voters = List.of();
+  private Configuration configuration = Configuration.EMPTY;
   private int syncStallTicks;
   private boolean announced;
   private boolean flushRequested;
@@ -58,8 +58,8 @@ final class Leader implements Role {
   @Override
   public void onTick(boolean heartbeatDue) {
     followers.values().forEach(follower -> follower.onTick(heartbeatDue));
-    if (!Quorum.hasMajority(
-        voters, id -> id == node.nodeId || getFollower(id).health.countsForCheckQuorum())) {
+    if (!Quorum.hasQuorum(
+        configuration, id -> id == node.nodeId || getFollower(id).health.countsForCheckQuorum())) {
       replica.transitionToFollower(replica.getTerm(), 0);
       return;
     }
@@ -137,8 +137,8 @@ final class Leader implements Role {
         && !log.hasConfigurationAfter(applier.getCommitIndex());
   }
 
-  void appendConfiguration(Configuration configuration) {
-    append(Entry.createChange(replica.getTerm(), configuration));
+  void appendConfiguration(Configuration next) {
+    append(Entry.createChange(replica.getTerm(), next));
     updateFollowers();
   }
 
@@ -184,7 +184,7 @@ final class Leader implements Role {
     followers.values().forEach(Progress::sendEntries);
     // Until an entry of this term commits, the commit index may be behind an earlier leader's.
     if (reads.startRound(Math.max(applier.getCommitIndex(), termStartIndex))) {
-      for (int voterId : voters) {
+      for (int voterId : configuration.getVoters()) {
         if (voterId != node.nodeId) {
           getFollower(voterId).sendReadRound();
         }
@@ -194,7 +194,7 @@ final class Leader implements Role {
   }
 
   private void advanceCommit() {
-    long index = Quorum.findMajorityValue(voters, this::getMatchIndex);
+    long index = Quorum.findQuorumValue(configuration, this::getMatchIndex);
     // Entries of earlier terms commit only through an entry of this term.
     if (index >= termStartIndex) {
       applier.commitThrough(index);
@@ -204,8 +204,8 @@ final class Leader implements Role {
   private void completeReads() {
     if (reads.hasSentRounds()) {
       long round =
-          Quorum.findMajorityValue(
-              voters,
+          Quorum.findQuorumValue(
+              configuration,
               id -> id == node.nodeId ? reads.getLastRound() : getFollower(id).getConfirmedRound());
       reads.completeRounds(round, applier.getAppliedIndex());
     }
@@ -231,19 +231,19 @@ final class Leader implements Role {
   }
 
   private boolean hasHealthyQuorumWithout(int followerId) {
-    return Quorum.hasMajority(voters, id -> id != followerId && isHealthy(id));
+    return Quorum.hasQuorum(configuration, id -> id != followerId && isHealthy(id));
   }
 
   private void updateFollowers() {
-    Membership membership = log.getLastConfiguration().membership();
-    voters = membership.voters();
+    configuration = log.getLastConfiguration();
+    Membership membership = configuration.membership();
     for (int followerId : List.copyOf(followers.keySet())) {
       if (!membership.contains(followerId)) {
         getFollower(followerId).close();
         followers.remove(followerId);
       }
     }
-    Stream.concat(voters.stream(), membership.learners().stream())
+    Stream.concat(membership.voters().stream(), membership.learners().stream())
         .filter(id -> id != node.nodeId)
         .forEach(
             id ->

@@ -16,7 +16,7 @@ final class LeaderTransfer {
   LeaderTransfer(int successorId, Progress successor, Timing timing) {
     this.successorId = successorId;
     this.successor = successor;
-    remainingTicks = timing.electionTicks() / 2;
+    remainingTicks = timing.electionTicks() / 2 + successor.getLinkTicks();
   }
 
   /** Counts one tick, and returns whether the transfer has timed out. */

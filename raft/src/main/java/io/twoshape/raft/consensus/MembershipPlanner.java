@@ -2,6 +2,7 @@ package io.twoshape.raft.consensus;
 
 import io.twoshape.raft.Membership;
 import io.twoshape.raft.log.Configuration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +21,12 @@ record MembershipPlanner(
     MembershipGoal goal, Configuration current, IntPredicate isHealthy, IntPredicate holdsCurrent) {
   /** Returns the next change, or null if none is possible now. It never removes the leader. */
   @Nullable Configuration planNextChange(int leaderId) {
+    if (current.isJoint()) {
+      return leaveJointConfiguration(leaderId);
+    }
+    if (current.isSwapping()) {
+      return continueSwap();
+    }
     List<Integer> voters = current.getVoters();
     int changingId = current.changingVoterId();
     if (changingId != 0) {
@@ -34,6 +41,9 @@ record MembershipPlanner(
         || current.joiningLearnerIds().stream().anyMatch(holdsCurrent::test)) {
       return createConfiguration(voters, 0);
     }
+    if (isSwapRequested()) {
+      return canStartSwap() ? createConfiguration(voters, 0, goal.target().voters()) : null;
+    }
     Stream<Configuration> changes =
         voters.containsAll(goal.target().voters())
             ? voters.stream()
@@ -45,6 +55,47 @@ record MembershipPlanner(
                 .sorted(Comparator.comparing(isHealthy.negate()::test))
                 .map(id -> createConfiguration(voters, id));
     return changes.findFirst().orElse(null);
+  }
+
+  /**
+   * Single changes between disjoint sets pass through configurations that one failure in each set
+   * stops. A joint configuration tolerates a minority of each.
+   */
+  private boolean isSwapRequested() {
+    return Collections.disjoint(current.getVoters(), goal.target().voters())
+        && current.getVoters().stream().anyMatch(goal.target().learners()::contains);
+  }
+
+  private boolean canStartSwap() {
+    return isSwapRequested()
+        && canSwapRoles()
+        && current.membership().learners().containsAll(goal.target().voters())
+        && Collections.disjoint(current.joiningLearnerIds(), goal.target().voters());
+  }
+
+  /** Lets the announced voters vote once they hold the announcement, or else ends the swap. */
+  private @Nullable Configuration continueSwap() {
+    List<Integer> announcedIds = current.swappedVoterIds();
+    if (!canStartSwap() || !announcedIds.equals(goal.target().voters())) {
+      return createConfiguration(current.getVoters(), 0);
+    }
+    return announcedIds.stream().filter(isHealthy::test).allMatch(holdsCurrent::test)
+        ? createConfiguration(current.getPossibleVoters(), 0, announcedIds)
+        : null;
+  }
+
+  /** Keeps the leader's set, unless leadership is about to pass to the other one. */
+  private @Nullable Configuration leaveJointConfiguration(int leaderId) {
+    List<List<Integer>> sets = current.listVoterSets();
+    int ownIndex = sets.getFirst().contains(leaderId) ? 0 : 1;
+    List<Integer> ownIds = sets.get(ownIndex);
+    List<Integer> otherIds = sets.get(1 - ownIndex);
+    boolean transferDue =
+        otherIds.containsAll(goal.target().voters())
+            && Quorum.hasMajority(goal.target().voters(), isHealthy);
+    return transferDue || !Quorum.hasMajority(ownIds, isHealthy)
+        ? null
+        : createConfiguration(ownIds, 0, otherIds);
   }
 
   private boolean canRemove(int voterId) {
@@ -90,12 +141,18 @@ record MembershipPlanner(
   }
 
   private Configuration createConfiguration(List<Integer> voters, int changingVoterId) {
+    return createConfiguration(voters, changingVoterId, List.of());
+  }
+
+  private Configuration createConfiguration(
+      List<Integer> voters, int changingVoterId, List<Integer> swappedVoterIds) {
     List<Integer> learners = goal.listLearners(voters);
     return new Configuration(
         new Membership(voters, learners),
         changingVoterId,
         goal.version(),
-        learners.stream().filter(this::isJoining).toList());
+        learners.stream().filter(this::isJoining).toList(),
+        swappedVoterIds);
   }
 
   private boolean isJoining(int learnerId) {

@@ -24,6 +24,7 @@ public final class NodeContext {
   final int backlogBytesMax;
   final Timing timing;
   final PeerStalls stalls;
+  final PeerRoundTrips roundTrips;
   final ResponsivenessMonitor responsiveness;
   final EventLoop loop;
   final FileTransfer fileTransfer;
@@ -49,6 +50,7 @@ public final class NodeContext {
     this.fileTransfer = fileTransfer;
     timing = Timing.fromSettings(settings);
     stalls = new PeerStalls(timing);
+    roundTrips = new PeerRoundTrips(timing);
     responsiveness = new ResponsivenessMonitor(loop, timing);
     backlogBytesMax = settings.backlogBytesMax();
     heartbeatNanos = loop.nanoTime();
@@ -69,6 +71,9 @@ public final class NodeContext {
 
   public void onFrameReceived(int peerId, RaftMessage.Frame frame) {
     stalls.onFrameReceived(peerId);
+    if (frame.echoNanos() != 0) {
+      roundTrips.addSample(peerId, loop.nanoTime() - frame.echoNanos());
+    }
     responsiveness.onFrameReceived(peerId, frame);
     outbox.onFrameReceived(peerId, frame);
   }

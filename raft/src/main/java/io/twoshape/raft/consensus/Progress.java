@@ -3,6 +3,7 @@ package io.twoshape.raft.consensus;
 import io.twoshape.raft.CatchUpLimiter;
 import io.twoshape.raft.consensus.RaftMessage.Append;
 import io.twoshape.raft.consensus.RaftMessage.AppendReply;
+import io.twoshape.raft.log.Configuration;
 import io.twoshape.raft.log.Entry;
 import io.twoshape.raft.log.EntryBatch;
 import io.twoshape.raft.log.GroupLog;
@@ -98,8 +99,16 @@ final class Progress {
     return active ? getNeededIndex() : Long.MAX_VALUE;
   }
 
+  /** Returns the round trip to a follower that may be at another site, and otherwise 0. */
+  int getLinkTicks() {
+    Configuration configuration = log.getLastConfiguration();
+    return configuration.isSwapping() || !configuration.getVoters().contains(followerId)
+        ? replica.node.roundTrips.getTicks(followerId)
+        : 0;
+  }
+
   void onTick(boolean heartbeatDue) {
-    health.onTick(replica.applier.getCommitIndex());
+    health.onTick(replica.applier.getCommitIndex(), getLinkTicks());
     snapshots.onTick();
     if (snapshots.getActiveIndex() != 0) {
       neededIndex = snapshots.getActiveIndex();

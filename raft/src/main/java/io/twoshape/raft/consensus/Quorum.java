@@ -1,5 +1,6 @@
 package io.twoshape.raft.consensus;
 
+import io.twoshape.raft.log.Configuration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -8,6 +9,25 @@ import java.util.function.IntToLongFunction;
 /** Majority arithmetic over a list of voters. */
 final class Quorum {
   private Quorum() {}
+
+  static boolean hasQuorum(Configuration configuration, IntPredicate condition) {
+    return findQuorumValue(configuration, voterId -> condition.test(voterId) ? 1 : 0) == 1;
+  }
+
+  /** Returns the highest value that a majority of every voter set has reached. */
+  static long findQuorumValue(Configuration configuration, IntToLongFunction valueByVoter) {
+    return configuration.isJoint()
+        ? configuration.listVoterSets().stream()
+            .mapToLong(voters -> findMajorityValue(voters, valueByVoter))
+            .min()
+            .orElseThrow()
+        : findMajorityValue(configuration.getVoters(), valueByVoter);
+  }
+
+  static boolean hasMajorityOfAnySet(Configuration configuration, IntPredicate condition) {
+    return configuration.listVoterSets().stream()
+        .anyMatch(voters -> hasMajority(voters, condition));
+  }
 
   static boolean hasMajority(List<Integer> voters, IntPredicate condition) {
     return findMajorityValue(voters, voterId -> condition.test(voterId) ? 1 : 0) == 1;

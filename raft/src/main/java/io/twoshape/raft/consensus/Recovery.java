@@ -2,6 +2,7 @@ package io.twoshape.raft.consensus;
 
 import io.twoshape.raft.consensus.RaftMessage.RecoveryQuery;
 import io.twoshape.raft.consensus.RaftMessage.RecoveryReply;
+import io.twoshape.raft.log.Configuration;
 import io.twoshape.raft.log.GroupLog;
 import io.twoshape.raft.log.LogPosition;
 import io.twoshape.raft.log.LogSummary;
@@ -11,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,12 +82,15 @@ final class Recovery {
     if (isCaughtUp()) {
       return false;
     }
-    List<Integer> voters = findBestLog().configuration().getVoters();
-    return Quorum.hasMajority(
-        voters.isEmpty()
-            ? replica.getGoal().map(goal -> goal.target().voters()).orElse(voters)
-            : voters,
-        voterId -> (voterId == node.nodeId || hasRecentReply(voterId)) && !hasEntries(voterId));
+    Configuration best = findBestLog().configuration();
+    IntPredicate isEmpty =
+        voterId -> (voterId == node.nodeId || hasRecentReply(voterId)) && !hasEntries(voterId);
+    return best.getVoters().isEmpty()
+        ? replica
+            .getGoal()
+            .filter(goal -> Quorum.hasMajority(goal.target().voters(), isEmpty))
+            .isPresent()
+        : Quorum.hasMajorityOfAnySet(best, isEmpty);
   }
 
   /** Polls also after admission: the floor may be an unsynced entry that no log holds any more. */
@@ -154,7 +159,7 @@ final class Recovery {
     // With a majority of empty logs, committed entries may be gone: an operator must decide.
     if (!requiredIds.stream().allMatch(this::hasUsableReply)
         || voters.isEmpty()
-        || Quorum.hasMajority(voters, voterId -> !hasEntries(voterId))) {
+        || Quorum.hasMajorityOfAnySet(best.configuration(), voterId -> !hasEntries(voterId))) {
       return;
     }
     // Equal nonces in two polls show that no peer lost its state between its answer and another's.

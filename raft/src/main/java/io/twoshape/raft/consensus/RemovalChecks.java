@@ -50,8 +50,7 @@ public final class RemovalChecks {
           }
           LogSummary committed = replica.log.getSummary(commitIndex);
           Configuration configuration = committed.configuration();
-          if (!configuration.membership().contains(senderId)
-              && configuration.changingVoterId() != senderId) {
+          if (!configuration.getRequiredMembers().contains(senderId)) {
             replica.node.send(
                 senderId, new RemovalConfirmed(query.groupId(), query.queryId(), committed));
           }

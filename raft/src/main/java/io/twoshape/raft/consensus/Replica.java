@@ -86,7 +86,7 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
         1,
         Entry.createChange(
             Incarnations.computeFirstTerm(incarnation),
-            new Configuration(members, 0, 0, List.of())));
+            new Configuration(members, 0, 0, List.of(), List.of())));
     return true;
   }
 
@@ -154,6 +154,22 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
   }
 
   @Override
+  public void clearTargetMembership() {
+    goal = null;
+  }
+
+  @Override
+  public boolean isSwappingVoters() {
+    return log.getLastConfiguration().isSwapping()
+        || log.getConfiguration(applier.getCommitIndex()).isSwapping();
+  }
+
+  @Override
+  public List<Integer> getJoiningLearnerIds() {
+    return log.getLastConfiguration().joiningLearnerIds();
+  }
+
+  @Override
   public void requireSnapshot() {
     applier.requireSnapshot();
   }
@@ -171,6 +187,7 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
     boolean changing =
         log.hasConfigurationAfter(commitIndex)
             || committed.changingVoterId() != 0
+            || committed.isSwapping()
             || (goal != null && !goal.isReachedBy(committed.membership()));
     return new GroupStatus(
         groupId,

@@ -27,6 +27,7 @@ final class SnapshotReceiver {
     }
     discardSnapshot();
     LogSummary base = header.summary();
+    byte[] metadata = base.encodeMetadata();
     byte[] cursor = null;
     StateMachine.PartialSnapshot partial =
         stateMachine.findPartialSnapshot(header.stateMachineHeader());
@@ -34,11 +35,12 @@ final class SnapshotReceiver {
       LogSummary partialBase = LogSummary.decodeMetadata(partial.raftMetadata());
       if (applier.canInstall(partialBase) && header.canComplete(partialBase.position())) {
         base = partialBase;
+        // The state machine resumes only for the same bytes, which may be of an earlier format.
+        metadata = partial.raftMetadata();
         cursor = partial.cursor();
       }
     }
-    ChunkSink sink =
-        stateMachine.installSnapshot(base.encodeMetadata(), header.stateMachineHeader());
+    ChunkSink sink = stateMachine.installSnapshot(metadata, header.stateMachineHeader());
     // The sink references its buffers and the snapshot's decoded header.
     InboundSnapshot inbound =
         new InboundSnapshot(header.term(), base, sink, applier, () -> current = null);

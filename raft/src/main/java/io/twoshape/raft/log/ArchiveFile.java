@@ -1,5 +1,6 @@
 package io.twoshape.raft.log;
 
+import io.twoshape.core.codec.ByteReader;
 import io.twoshape.core.codec.Checksums;
 import io.twoshape.core.codec.Codec;
 import io.twoshape.core.codec.Codecs;
@@ -28,7 +29,7 @@ record ArchiveFile(
 
   private static final Pattern NAME_PATTERN =
       Pattern.compile(FILE_PREFIX + "_(-?\\d{1,18})".repeat(8));
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 3;
   private static final int FOOTER_BYTES = 2 * Integer.BYTES;
 
   /** Syncing in small steps keeps the file from delaying the log's own fsync. */
@@ -38,7 +39,7 @@ record ArchiveFile(
   private static final Codec<BlockIndex> INDEX_CODEC =
       Codec.addVersion(
           Codecs.derive(BlockIndex.class),
-          FORMAT_VERSION,
+          1,
           FORMAT_VERSION,
           version -> new MalformedDataException("unsupported archive format version " + version));
 
@@ -127,22 +128,28 @@ record ArchiveFile(
   /** Returns the block that holds {@code index}, or null if the file is corrupt or unreadable. */
   @Nullable EntryBatch readBlock(Disk disk, long index) {
     try (Disk.File file = disk.open(formatName())) {
-      for (BlockLocation block : readIndex(file)) {
+      byte[] encodedIndex = readIndex(file);
+      if (encodedIndex == null) {
+        return null;
+      }
+      for (BlockLocation block : INDEX_CODEC.decode(encodedIndex).blocks) {
         if (block.lastIndex >= index) {
           byte[] content = readChecked(file, block.offset, block.length, block.checksum);
-          return content == null ? null : BLOCK_CODEC.decode(content);
+          // The index's version byte covers the blocks too.
+          return content == null
+              ? null
+              : BLOCK_CODEC.read(new ByteReader(content).setFormatVersion(encodedIndex[0]));
         }
       }
       return null;
     }
   }
 
-  private List<BlockLocation> readIndex(Disk.File file) {
+  private byte @Nullable [] readIndex(Disk.File file) {
     ByteBuffer footer = ByteBuffer.allocate(FOOTER_BYTES);
     file.readUntilError(byteCount - FOOTER_BYTES, footer.array(), FOOTER_BYTES);
     int length = footer.getInt();
-    byte[] content = readChecked(file, byteCount - FOOTER_BYTES - length, length, footer.getInt());
-    return content == null ? List.of() : INDEX_CODEC.decode(content).blocks;
+    return readChecked(file, byteCount - FOOTER_BYTES - length, length, footer.getInt());
   }
 
   private static byte @Nullable [] readChecked(

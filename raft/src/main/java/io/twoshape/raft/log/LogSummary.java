@@ -8,11 +8,11 @@ import io.twoshape.core.codec.MalformedDataException;
 public record LogSummary(LogPosition position, Configuration configuration) {
   public static final LogSummary EMPTY = new LogSummary(LogPosition.EMPTY, Configuration.EMPTY);
 
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final Codec<LogSummary> METADATA_CODEC =
       Codec.addVersion(
           Codecs.derive(LogSummary.class),
-          FORMAT_VERSION,
+          2,
           FORMAT_VERSION,
           version ->
               new MalformedDataException("unsupported checkpoint metadata version " + version));

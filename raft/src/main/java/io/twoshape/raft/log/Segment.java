@@ -16,14 +16,18 @@ import org.jspecify.annotations.Nullable;
  * @param previousLength the valid length of the preceding segment, which distinguishes its
  *     corruption from its end
  */
-record Segment(int sequence, int salt, int previousLength) {
+record Segment(int sequence, int salt, int previousLength, int formatVersion) {
   static final String FILE_PREFIX = "raft-log-";
   static final int HEADER_BYTES = 24;
 
   private static final int MAGIC = 0x32535741;
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final int HEADER_CHECKSUM_OFFSET = HEADER_BYTES - Integer.BYTES;
   private static final int RECORD_HEADER_BYTES = 8;
+
+  Segment(int sequence, int salt, int previousLength) {
+    this(sequence, salt, previousLength, FORMAT_VERSION);
+  }
 
   static String formatFileName(int sequence) {
     return String.format(Locale.ROOT, "%s%010d", FILE_PREFIX, sequence);
@@ -65,12 +69,12 @@ record Segment(int sequence, int salt, int previousLength) {
       return null;
     }
     int version = header.getInt();
-    if (version != FORMAT_VERSION) {
+    if (version < 2 || version > FORMAT_VERSION) {
       throw new MalformedDataException(
           formatFileName(sequence) + " has unsupported format version " + version);
     }
     return header.getInt() == sequence
-        ? new Segment(sequence, header.getInt(), header.getInt())
+        ? new Segment(sequence, header.getInt(), header.getInt(), version)
         : null;
   }
 
@@ -99,7 +103,8 @@ record Segment(int sequence, int salt, int previousLength) {
         || checksum != Checksums.computeCrc32c(content, bodyOffset, bodyLength)) {
       return null;
     }
-    return LogRecord.CODEC.read(new ByteReader(content, bodyOffset, bodyLength));
+    return LogRecord.CODEC.read(
+        new ByteReader(content, bodyOffset, bodyLength).setFormatVersion(formatVersion));
   }
 
   static int getRecordLength(byte[] content, int offset) {

@@ -60,7 +60,7 @@ public final class StoreDriver implements DatabaseDriver {
 
   @Override
   public Capabilities getCapabilities() {
-    return new Capabilities(/* hasCatalog= */ false, /* decidesAtTarget= */ true);
+    return new Capabilities(/* hasCatalog= */ false);
   }
 
   @Override

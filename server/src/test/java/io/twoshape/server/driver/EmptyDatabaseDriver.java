@@ -45,7 +45,7 @@ final class EmptyDatabaseDriver implements DatabaseDriver, ShardDriver {
 
   @Override
   public Capabilities getCapabilities() {
-    return new Capabilities(/* hasCatalog= */ true, /* decidesAtTarget= */ false);
+    return new Capabilities(/* hasCatalog= */ true);
   }
 
   @Override

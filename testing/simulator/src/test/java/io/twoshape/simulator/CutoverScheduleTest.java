@@ -35,7 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Each test runs with the default decision site, which is the target here, and with the source. */
 @ParameterizedClass
 @NullSource
-@EnumSource(value = DecisionSite.class, names = "SOURCE")
+@EnumSource(value = DecisionSite.class, names = "TARGET")
 class CutoverScheduleTest extends ScriptedCluster {
   private static final String KEY = findKey(0);
 
@@ -232,7 +232,7 @@ class CutoverScheduleTest extends ScriptedCluster {
     waitUntil(() -> getShardEpoch(Site.B, 0).sealed());
     network.setSiteLinkCut(true);
     runMillis(1000);
-    if (decideAt != DecisionSite.SOURCE) {
+    if (decideAt == DecisionSite.TARGET) {
       // The target has aborted within the same bound, but the abort must cross the link.
       assertThat(getEpoch().summarize())
           .isEqualTo(new EpochSummary(sealNumber + 3, Phase.SITE_CUTOVER, Site.B, false));
@@ -257,7 +257,7 @@ class CutoverScheduleTest extends ScriptedCluster {
     awaitResult(startWrite(writer, createPut(KEY, "status", "before")), Result.Written.class);
     harness.submitCommand(new Command.Rollback(Phase.READ_FLIP, true).withDecisionSite(decideAt));
     waitUntil(() -> getEpoch().sealed());
-    if (decideAt == DecisionSite.SOURCE) {
+    if (decideAt != DecisionSite.TARGET) {
       waitUntil(() -> hasAllShardsAt(Site.A, sealNumber + (expectedSite == Site.A ? 3 : 2)));
     } else if (expectedSite == Site.A) {
       waitUntil(() -> hasAllShardsAt(Site.A, sealNumber + 2));
@@ -282,7 +282,7 @@ class CutoverScheduleTest extends ScriptedCluster {
     Submission cutover = submitAdvance(Phase.SITE_CUTOVER);
     waitUntil(() -> getEpoch().sealed());
     assertThat(waitForLeader(Group.CONTROL).getInfo().site())
-        .isEqualTo(decideAt == DecisionSite.SOURCE ? Site.A : Site.B);
+        .isEqualTo(decideAt != DecisionSite.TARGET ? Site.A : Site.B);
     boolean aborting = step == Step.ABORT_COMMITTED || step == Step.ONE_SOURCE_REOPENED;
     int stalledTargetId = waitForLeader(Site.B, 1).getId();
     MessageFilter stream =

@@ -50,6 +50,7 @@ class VoterMoveScheduleTest extends ScriptedCluster {
 
   @BeforeEach
   void reachReadFlip() {
+    decideAt = DecisionSite.TARGET;
     advanceTo(Phase.READ_FLIP);
     writeRow(createPut(KEY, "status", "old"));
     runMillis(500);
