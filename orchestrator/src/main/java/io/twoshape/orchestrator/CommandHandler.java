@@ -1,6 +1,9 @@
 package io.twoshape.orchestrator;
 
+import com.google.common.hash.Hashing;
 import io.twoshape.core.cluster.ClusterMembership;
+import io.twoshape.core.codec.Codec;
+import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.driver.WorkPriority;
 import io.twoshape.core.epoch.IllegalTransitionException;
 import io.twoshape.core.schema.Table;
@@ -20,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns a request into changes of the control state, and reads its result back from that state. */
 final class CommandHandler {
+  private static final Codec<Command> COMMAND_CODEC = Codecs.derive(Command.class);
+
   private final LeaderContext context;
   private final ControlState state;
   private final StepPlanner planner;
@@ -45,13 +50,33 @@ final class CommandHandler {
 
   /** A refusal is logged too, so that a delayed duplicate of the request cannot succeed later. */
   List<Change> acceptRequest(CommandRequest request, PlanInspection inspection) {
-    return StepPlanner.catchRefusal(
-        () -> planChanges(request, inspection),
-        refusal -> List.of(new Change.DeduplicationEntry(request.id(), refusal, 0)));
+    List<Change> changes = new ArrayList<>(List.of(createDigest(request)));
+    changes.addAll(
+        StepPlanner.catchRefusal(
+            () -> planChanges(request, inspection),
+            refusal -> List.<Change>of(new Change.DeduplicationEntry(request.id(), refusal, 0))));
+    return changes;
+  }
+
+  boolean hasIdOfAnotherCommand(CommandRequest request) {
+    Change.RequestDigest digest = state.findRequestDigest(request.id());
+    return digest != null && !digest.equals(createDigest(request));
+  }
+
+  private static Change.RequestDigest createDigest(CommandRequest request) {
+    return new Change.RequestDigest(
+        request.id(),
+        Hashing.farmHashFingerprint64().hashBytes(COMMAND_CODEC.encode(request.command())).asLong(),
+        request.command() instanceof Command.Goal);
   }
 
   /** Returns the final result, or null while the request is running. */
   @Nullable CommandResult findResult(CommandRequest request) {
+    if (hasIdOfAnotherCommand(request)) {
+      return new CommandResult.Refused(
+          "id " + request.id() + " belongs to a different command; give each command its own id",
+          true);
+    }
     Change.DeduplicationEntry deduplicationEntry = state.findDeduplicationEntry(request.id());
     if (deduplicationEntry == null) {
       return null;
@@ -145,7 +170,11 @@ final class CommandHandler {
     }
     Goal previous = state.getGoal();
     if (previous != null) {
-      if (command instanceof Command.CreateTables) {
+      // Until a start has taken its step, the phase is that of the previous migration.
+      if (command instanceof Command.CreateTables
+          || (command instanceof Command.Advance
+              && previous.command() instanceof Command.Start
+              && !previous.stepTaken())) {
         throw new CommandRefusedException(
             "'"
                 + previous.command().formatCommandLine()
@@ -277,6 +306,6 @@ final class CommandHandler {
         + nodeId
         + " still holds "
         + members.countRemainingReplicas(nodeId)
-        + " replicas";
+        + " replicas; if this lasts, check 'cluster status' for stopped shards and a live spare node";
   }
 }

@@ -43,6 +43,10 @@ final class CommandQueue {
     return handler.isAccepted(requestId);
   }
 
+  boolean hasIdOfAnotherCommand(CommandRequest request) {
+    return handler.hasIdOfAnotherCommand(request);
+  }
+
   void addRequest(
       CommandRequest request,
       PlanInspection inspection,

@@ -67,7 +67,12 @@ final class ControlQuorums {
         return new Gate(
             name,
             false,
-            "site " + site + " has no control quorum: " + String.join("; ", listProblems(site)));
+            "site "
+                + site
+                + " has no control quorum: "
+                + (listNodeIds(site).isEmpty()
+                    ? "add a control node there, with 'node add --role control'"
+                    : String.join("; ", listProblems(site))));
       }
     }
     return new Gate(name, true, "both sites have a control quorum that accepts new connections");

@@ -92,7 +92,8 @@ final class Gates {
       return work.findPausedPurge();
     }
     WorkState current = context.state().getWork();
-    if (!requiresVerification(step)) {
+    if (!requiresVerification(step)
+        || (step.transition() instanceof Transition.Rollback && current.haveSitesMatched())) {
       return Optional.empty();
     }
     return current

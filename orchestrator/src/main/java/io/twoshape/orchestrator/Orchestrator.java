@@ -132,8 +132,10 @@ final class Orchestrator {
       Duration timeout,
       Consumer<CommandResult> onResult) {
     commands.addRequest(request, inspection, timeout, onResult);
-    goals.recordPoll(request.id());
-    context.goalDeadline().recordPoll(request);
+    if (!commands.hasIdOfAnotherCommand(request)) {
+      goals.recordPoll(request.id());
+      context.goalDeadline().recordPoll(request);
+    }
     makeProgress();
   }
 

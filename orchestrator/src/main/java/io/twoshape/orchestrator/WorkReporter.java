@@ -13,6 +13,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
@@ -25,6 +26,7 @@ final class WorkReporter {
 
   private final LeaderContext context;
   private final WorkScheduler scheduler;
+  private final Map<Integer, ShardStatus> lastStatusesByShard = new TreeMap<>();
   private final Map<String, Deque<Sample>> samplesByTask = new HashMap<>();
 
   WorkReporter(LeaderContext context, WorkScheduler scheduler) {
@@ -35,7 +37,7 @@ final class WorkReporter {
   Status.BackgroundWork summarizeWork() {
     WorkState work = context.state().getWork();
     Change.Pacing pacing = context.state().getPacing();
-    List<ShardStatus> shards = context.listStatuses(context.getEpoch().primarySite());
+    List<ShardStatus> shards = listLastStatuses();
     List<ShardStatus.Rewrite> rewrites =
         shards.stream()
             .map(shard -> shard.work().rewrite())
@@ -74,6 +76,14 @@ final class WorkReporter {
         scheduler.getLosslessGate().countLossyRows(),
         work.verdict() != null ? work.verdict().untranslatableCount() : Status.UNKNOWN,
         work.getMismatch());
+  }
+
+  /** A shard that is down still has its rows and its progress. */
+  private List<ShardStatus> listLastStatuses() {
+    context
+        .listStatuses(context.getEpoch().primarySite())
+        .forEach(status -> lastStatusesByShard.put(status.shard(), status));
+    return List.copyOf(lastStatusesByShard.values());
   }
 
   private Progress summarizeCopy(List<ShardStatus> shards, long byteCount) {

@@ -58,7 +58,7 @@ final class WorkScheduler {
     return switch (step.transition()) {
       case Transition.Expand _, Transition.Discard _ -> work.resetForTable(step.getTable().id());
       case Transition.Amend _ -> {
-        WorkState cleared = work.resetForTable(work.tableId());
+        WorkState cleared = work.resetForAmendment();
         yield phase.compareTo(Phase.BACKFILL) < 0
             ? cleared
             : cleared.startRewrite().startVerification();
@@ -246,10 +246,13 @@ final class WorkScheduler {
   Gate createVerificationGate(boolean rollback) {
     WorkState work = state.getWork();
     WorkState.Verdict verdict = work.verdict();
+    if (rollback && work.haveSitesMatched()) {
+      return new Gate("verification", true, "the sites matched at the last verification");
+    }
     if (work.verificationId() != 0 || verdict == null) {
       return new Gate("verification", false, describeVerification());
     }
-    List<ShardStatus> unverified = rollback ? List.of() : listUnverifiedShards();
+    List<ShardStatus> unverified = listUnverifiedShards();
     if (!unverified.isEmpty()) {
       ShardStatus first = unverified.getFirst();
       String throttleReason = first.work().throttleReason();

@@ -17,12 +17,13 @@ class PausedWorkTest {
   private final ScriptedStore store = cluster.store;
 
   @Test
-  void rollbackRunsTheBackfillOfAnAmendmentAndThePauseThenHoldsAgain() {
+  void cutoverRunsTheBackfillOfAnAmendmentAndThePauseThenHoldsAgain() {
     cluster.migrateTo(Phase.SITE_CUTOVER);
     cluster.runCommand(new Command.Pause());
     cluster.runCommand(new Command.Amend("plan", ControlCluster.createPlan(1, Site.B).planText()));
 
     cluster.runCommand(ROLLBACK);
+    cluster.runCommand(new Command.Advance(Phase.SITE_CUTOVER, false));
 
     assertThat(store.workOrders.getLast().paused()).isTrue();
   }

@@ -3,6 +3,7 @@ package io.twoshape.orchestrator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.FailedRows;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.Command;
@@ -18,6 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A pending epoch, a slow disk, a wrong clock or a lost standby blocks no rollback. */
 class RollbackExitTest {
+  private static final Command AMEND =
+      new Command.Amend("plan", ControlCluster.createPlan(1, Site.B).planText());
   private static final Command ROLLBACK = new Command.Rollback(null, true);
 
   private final ControlCluster cluster = new ControlCluster(8);
@@ -28,10 +31,7 @@ class RollbackExitTest {
   void pendingAmendmentOrTableIsNoSuccessAndIsSuperseded(boolean amends) {
     cluster.migrateTo(Phase.DUAL_SHAPE);
     store.getShard(Site.A, 1).stallsAt = _ -> true;
-    Command command =
-        amends
-            ? new Command.Amend("plan", ControlCluster.createPlan(1, Site.B).planText())
-            : ControlCluster.createSchema("invoices");
+    Command command = amends ? AMEND : ControlCluster.createSchema("invoices");
     CommandRequest request = createRequest(command, 1000);
     cluster.awaitResult(request);
 
@@ -127,5 +127,27 @@ class RollbackExitTest {
     cluster.runCommand(new Command.Advance(Phase.SITE_CUTOVER, true));
     cluster.runCommand(new Command.Rollback(Phase.BASELINE, true));
     assertThat(cluster.getEpoch().replicating()).isFalse();
+  }
+
+  @Test
+  void amendmentDoesNotHideAMismatchFromTheRollback() {
+    cluster.migrateTo(Phase.SITE_CUTOVER);
+    store.getShard(Site.B, 1).mismatch = "the sites differ";
+    cluster.assertRefused(new Command.Verify(), "the sites differ");
+    store.workHeld = true;
+    cluster.runCommand(AMEND);
+    cluster.runForSeconds(3);
+
+    cluster.assertBlocked(ROLLBACK, "verification");
+  }
+
+  @Test
+  void amendmentThatCannotTranslateARowBlocksNoRollback() {
+    cluster.migrateTo(Phase.SITE_CUTOVER);
+    store.getShard(Site.B, 1).untranslatable = FailedRows.NONE.addRow("k7", "not a number");
+    cluster.runCommand(AMEND);
+    cluster.assertRefused(new Command.Advance(null, true), "cannot translate");
+
+    cluster.runCommand(ROLLBACK);
   }
 }

@@ -75,6 +75,12 @@ public interface RaftGroup {
   boolean isGroupLost();
 
   /**
+   * Returns whether this replica cannot recover, because the group has long had no leader and a
+   * voter that the target membership has replaced is silent.
+   */
+  boolean awaitsReplacedVoter();
+
+  /**
    * Makes this replica obsolete if it belongs to an earlier incarnation. See {@link Incarnations}.
    */
   void observeIncarnation(long incarnation);

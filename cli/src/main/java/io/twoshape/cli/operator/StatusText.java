@@ -39,7 +39,8 @@ final class StatusText {
           .translatorVersions()
           .forEach((name, version) -> summary.addRow("Translator", name + ", version " + version));
     }
-    summary.addRow("Phase", status.phase() + (status.sealed() ? ", switching sites" : ""));
+    summary.addRow(
+        "Phase", status.phase() + (status.sealed() ? ", switching sites; writes are paused" : ""));
     if (status.phase() == Phase.BASELINE && status.migration() != null) {
       summary.addRow(
           "Rolled back",
@@ -196,11 +197,14 @@ final class StatusText {
     long coveredSeconds = status.coveredOutageSeconds();
     summary.addRow(
         "Retained log",
-        "covers a further outage of %s at the recent write rate"
-            .formatted(
-                coveredSeconds == Status.UNKNOWN || coveredSeconds > Duration.ofDays(7).toSeconds()
-                    ? "over a week"
-                    : formatSeconds(coveredSeconds)));
+        listNodeIds(status, _ -> true).isEmpty()
+            ? "unknown: no store node reports"
+            : "covers a further outage of %s at the recent write rate"
+                .formatted(
+                    coveredSeconds == Status.UNKNOWN
+                            || coveredSeconds > Duration.ofDays(7).toSeconds()
+                        ? "over a week"
+                        : formatSeconds(coveredSeconds)));
     List<Integer> waitingIds = listNodeIds(status, DiskStatus::erasureWaiting);
     if (!waitingIds.isEmpty()) {
       summary.addRow(

@@ -62,6 +62,9 @@ class MonitoringIT {
       browser.waitForText("#timeline", "read-flip");
 
       logInWithForm(browser, cluster);
+      cluster.getStoreIds(Site.B).forEach(cluster.nodes()::killNode);
+      browser.waitForText("#connection", "without a leader");
+      browser.waitForText("#summary", "shards are down");
       cluster.nodes().stop();
       browser.waitForText("#connection", "Stale since");
       assertThat(browser.takeErrors()).allMatch(error -> error.contains("/v1/dashboard"));

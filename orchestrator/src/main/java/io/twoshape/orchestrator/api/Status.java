@@ -82,7 +82,7 @@ public record Status(
    *
    * @param rowsPerSecondMax the operator's cap; 0 for none
    * @param throttleReason why work is slowed or stopped; empty if it is not
-   * @param rowCount the rows of all tables, in the primary shards that have reported recently
+   * @param rowCount the rows of all tables, as the primary shards last reported them to this leader
    * @param lostRaceCount backfill rows skipped because a client wrote them first
    * @param unparsedCount rows with unparsed text at the last verification, or {@link #UNKNOWN}
    * @param lossyCount rows whose old value cannot be recovered from the new shape now, or {@link

@@ -29,6 +29,7 @@ public sealed interface Change
         Change.Timeline,
         Change.MembershipChange,
         Change.CatalogTable,
+        Change.RequestDigest,
         ReleasedTopology,
         WorkState {
   /**
@@ -109,4 +110,8 @@ public sealed interface Change
    */
   @Tag(13)
   record CatalogTable(Table table) implements Change {}
+
+  /** Identifies the command of a request. It precedes the request's {@link DeduplicationEntry}. */
+  @Tag(14)
+  record RequestDigest(String requestId, long commandHash, boolean goal) implements Change {}
 }

@@ -15,17 +15,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The committed control state. Only {@link ControlLog} changes it. */
 public final class ControlState {
-  private static final int DEDUPLICATION_ENTRY_COUNT_MAX = 1024;
+
   private static final int HISTORY_LENGTH_MAX = 4096;
 
-  private final LinkedHashMap<String, Change.DeduplicationEntry> deduplicationEntries =
-      new LinkedHashMap<>();
+  private final RequestTable requests = new RequestTable();
   private final List<HistoryEntry> history = new ArrayList<>();
   private final LinkedHashMap<ShapeUsage.Key, Change.Usage> usages = new LinkedHashMap<>();
   private Change.EpochChange epoch = new Change.EpochChange(Epoch.INITIAL, false);
   private Change.Pacing pacing = new Change.Pacing(false, 0, WorkPriority.LATENCY, 0);
   private Status.Cutovers switches = new Status.Cutovers(0, 0, 0);
-  private WorkState work = new WorkState(0, 0, 0, 0, null, null, 0);
+  private WorkState work = new WorkState(0, 0, 0, 0, null, null, 0, false);
   private ClusterMembership membership;
   private @Nullable Goal goal;
   private @Nullable Table catalogTable;
@@ -77,7 +76,11 @@ public final class ControlState {
   }
 
   public Change.@Nullable DeduplicationEntry findDeduplicationEntry(String requestId) {
-    return deduplicationEntries.get(requestId);
+    return requests.findEntry(requestId);
+  }
+
+  public Change.@Nullable RequestDigest findRequestDigest(String requestId) {
+    return requests.findDigest(requestId);
   }
 
   public Change.@Nullable Usage findUsage(ShapeUsage.Key key) {
@@ -117,12 +120,8 @@ public final class ControlState {
       case Change.MembershipChange value -> membership = value.membership();
       case ReleasedTopology value -> membership = value.toMembership();
       case WorkState value -> work = value;
-      case Change.DeduplicationEntry deduplicationEntry -> {
-        deduplicationEntries.put(deduplicationEntry.requestId(), deduplicationEntry);
-        if (deduplicationEntries.size() > DEDUPLICATION_ENTRY_COUNT_MAX) {
-          deduplicationEntries.pollFirstEntry();
-        }
-      }
+      case Change.RequestDigest value -> requests.addDigest(value);
+      case Change.DeduplicationEntry value -> requests.addEntry(value);
       case Change.Usage value -> {
         usages.putLast(value.usage().createKey(), value);
         if (usages.size() > ShapeUsage.ENTRY_COUNT_MAX) {
@@ -161,7 +160,7 @@ public final class ControlState {
     if (scope != null) {
       changes.add(scope);
     }
-    changes.addAll(deduplicationEntries.values());
+    changes.addAll(requests.exportChanges());
     changes.addAll(usages.values());
     history.forEach(entry -> changes.add(new Change.Event(entry)));
     return changes;

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param backfill null until this attempt's backfill has finished
  * @param verdict null until a verification of this attempt has finished or found a mismatch
  * @param lossFenceId the fence that keeps the shards from adding lossy rows before contract, or 0
+ * @param sitesMatchedEarlier whether {@link #haveSitesMatched} held when an amendment began this
+ *     attempt
  */
 @Tag(9)
 public record WorkState(
@@ -23,7 +25,8 @@ public record WorkState(
     long verificationId,
     @Nullable BackfillTotals backfill,
     @Nullable Verdict verdict,
-    @Since(2) long lossFenceId)
+    @Since(2) long lossFenceId,
+    @Since(3) boolean sitesMatchedEarlier)
     implements Change {
   /** The sums over all shards. */
   public record BackfillTotals(long scannedCount, long lostRaceCount) {}
@@ -72,40 +75,89 @@ public record WorkState(
         .map(Verdict::formatResult);
   }
 
+  /** Returns whether the last comparison of the sites, under any plan, found no difference. */
+  public boolean haveSitesMatched() {
+    return verdict == null
+        ? sitesMatchedEarlier
+        : verificationId == 0 && (verdict.isClean() || verdict.untranslatableCount() > 0);
+  }
+
+  public WorkState resetForAmendment() {
+    return new WorkState(tableId, lastId, 0, 0, null, null, 0, haveSitesMatched());
+  }
+
   /** Stops all work and forgets all results. */
   public WorkState resetForTable(int newTableId) {
-    return new WorkState(newTableId, lastId, 0, 0, null, null, 0);
+    return new WorkState(newTableId, lastId, 0, 0, null, null, 0, false);
   }
 
   public WorkState startRewrite() {
     return new WorkState(
-        tableId, lastId + 1, lastId + 1, verificationId, backfill, verdict, lossFenceId);
+        tableId,
+        lastId + 1,
+        lastId + 1,
+        verificationId,
+        backfill,
+        verdict,
+        lossFenceId,
+        sitesMatchedEarlier);
   }
 
   public WorkState startVerification() {
     return new WorkState(
-        tableId, lastId + 1, rewriteId, lastId + 1, backfill, verdict, lossFenceId);
+        tableId,
+        lastId + 1,
+        rewriteId,
+        lastId + 1,
+        backfill,
+        verdict,
+        lossFenceId,
+        sitesMatchedEarlier);
   }
 
   public WorkState stopWork() {
-    return new WorkState(tableId, lastId, 0, 0, backfill, verdict, lossFenceId);
+    return new WorkState(
+        tableId, lastId, 0, 0, backfill, verdict, lossFenceId, sitesMatchedEarlier);
   }
 
   public WorkState startLossFence() {
     return new WorkState(
-        tableId, lastId + 1, rewriteId, verificationId, backfill, verdict, lastId + 1);
+        tableId,
+        lastId + 1,
+        rewriteId,
+        verificationId,
+        backfill,
+        verdict,
+        lastId + 1,
+        sitesMatchedEarlier);
   }
 
   public WorkState removeLossFence() {
-    return new WorkState(tableId, lastId, rewriteId, verificationId, backfill, verdict, 0);
+    return new WorkState(
+        tableId, lastId, rewriteId, verificationId, backfill, verdict, 0, sitesMatchedEarlier);
   }
 
   public WorkState withBackfill(BackfillTotals totals) {
-    return new WorkState(tableId, lastId, rewriteId, verificationId, totals, verdict, lossFenceId);
+    return new WorkState(
+        tableId,
+        lastId,
+        rewriteId,
+        verificationId,
+        totals,
+        verdict,
+        lossFenceId,
+        sitesMatchedEarlier);
   }
 
   public WorkState withVerdict(Verdict newVerdict) {
     return new WorkState(
-        tableId, lastId, rewriteId, verificationId, backfill, newVerdict, lossFenceId);
+        tableId,
+        lastId,
+        rewriteId,
+        verificationId,
+        backfill,
+        newVerdict,
+        lossFenceId,
+        sitesMatchedEarlier);
   }
 }

@@ -44,7 +44,7 @@ public final class NodeCommands {
           other.host().equalsIgnoreCase(node.host())
               && !Collections.disjoint(
                   List.of(other.port(), other.httpPort()), List.of(node.port(), node.httpPort()));
-      if (other.id() == node.id() ? !other.equals(node) : sameAddress) {
+      if (other.id() == node.id() || sameAddress) {
         throw new CommandRefusedException(
             "node " + other.id() + " already exists at " + other.host() + ":" + other.port());
       }

@@ -51,6 +51,10 @@ final class Elections {
         && leaderSilentTicks < node.timing.getFollowerLivenessTicks();
   }
 
+  boolean isLeaderSilentFor(int tickCount) {
+    return leaderSilentTicks >= tickCount;
+  }
+
   /** Grows while elections fail, so that one can complete on slow disks or overloaded machines. */
   int getTimeoutTicks() {
     return node.timing.electionTicks() * Math.clamp(termsWithoutLeader - 1L, 1, BACKOFF_FACTOR_MAX);

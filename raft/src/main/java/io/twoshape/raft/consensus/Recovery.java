@@ -93,6 +93,27 @@ final class Recovery {
         : Quorum.hasMajorityOfAnySet(best, isEmpty);
   }
 
+  /** See {@link io.twoshape.raft.RaftGroup#awaitsReplacedVoter}. */
+  boolean awaitsReplacedVoter() {
+    MembershipGoal goal = replica.getGoal().orElse(null);
+    if (isCaughtUp()
+        || goal == null
+        || !replica.elections.isLeaderSilentFor(node.timing.getAbandonmentTicks())) {
+      return false;
+    }
+    Configuration best = findBestLog().configuration();
+    // An old disk may name voters that have long been replaced, which the goal's voters would know.
+    return goal.version() >= best.targetVersion()
+        && goal.target().voters().stream().allMatch(id -> id == node.nodeId || hasRecentReply(id))
+        && best.getPossibleVoters().stream()
+            .anyMatch(
+                id ->
+                    id != node.nodeId
+                        && !goal.target().contains(id)
+                        && tickNumber - replyTicksByPeer.getOrDefault(id, 0L)
+                            >= node.timing.getAbandonmentTicks());
+  }
+
   /** Polls also after admission: the floor may be an unsynced entry that no log holds any more. */
   void pollPeers() {
     tickNumber++;

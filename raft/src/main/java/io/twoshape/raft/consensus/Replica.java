@@ -96,6 +96,11 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
   }
 
   @Override
+  public boolean awaitsReplacedVoter() {
+    return recovery.awaitsReplacedVoter();
+  }
+
+  @Override
   public void observeIncarnation(long incarnation) {
     if (incarnation > getIncarnation()) {
       obsolete = true;

@@ -52,4 +52,9 @@ public record Timing(Duration tickInterval, int electionTicks) {
   int getHungDiskTicks() {
     return electionTicks * 12;
   }
+
+  /** Returns how long a group without a leader waits for a replaced voter: about 5 s by default. */
+  int getAbandonmentTicks() {
+    return electionTicks * 20;
+  }
 }

@@ -238,6 +238,11 @@ public final class StoreDriver implements DatabaseDriver {
         }
       }
     }
-    return subject + " has no reporting leader among nodes " + nodeIds;
+    return subject
+        + " has no reporting leader among nodes "
+        + nodeIds
+        + (site == epoch.primarySite()
+            ? ""
+            : "; if machines are lost, 'node add' one for each, and then 'node remove' them");
   }
 }

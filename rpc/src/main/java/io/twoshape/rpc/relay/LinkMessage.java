@@ -24,6 +24,14 @@ record LinkMessage(int originId, int targetId, Body body) {
   record Payload(int protocolId, Protocol.TrafficClass trafficClass, byte[] bytes)
       implements Body {}
 
+  /** Asks a relay to open a new connection to {@code peerId}. */
+  @Tag(4)
+  record ProbeRequest(int peerId) implements Body {}
+
+  /** That connection was authenticated. */
+  @Tag(5)
+  record ProbeReply(int peerId) implements Body {}
+
   static Protocol<LinkMessage> createProtocol(Protocol.TrafficClass trafficClass) {
     return new Protocol<>(10, CODEC, Peer.Role.NODE, trafficClass);
   }

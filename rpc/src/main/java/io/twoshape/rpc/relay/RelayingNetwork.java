@@ -9,6 +9,7 @@ import io.twoshape.core.runtime.Protocol;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 
@@ -23,6 +24,7 @@ public final class RelayingNetwork implements Network {
   private final Network direct;
   private final RelayCandidates candidates;
   private final Map<Integer, PeerLink> links = new HashMap<>();
+  private final Map<Integer, Runnable> probeCallbacksByPeerId = new HashMap<>();
   private final Map<Integer, BiConsumer<Peer, byte[]>> handlersByProtocolId = new HashMap<>();
 
   /** Call it on {@code loop}. */
@@ -69,7 +71,13 @@ public final class RelayingNetwork implements Network {
 
   @Override
   public void probeConnection(int peerId, Runnable onConnected) {
-    direct.probeConnection(peerId, onConnected);
+    int relayId = getLink(peerId).getRelayId();
+    if (relayId == NodeInfo.NO_NODE) {
+      direct.probeConnection(peerId, onConnected);
+    } else {
+      probeCallbacksByPeerId.put(peerId, onConnected);
+      sendBody(relayId, relayId, new LinkMessage.ProbeRequest(peerId));
+    }
   }
 
   @Override
@@ -139,6 +147,12 @@ public final class RelayingNetwork implements Network {
       sendBody(lastHop.id(), originId, new LinkMessage.Pong(ping.sequence()));
     } else if (message.body() instanceof LinkMessage.Pong pong) {
       getLink(originId).onPong(lastHop.id(), pong.sequence());
+    } else if (message.body() instanceof LinkMessage.ProbeRequest request) {
+      direct.probeConnection(
+          request.peerId(),
+          () -> sendBody(originId, originId, new LinkMessage.ProbeReply(request.peerId())));
+    } else if (message.body() instanceof LinkMessage.ProbeReply reply) {
+      Optional.ofNullable(probeCallbacksByPeerId.remove(reply.peerId())).ifPresent(Runnable::run);
     } else if (message.body() instanceof LinkMessage.Payload payload) {
       // The route back is then ready before an answer needs it.
       getLink(originId).onTraffic();

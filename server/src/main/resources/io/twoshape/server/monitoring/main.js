@@ -51,7 +51,8 @@ async function refreshPage() {
     state = body;
     const startMillis = state.status.time_millis - CHART_SPAN_MILLIS;
     samples = [...samples, ...state.samples].filter((sample) => sample.time_millis >= startMillis);
-    showConnection("healthy", `Live · control leader ${state.status.control_leader_id}`);
+    const [tone, text] = describeService(state);
+    showConnection(tone, `${text} · control leader ${state.status.control_leader_id}`);
   } else if (statusCode === 401) {
     state = null;
     showConnection(
@@ -68,6 +69,22 @@ async function refreshPage() {
   renderState();
 }
 
+function countStoppedShards({ status, shards }) {
+  return shards.filter((cell) => cell.site === status.primary_site && cell.state === "no-leader")
+    .length;
+}
+
+function describeService({ status, shards }) {
+  const stoppedCount = countStoppedShards({ status, shards });
+  if (status.sealed) {
+    return ["warning", "Writes paused for a cutover"];
+  }
+  if (stoppedCount > 0) {
+    return ["error", `Primary shards without a leader: ${stoppedCount}`];
+  }
+  return status.active ? ["healthy", "Live"] : ["warning", `Epoch ${status.epoch} pending`];
+}
+
 function showConnection(tone, text) {
   document.getElementById("connection").className = `badge ${tone}`;
   setContent("connection", text);
@@ -80,7 +97,7 @@ function renderState() {
   const { status } = state;
   document.title = `${status.phase} · twoshape`;
   renderOverview(status);
-  renderSummary(status, samples.at(-1));
+  renderSummary(status, samples.at(-1), countStoppedShards(state));
   renderCharts(state, samples);
   renderSite(state, "a");
   renderSite(state, "b");

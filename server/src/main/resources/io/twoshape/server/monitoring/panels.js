@@ -27,7 +27,7 @@ export function renderOverview(status) {
   setContent("phases", ...steps);
 }
 
-export function renderSummary(status, sample) {
+export function renderSummary(status, sample, stoppedShardCount) {
   const formatRate = (kind) =>
     formatCount(Math.round(sample?.shapes.reduce((sum, rate) => sum + rate[kind], 0) ?? 0));
   const { switches, work } = status;
@@ -36,7 +36,9 @@ export function renderSummary(status, sample) {
     ["Primary", formatSite(status.primary_site), describeReplication(status)],
     ["Writes", formatRate("writes"), "per second"],
     ["Reads", formatRate("reads"), "per second"],
-    ["Rows", formatCount(work.row_count), `~${formatBytes(work.estimated_bytes)}`],
+    stoppedShardCount > 0
+      ? ["Rows", "unknown", "shards are down"]
+      : ["Rows", formatCount(work.row_count), `~${formatBytes(work.estimated_bytes)}`],
     ["Cutovers", switches.completed_count, `${switches.aborted_count} aborted`],
   ];
   const createFigure = ([name, value, detail]) =>

@@ -3,6 +3,7 @@ package io.twoshape.simulator;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.epoch.Transitions;
 import io.twoshape.core.schema.Table;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.simruntime.SimWorld;
@@ -98,6 +99,13 @@ public final class Simulation {
       harness.runCommand(new Command.Advance(Phase.READ_FLIP, true));
     }
     runWithFaults();
+    if (!singleFault && random.nextInt(10) == 0) {
+      new StandbyLoss(harness, random).replaceMachines();
+    }
+    if (Transitions.isMigrating(harness.epochs.getLatest()) && random.nextInt(4) == 0) {
+      harness.runCommand(new Command.Rollback(Phase.BASELINE, true));
+      harness.coverage.count("command: rollback to baseline after the faults");
+    }
     Table table = harness.epochs.getLatest().tables().getFirst();
     if (table.isRolledBack()) {
       // Another plan could lack the retained columns.

@@ -127,4 +127,17 @@ class AmendmentScheduleTest extends ScriptedCluster {
     return startWrite(
         client, new Mutation(Mutation.Kind.PATCH, KEY, Row.of("status", "new"), expectedVersion));
   }
+
+  @Test
+  void rollbackOfACutoverDoesNotWaitForTheBackfillOfAnAmendment() {
+    startLoad();
+    advanceTo(Phase.SITE_CUTOVER);
+    harness.runCommand(new Command.Throttle(1));
+    harness.runCommand(AMEND);
+
+    rollBackTo(Phase.READ_FLIP);
+
+    assertThat(listChanges(0, ShardChange.BeginRewrite.class)).hasSize(2);
+    assertThat(listChanges(0, ShardChange.FinishRewrite.class)).hasSize(1);
+  }
 }

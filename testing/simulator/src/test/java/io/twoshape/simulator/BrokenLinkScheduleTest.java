@@ -2,11 +2,14 @@ package io.twoshape.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.DecisionSite;
 import io.twoshape.simruntime.MessageFilter;
+import io.twoshape.simulator.cluster.Group;
+import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.workload.Submission;
 import io.twoshape.store.replication.StreamChannel;
 import java.time.Duration;
@@ -138,5 +141,20 @@ class BrokenLinkScheduleTest extends ScriptedCluster {
 
   private void cutLinks(List<Integer> senderIds, List<Integer> receiverIds) {
     senderIds.forEach(from -> receiverIds.forEach(to -> network.cutOneWay(from, to)));
+  }
+
+  @Test
+  void controlQuorumIsProbedThroughARelay() {
+    network.partition(
+        List.of(waitForLeader(Group.CONTROL).getId()),
+        cluster.getNodes(NodeInfo.Role.CONTROL, Site.B).stream()
+            .limit(2)
+            .map(SimNode::getId)
+            .toList());
+    runMillis(5000);
+
+    advanceTo(Phase.SITE_CUTOVER);
+
+    assertThat(getEpoch().primarySite()).isEqualTo(Site.B);
   }
 }

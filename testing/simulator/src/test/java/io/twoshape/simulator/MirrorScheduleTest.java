@@ -9,6 +9,7 @@ import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.orchestrator.api.Command;
+import io.twoshape.orchestrator.api.DecisionSite;
 import io.twoshape.protocol.ClientMessage;
 import io.twoshape.protocol.Operation;
 import io.twoshape.protocol.Result;
@@ -198,6 +199,7 @@ class MirrorScheduleTest extends ScriptedCluster {
 
   @Test
   void clientAtTheTargetLearnsOfTheSealThere() {
+    decideAt = DecisionSite.TARGET;
     cutOverUnderLoad();
     List<Envelope> refusals = new ArrayList<>();
     MessageFilter observer =

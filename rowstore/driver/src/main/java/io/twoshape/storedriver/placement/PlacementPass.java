@@ -15,7 +15,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
-/** Computes one round of replica moves for one site. Each shard changes at most one replica. */
+/**
+ * Computes one round of replica moves for one site. A running shard changes at most one replica.
+ */
 final class PlacementPass {
   /** Bounds the snapshots that one node receives at a time. */
   private static final int INCOMING_REPLICAS_MAX = 4;
@@ -76,6 +78,38 @@ final class PlacementPass {
           .max(byLoad)
           .ifPresent(source -> evacuateReplica(shard, source));
     }
+  }
+
+  /**
+   * Replaces all {@code silentIds} of each shard that has no leader and a silent draining replica.
+   * The primary then recreates the group, which needs every voter, so a shard changes only if all
+   * of them can be replaced.
+   */
+  void replaceStoppedGroups(List<Integer> silentIds, List<Integer> drainingIds) {
+    for (int shard = 0; shard < placement.size(); shard++) {
+      List<Integer> sourceIds = placement.get(shard).stream().filter(silentIds::contains).toList();
+      if (!reportedSets.containsKey(shard) && !Collections.disjoint(sourceIds, drainingIds)) {
+        var _ = tryMoveReplicas(shard, sourceIds);
+      }
+    }
+  }
+
+  private boolean tryMoveReplicas(int shard, List<Integer> sourceIds) {
+    if (sourceIds.isEmpty()) {
+      return true;
+    }
+    int lostId = sourceIds.getFirst();
+    Integer spareId = findDestination(shard, lostId).orElse(null);
+    if (spareId == null) {
+      return false;
+    }
+    moveReplica(shard, lostId, spareId);
+    if (tryMoveReplicas(shard, sourceIds.subList(1, sourceIds.size()))) {
+      return true;
+    }
+    moveReplica(shard, spareId, lostId);
+    incomingCounts.merge(spareId, -1, Integer::sum);
+    return false;
   }
 
   /** Moves replicas of healthy shards until the counts of any two nodes differ by at most one. */

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives the next placement from node health. Store nodes carry out the moves. */
 public final class PlacementPlanner implements ClusterManager {
+  /** Longer than a restart or a new control leader's wait for the first reports. */
+  private static final Duration SILENCE_MIN = Duration.ofSeconds(10);
+
   private record Installed(ClusterMembership membership, Placement placement, ShardMap map) {}
 
   private final NodeDriver nodes;
@@ -33,6 +36,10 @@ public final class PlacementPlanner implements ClusterManager {
   private final Map<Site, Long> reachableSinceNanos = new EnumMap<>(Site.class);
   private final Set<Site> balancingSites = EnumSet.noneOf(Site.class);
   private ShardWeights shardWeights;
+
+  /** Null while a cutover is undecided. */
+  private @Nullable Site standbySite;
+
   private @Nullable Installed installed;
 
   public PlacementPlanner(NodeDriver nodes, EventLoop loop, Duration deadNodeTimeout) {
@@ -60,6 +67,7 @@ public final class PlacementPlanner implements ClusterManager {
 
   @Override
   public void startTerm() {
+    standbySite = null;
     reachableSinceNanos.clear();
     balancingSites.clear();
     shardWeights = new ShardWeights(nodes);
@@ -67,6 +75,7 @@ public final class PlacementPlanner implements ClusterManager {
 
   @Override
   public Optional<PlacementChange> planPlacement(Epoch epoch) {
+    standbySite = epoch.sealed() ? null : epoch.primarySite().getOther();
     Placement current = getInstalled().placement();
     // The standby uses the primary's weights, so it is balanced before a cutover.
     Map<Integer, Integer> weights = shardWeights.computeWeights(current, epoch, loop.nanoTime());
@@ -76,15 +85,16 @@ public final class PlacementPlanner implements ClusterManager {
         : Optional.of(new PlacementChange(next.encode(), describeChange(next)));
   }
 
-  /** A shard without a report counts. */
+  /** A shard without a report counts, unless the node is a lost one of the standby. */
   @Override
   public long countRemainingShards(NodeInfo node) {
     return IntStream.range(0, getMap().getShardCount())
         .filter(
             shard -> {
               ReplicaSet reported = nodes.getReplicaSet(node.site(), shard);
-              return reported == null
-                  || reported.contains(node.id())
+              return (reported == null
+                      ? node.site() != standbySite || !isSilent(node.id())
+                      : reported.contains(node.id()))
                   || getMap().getReplicas(node.site(), shard).contains(node.id());
             })
         .count();
@@ -153,11 +163,17 @@ public final class PlacementPlanner implements ClusterManager {
     List<Integer> liveIds = servingIds.stream().filter(nodes::isLive).toList();
     PlacementPass pass =
         new PlacementPass(getMap(), site, nodes, liveIds, new HostLimit(getMap(), servingIds));
+    if (site == standbySite) {
+      pass.replaceStoppedGroups(
+          getMap().getNodeIds(NodeInfo.Role.STORE, site).stream().filter(this::isSilent).toList(),
+          getMembership().drainingNodeIds());
+    }
     if (2 * liveIds.size() <= servingIds.size()) {
       // Missing heartbeats from half a site mean a cut link or an outage, and does not count
       // against any
       // node.
       reachableSinceNanos.remove(site);
+      pass.evacuateNodes(List.of(), getMembership().drainingNodeIds());
       return pass.getPlacement();
     }
     long reachableNanos =
@@ -185,6 +201,10 @@ public final class PlacementPlanner implements ClusterManager {
     }
     pass.balanceLeaders(weights);
     return pass.getPlacement();
+  }
+
+  private boolean isSilent(int nodeId) {
+    return nodes.getHeartbeatAge(nodeId).compareTo(SILENCE_MIN) >= 0;
   }
 
   private ClusterMembership getMembership() {

@@ -38,7 +38,9 @@ public final class LostGroupReporter {
   }
 
   public void checkReplica(ShardContext shard, boolean leading) {
-    if (shard.group().isGroupLost() || (leading && shard.hasMissedCutover())) {
+    if (shard.group().isGroupLost()
+        || shard.group().awaitsReplacedVoter()
+        || (leading && shard.hasMissedCutover())) {
       Request request =
           requestsByShard.computeIfAbsent(
               shard.index(), _ -> new Request(loop.getRandom().nextLong()));

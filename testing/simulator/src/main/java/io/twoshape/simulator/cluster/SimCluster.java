@@ -33,7 +33,7 @@ public final class SimCluster {
     this.world = world;
     this.settings = settings;
     this.tables = tables;
-    world.getNetwork().setRoundTrips(LOCAL_ROUND_TRIP, settings.siteRoundTrip());
+    setSiteRoundTrip(settings.siteRoundTrip());
     for (Site site : Site.values()) {
       for (int i = 0; i < settings.controlNodesPerSite() + settings.storeNodesPerSite(); i++) {
         allocateNode(
@@ -43,6 +43,10 @@ public final class SimCluster {
     ShardMap map =
         ShardMap.createInitial(nodeInfos, settings.shardCount(), settings.replicationFactor());
     nodeInfos.forEach(info -> nodes.add(new SimNode(this, info, map)));
+  }
+
+  public void setSiteRoundTrip(Duration roundTrip) {
+    world.getNetwork().setRoundTrips(LOCAL_ROUND_TRIP, roundTrip);
   }
 
   /** Starts a machine that joins once the operator adds it. */

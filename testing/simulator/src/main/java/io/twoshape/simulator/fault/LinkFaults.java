@@ -38,6 +38,7 @@ final class LinkFaults {
             node -> cutOffFromClients(cluster.getNodes(node.getInfo().site()))),
         new SimFault("one protocol of a node stalled", this::stallProtocol),
         new SimFault("site link cut", _ -> cutSiteLink()),
+        new SimFault("long site link", _ -> lengthenSiteLink()),
         new SimFault(
             "site link cut one way",
             node ->
@@ -54,6 +55,11 @@ final class LinkFaults {
         RandomChoices.pickOne(random, rates),
         RandomChoices.pickOne(random, rates),
         RandomChoices.drawDuration(random, 5, 3000));
+  }
+
+  private Runnable lengthenSiteLink() {
+    cluster.setSiteRoundTrip(RandomChoices.drawDuration(random, 150, 600));
+    return () -> cluster.setSiteRoundTrip(cluster.getSettings().siteRoundTrip());
   }
 
   private Runnable cutOffFromPeers(SimNode node) {

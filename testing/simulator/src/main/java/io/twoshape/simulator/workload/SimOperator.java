@@ -114,7 +114,7 @@ public final class SimOperator {
             new Command.Pause(),
             new Command.Cancel(),
             new Command.Verify(),
-            new Command.Detach(),
+            new Command.Detach(random.nextBoolean()),
             new Command.Discard(true),
             new Command.Throttle(random.nextBoolean() ? 0 : 20),
             new Command.Advance(RandomChoices.pickOne(random, PHASES), random.nextBoolean()),

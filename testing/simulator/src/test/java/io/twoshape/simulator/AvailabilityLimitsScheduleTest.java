@@ -1,0 +1,138 @@
+package io.twoshape.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.expectedfailure.ExpectedFailure;
+import io.twoshape.orchestrator.api.DecisionSite;
+import io.twoshape.protocol.Result;
+import io.twoshape.simulator.cluster.Group;
+import io.twoshape.simulator.cluster.SimNode;
+import io.twoshape.simulator.workload.Submission;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Faults that still stop writes or commands. The fixture checks that none of them loses data. */
+class AvailabilityLimitsScheduleTest extends ScriptedCluster {
+  @BeforeEach
+  void reachReadFlip() {
+    advanceTo(Phase.READ_FLIP);
+  }
+
+  @Test
+  @ExpectedFailure("a write is acknowledged within 2 s")
+  void shardServesWithOneDeadAndOneRestartedReplica() {
+    List<SimNode> nodes = getStoreNodes(Site.A).subList(0, 2);
+    nodes.forEach(SimNode::losePower);
+    cluster.restartNode(nodes.getFirst());
+    runMillis(5000);
+
+    assertWriteIsAcknowledged();
+  }
+
+  @Test
+  @ExpectedFailure("a write is acknowledged within 2 s")
+  void linkCutAtTheDecisionLeavesAWritableSite() {
+    submitAdvance(Phase.SITE_CUTOVER);
+    waitUntil(() -> getEpoch().primarySite() == Site.B);
+    network.setSiteLinkCut(true);
+
+    assertWriteIsAcknowledged();
+  }
+
+  @Test
+  @ExpectedFailure("a write is acknowledged within 2 s")
+  void sealEndsWithoutAControlMajority() {
+    sealSource();
+    cluster.getNodes(NodeInfo.Role.CONTROL, Site.A).subList(0, 2).forEach(SimNode::losePower);
+
+    assertWriteIsAcknowledged();
+  }
+
+  @Test
+  @ExpectedFailure("a write is acknowledged within 2 s")
+  void stallOfTheTargetAtTheDecisionKeepsTheBound() {
+    submitAdvance(Phase.SITE_CUTOVER);
+    waitUntil(() -> getEpoch().primarySite() == Site.B);
+    getStoreNodes(Site.B).forEach(node -> node.getProcess().pause());
+
+    assertWriteIsAcknowledged();
+  }
+
+  @Test
+  @ExpectedFailure("the control leader")
+  void controlLogSurvivesTheLossOfATargetThatDecides() {
+    decideAt = DecisionSite.TARGET;
+    sealSource();
+
+    assertControlSurvivesLossOf(Site.B);
+  }
+
+  @Test
+  @ExpectedFailure("the control leader")
+  void controlLogSurvivesTheLossOfTheOldSiteWhileBothSitesVote() {
+    SimNode leader = waitForLeader(Group.CONTROL);
+    submitAdvance(Phase.SITE_CUTOVER);
+    waitUntil(() -> leader.findStatus(Group.CONTROL).membership().voters().size() == 6);
+
+    assertControlSurvivesLossOf(Site.A);
+  }
+
+  @Test
+  @ExpectedFailure("being verified again")
+  void nodeThatRestartsFasterThanAVerificationBlocksNoCutover() {
+    SimNode node = getStoreNodes(Site.A).getLast();
+    List<SimNode> slowNodes = getStoreNodes(Site.B);
+    slowNodes.forEach(
+        slow ->
+            slow.getProcess()
+                .getLoop()
+                .setOffloadLatency(EventLoop.Pool.BACKGROUND, Duration.ofSeconds(1)));
+    Runnable restart =
+        () -> {
+          node.losePower();
+          cluster.restartNode(node);
+          runMillis(2000);
+        };
+    restart.run();
+    Submission cutover = submitAdvance(Phase.SITE_CUTOVER);
+
+    for (int index = 0; index < 15; index++) {
+      restart.run();
+    }
+
+    slowNodes.forEach(
+        slow ->
+            slow.getProcess()
+                .getLoop()
+                .setOffloadLatency(EventLoop.Pool.BACKGROUND, SETTINGS.offloadLatencyMax()));
+    assertThat(cutover.isFinished()).as("%s", cutover).isTrue();
+  }
+
+  private void sealSource() {
+    submitAdvance(Phase.SITE_CUTOVER);
+    waitUntil(() -> getShardEpoch(Site.A, 0).sealed());
+  }
+
+  private void assertControlSurvivesLossOf(Site site) {
+    cluster.getNodes(site).forEach(SimNode::losePower);
+    runMillis(10_000);
+    assertThat(cluster.findLeader(Group.CONTROL)).as("the control leader").isNotNull();
+  }
+
+  private void assertWriteIsAcknowledged() {
+    CompletableFuture<Result> write =
+        startWrite(
+            harness.startClient(getEpoch().primarySite()), createPut(findKey(0), "status", "new"));
+    runMillis(2000);
+    assertThat(write.getNow(null))
+        .as("a write is acknowledged within 2 s")
+        .isInstanceOf(Result.Written.class);
+  }
+}
