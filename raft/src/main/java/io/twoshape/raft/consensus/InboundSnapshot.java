@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** A snapshot that is being received. After {@link #abort} it discards the remaining chunks. */
 final class InboundSnapshot implements ChunkSink {
   private final long leaderTerm;
+  private final long offeredIndex;
   private final LogSummary base;
   private final ChunkSink sink;
   private final Applier applier;
@@ -21,17 +22,22 @@ final class InboundSnapshot implements ChunkSink {
   }
 
   InboundSnapshot(
-      long leaderTerm, LogSummary base, ChunkSink sink, Applier applier, Runnable onEnded) {
-    this.leaderTerm = leaderTerm;
+      SnapshotHeader header, LogSummary base, ChunkSink sink, Applier applier, Runnable onEnded) {
+    leaderTerm = header.term();
+    offeredIndex = header.summary().position().index();
     this.base = base;
     this.sink = sink;
     this.applier = applier;
     this.onEnded = onEnded;
   }
 
-  /** A later leader's snapshot replaces this one, whose sender may be dead. */
+  /**
+   * A later leader's snapshot replaces this one, whose sender may be dead. So does a later snapshot
+   * of the same leader, which sends one at a time and has therefore given this one up.
+   */
   boolean canBeReplacedBy(SnapshotHeader other) {
-    return state == State.RECEIVING && other.term() > leaderTerm;
+    return state == State.RECEIVING
+        && (other.term() > leaderTerm || other.summary().position().index() > offeredIndex);
   }
 
   @Override

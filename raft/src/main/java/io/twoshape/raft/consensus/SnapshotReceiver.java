@@ -43,7 +43,7 @@ final class SnapshotReceiver {
     ChunkSink sink = stateMachine.installSnapshot(metadata, header.stateMachineHeader());
     // The sink references its buffers and the snapshot's decoded header.
     InboundSnapshot inbound =
-        new InboundSnapshot(header.term(), base, sink, applier, () -> current = null);
+        new InboundSnapshot(header, base, sink, applier, () -> current = null);
     current = inbound;
     return new FileTransfer.Acceptance(
         inbound, SnapshotReply.CODEC.encode(new SnapshotReply(base.position(), cursor)));

@@ -58,6 +58,20 @@ class RebuildScheduleTest extends LargeShardCluster {
   }
 
   @Test
+  void receiverThatWasPausedAcceptsTheNextOfferAtOnce() {
+    wipeNode(Duration.ofSeconds(60));
+    runUntilSent(0.2);
+    wiped.getProcess().pause();
+    changeRowsAndRun(8000);
+    limitRate(0);
+
+    wiped.getProcess().resume();
+    runMillis(3000);
+
+    assertThat(isRebuilt()).isTrue();
+  }
+
+  @Test
   void transferThatBeganInABackfillContinuesAfterIt() {
     startSlowBackfill();
     wipeNode(Duration.ofSeconds(20));
