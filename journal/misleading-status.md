@@ -2,7 +2,7 @@
 
 **Found by:** a review of the operator's tools.
 
-**How it showed:** The header said "Live" during a seal. With the store nodes down, the row count and the progress of backfill were 0, and `migrate status` said that the log covered over a week.
+**How it showed:** The header said "Live" during a seal. With the store nodes down, the row count and the progress of backfill were 0, and `migrate status` said that the log covered over a week. The backfill of an amendment after the read flip was "not started" while it ran.
 
 **Cause:** The header described only the page's connection, and the sums left out every shard without a recent report.
 

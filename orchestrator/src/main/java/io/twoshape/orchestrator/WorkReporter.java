@@ -110,7 +110,7 @@ final class WorkReporter {
     if (work.backfill() != null) {
       return createDone(work.backfill().scannedCount());
     }
-    if (context.getEpoch().phase() != Phase.BACKFILL) {
+    if (work.rewriteId() == 0 || !Transitions.isMigrating(context.getEpoch())) {
       return createNotStarted(rewrite.totalCount());
     }
     return scheduler.isRewritten() ? createDone(rewrite.completedCount()) : rewrite;

@@ -11,6 +11,7 @@ import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.Row;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandResult;
+import io.twoshape.orchestrator.api.Status;
 import io.twoshape.protocol.Result;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.workload.Shipments;
@@ -130,7 +131,6 @@ class AmendmentScheduleTest extends ScriptedCluster {
 
   @Test
   void rollbackOfACutoverDoesNotWaitForTheBackfillOfAnAmendment() {
-    startLoad();
     advanceTo(Phase.SITE_CUTOVER);
     harness.runCommand(new Command.Throttle(1));
     harness.runCommand(AMEND);
@@ -139,5 +139,6 @@ class AmendmentScheduleTest extends ScriptedCluster {
 
     assertThat(listChanges(0, ShardChange.BeginRewrite.class)).hasSize(2);
     assertThat(listChanges(0, ShardChange.FinishRewrite.class)).hasSize(1);
+    assertThat(getStatus().work().backfill().state()).isEqualTo(Status.Progress.State.RUNNING);
   }
 }

@@ -34,7 +34,7 @@ class VoterMoveScheduleTest extends ScriptedCluster {
   private static final String KEY = findKey(0);
 
   enum Step {
-    FOUR_VOTERS,
+    MOVE_STARTED,
     SIX_VOTERS,
     LEADER_AT_TARGET,
     VOTERS_AT_TARGET,
@@ -196,7 +196,7 @@ class VoterMoveScheduleTest extends ScriptedCluster {
     int voterCount = leader.findControl().getGroupStatus().membership().voters().size();
     boolean leaderAtTarget = leader.getInfo().site() == Site.B;
     return switch (step) {
-      case FOUR_VOTERS -> voterCount == 4;
+      case MOVE_STARTED -> leader.findControl().getGroupStatus().changingMembership();
       case SIX_VOTERS -> voterCount == 6;
       case LEADER_AT_TARGET -> leaderAtTarget;
       case VOTERS_AT_TARGET -> leaderAtTarget && voterCount == 3;
