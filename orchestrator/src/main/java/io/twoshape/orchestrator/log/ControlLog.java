@@ -10,6 +10,8 @@ import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.VersionedFile;
 import io.twoshape.raft.StateMachine;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -20,6 +22,7 @@ import org.slf4j.LoggerFactory;
 /** The state machine of the control group. The state is small, so a checkpoint is one file. */
 public final class ControlLog implements StateMachine {
   private static final int FORMAT_VERSION = 3;
+  private static final int CHUNK_BYTES_MAX = 256 << 10;
   private static final String CHECKPOINT_FILE = "control-state";
   private static final Logger LOG = LoggerFactory.getLogger(ControlLog.class);
 
@@ -114,8 +117,9 @@ public final class ControlLog implements StateMachine {
 
   @Override
   public Snapshot createSnapshot() {
+    ByteBuffer encoded = ByteBuffer.wrap(encodeState());
     return new Snapshot(
-        encodeState(),
+        new byte[0],
         new ChunkSource() {
           private boolean closed;
 
@@ -124,7 +128,9 @@ public final class ControlLog implements StateMachine {
             loop.execute(
                 () -> {
                   if (!closed) {
-                    onChunk.accept(Optional.empty());
+                    byte[] chunk = new byte[Math.min(CHUNK_BYTES_MAX, encoded.remaining())];
+                    encoded.get(chunk);
+                    onChunk.accept(chunk.length == 0 ? Optional.empty() : Optional.of(chunk));
                   }
                 });
           }
@@ -138,19 +144,22 @@ public final class ControlLog implements StateMachine {
 
   @Override
   public ChunkSink installSnapshot(byte[] raftMetadata, byte[] header) {
+    ByteArrayOutputStream received = new ByteArrayOutputStream();
     return new ChunkSink() {
       @Override
       public void write(byte[] chunk, Runnable onWritten) {
-        throw new IllegalStateException("a control snapshot has no chunks");
+        received.writeBytes(chunk);
+        loop.execute(onWritten);
       }
 
       @Override
       public void finish(Runnable onDurable) {
+        byte[] encoded = received.toByteArray();
         writeCheckpoint(
             raftMetadata,
-            header,
+            encoded,
             () -> {
-              restoreState(header);
+              restoreState(encoded);
               listener.onApplied();
               onDurable.run();
             });
