@@ -92,7 +92,11 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
 
   @Override
   public void installEpoch(Epoch epoch) {
+    boolean detaches = getOrders().epoch().replicating() && !epoch.replicating();
     publishOrders(new Orders(epoch, getOrders().work(), getOrders().refreshId()));
+    if (detaches) {
+      steerings.forEach(ShardSteering::cancelStandbySteps);
+    }
   }
 
   @Override

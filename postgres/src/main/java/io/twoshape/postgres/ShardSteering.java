@@ -105,6 +105,12 @@ final class ShardSteering {
     installers.values().forEach(Reconciler::wakeUp);
   }
 
+  /** A standby that is detached may have stopped answering in the middle of a statement. */
+  void cancelStandbySteps() {
+    Stream.of(streamSetup, bulkWorker, reverification, cutoverMonitor)
+        .forEach(Reconciler::cancelStep);
+  }
+
   Optional<EpochInstaller.Report> findReport(Site site) {
     return Optional.ofNullable(installers.get(site)).flatMap(EpochInstaller::findReport);
   }

@@ -36,7 +36,7 @@ final class MoveCatalogIT {
       move.runSql(
           site,
           "admin",
-          "DROP ROLE IF EXISTS bulk_reader; SELECT pg_replication_origin_drop(roname) FROM pg_replication_origin WHERE roname = 'ingest'");
+          "DROP ROLE IF EXISTS bulk_reader, local_monitor; SELECT pg_replication_origin_drop(roname) FROM pg_replication_origin WHERE roname = 'ingest'");
     }
   }
 
@@ -55,7 +55,8 @@ final class MoveCatalogIT {
 
   @Test
   void rolesMustBeEqualAndTheDatabasesGrantsMoveExactly() {
-    shard.createTables(NOTES);
+    // Contract leaves such a view.
+    shard.createTables(NOTES + "CREATE VIEW retired AS SELECT; GRANT SELECT ON retired TO PUBLIC");
     String roles =
         """
         CREATE ROLE watcher LOGIN; CREATE ROLE bulk_reader LOGIN IN ROLE pg_read_all_data; CREATE ROLE gatekeeper;
@@ -69,7 +70,6 @@ final class MoveCatalogIT {
             ALTER ROLE watcher BYPASSRLS; GRANT CONNECT, CREATE ON DATABASE $DATABASE TO watcher; REVOKE TEMPORARY ON DATABASE $DATABASE FROM PUBLIC;
             GRANT CONNECT ON DATABASE $DATABASE TO gatekeeper WITH GRANT OPTION; SET ROLE gatekeeper; GRANT CONNECT ON DATABASE $DATABASE TO app
             """);
-    // The driver's own setting stands for the server's configuration, which other tests share.
     move.runSql(
         Site.B,
         "admin",
@@ -81,15 +81,23 @@ final class MoveCatalogIT {
         roles + "ALTER ROLE watcher SUPERUSER; CREATE ROLE local_monitor LOGIN IN ROLE pg_monitor");
     assertThat(blockers)
         .contains("has: role watcher", "has: role bulk_reader", "BYPASSRLS of role watcher")
-        .contains("app.tenant of role app", "GRANT gatekeeper TO twoshape", "default TimeZone")
+        .contains(
+            "app.tenant of role app",
+            "GRANT gatekeeper TO twoshape",
+            "overrides the default TimeZone")
         .doesNotContain("hidden");
-    assertThat(shard.inspectPlan(PLAN).blockers().toString()).contains("SUPERUSER of role watcher");
+    move.runSql(
+        Site.B,
+        "admin",
+        "ALTER ROLE twoshape IN DATABASE $DATABASE RESET ALL; ALTER DATABASE $DATABASE SET TimeZone = 'Pacific/Chatham'");
+    assertThat(shard.inspectPlan(PLAN).blockers().toString())
+        .contains("SUPERUSER of role watcher", "lack the default TimeZone");
 
     for (Site site : Site.values()) {
       move.runSql(
           site,
           "admin",
-          "GRANT gatekeeper TO twoshape; ALTER ROLE watcher NOSUPERUSER BYPASSRLS; ALTER ROLE twoshape IN DATABASE $DATABASE RESET ALL");
+          "GRANT gatekeeper TO twoshape; ALTER ROLE watcher NOSUPERUSER BYPASSRLS; ALTER DATABASE $DATABASE RESET ALL");
     }
     List<String> expected = shard.queryAsAdmin(Site.A, DATABASE_GRANTS);
     move.runSql(

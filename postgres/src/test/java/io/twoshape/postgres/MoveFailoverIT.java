@@ -121,6 +121,9 @@ final class MoveFailoverIT {
             .getFirst();
     runCommand("kill", "-STOP", senderPid);
     try {
+      if (seal.equals(CUTOVER)) {
+        move.awaitBlocker("lags by more than 300 ms");
+      }
       shard.commitTransition(seal);
       move.awaitProblem("a physical replica has not stored the cutover");
       assertThat(shard.getStatus(shard.getEpoch().primarySite().getOther()).epoch())

@@ -68,15 +68,8 @@ final class MoveKnownIssuesIT {
   @Order(2)
   @ExpectedFailure("the standby accepts a session")
   void newGrantNeverOpensTheStandby() {
-    shard.endTerm();
+    endTerm();
     try {
-      shard.waitUntil(
-          () ->
-              shard
-                  .queryAsAdmin(
-                      Site.A,
-                      "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND application_name LIKE '% term %'")
-                  .isEmpty());
       move.runSql(Site.A, "admin", "GRANT CONNECT ON DATABASE $DATABASE TO app");
       assertThat(move.isOpen(Site.A)).as("the standby accepts a session").isFalse();
     } finally {
@@ -120,6 +113,31 @@ final class MoveKnownIssuesIT {
     } finally {
       serverB.start();
       shard.waitUntil(() -> move.isOpen(Site.B));
+    }
+  }
+
+  @Test
+  @Order(5)
+  @ExpectedFailure("the unverified tables")
+  void originThatNoInspectionSawInvalidatesTheVerification() {
+    shard.awaitGates(new Transition.Rollback(true, false));
+    endTerm();
+    SqlSession loader = shard.connect(Site.B, "admin", "public");
+    loader.execute(
+        "SELECT pg_replication_origin_create('loader'), pg_replication_origin_session_setup('loader'); INSERT INTO notes VALUES (2)");
+    loader.execute(
+        "SELECT pg_replication_origin_session_reset(), pg_replication_origin_drop('loader')");
+    assertThat(loader.queryTexts("SELECT twoshape.list_unverified_tables()"))
+        .as("the unverified tables")
+        .contains("public.notes");
+  }
+
+  private void endTerm() {
+    shard.endTerm();
+    String sessions =
+        "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND application_name LIKE '% term %'";
+    for (Site site : Site.values()) {
+      shard.waitUntil(() -> shard.queryAsAdmin(site, sessions).isEmpty());
     }
   }
 }

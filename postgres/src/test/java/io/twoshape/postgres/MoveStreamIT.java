@@ -46,6 +46,37 @@ final class MoveStreamIT {
   }
 
   @Test
+  void changeThatIsUndoneStillInvalidatesTheVerification() {
+    shard.createTables(
+        NOTES
+            + """
+        CREATE FUNCTION get_rate() RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN 19; END';
+        CREATE TABLE taxes (id int PRIMARY KEY, rate int GENERATED ALWAYS AS (get_rate()) STORED)
+        """);
+    move.prepareCutover();
+    String change =
+        "CREATE OR REPLACE FUNCTION get_rate() RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN 21; END'";
+    move.runDdl(change + "; INSERT INTO taxes VALUES (1)", Site.A);
+    shard.waitUntil(() -> !shard.queryAsAdmin(Site.B, "TABLE taxes").isEmpty());
+    move.runDdl(change, Site.B);
+    move.awaitProblem("\"taxes\" differs between the sites");
+
+    try (SqlSession loader = shard.connect(Site.A, "admin", "public")) {
+      loader.execute(
+          "SELECT pg_replication_origin_create('loader'), pg_replication_origin_session_setup('loader'); INSERT INTO notes VALUES (1)");
+      try {
+        move.awaitBlocker("replication origin 'loader'");
+      } finally {
+        loader.execute(
+            "SELECT pg_replication_origin_session_reset(), pg_replication_origin_drop('loader')");
+      }
+    }
+    assertThat(shard.queryAsAdmin(Site.A, "SELECT twoshape.list_unverified_tables()"))
+        .contains("public.notes");
+    move.awaitProblem("\"notes\" differs between the sites; for a new copy");
+  }
+
+  @Test
   void deletionOfAnEqualButDifferentRowStopsTheCutover() {
     shard.createTables(
         NOTES
@@ -67,7 +98,11 @@ final class MoveStreamIT {
     move.runSql(Site.B, "admin", "GRANT CONNECT ON DATABASE $DATABASE TO app");
     shard.waitUntil(() -> !move.isOpen(Site.B));
 
-    shard.rollBackTo(Phase.BASELINE);
+    // A statement that hangs at the standby must not delay the end of the move.
+    try (SqlSession locker = shard.connect(Site.B, "admin", "public")) {
+      locker.execute("BEGIN; LOCK twoshape.control; SELECT pg_sleep(0.5)");
+      shard.rollBackTo(Phase.BASELINE);
+    }
     assertThat(shard.inspectPlan(PLAN).blockers()).isEmpty();
   }
 
@@ -121,12 +156,13 @@ final class MoveStreamIT {
         NOTES
             + """
             CREATE FUNCTION is_allowed() RETURNS boolean RETURN current_query() IS NOT NULL;
-            CREATE TABLE t (id int PRIMARY KEY CHECK (is_allowed())); INSERT INTO t VALUES (1)
+            CREATE TABLE t (id int PRIMARY KEY CHECK (is_allowed())); INSERT INTO t VALUES (1); ALTER TABLE t ADD CHECK (id > 1) NOT VALID
             """);
     shard.startMigration(PLAN);
     move.awaitProblem("the copy keeps failing, and lacks table public.t");
     move.runDdl(
-        "CREATE OR REPLACE FUNCTION is_allowed() RETURNS boolean RETURN true", Site.values());
+        "CREATE OR REPLACE FUNCTION is_allowed() RETURNS boolean RETURN true; ALTER TABLE t RENAME id TO key",
+        Site.values());
     shard.advanceTo(Phase.READ_FLIP);
 
     move.runDdl("ALTER TABLE t ADD extra int; INSERT INTO t VALUES (2, 2)", Site.A);

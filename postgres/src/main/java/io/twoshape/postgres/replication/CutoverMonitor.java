@@ -95,6 +95,7 @@ public final class CutoverMonitor extends Reconciler {
     }
     blockers.addAll(checks.listSealBlockers());
     blockers.addAll(differences);
+    var _ = queryBothSites(primary, "SELECT twoshape.erase_outdated_fingerprints()");
     return new Inspection(
         epoch.number(),
         blockers,

@@ -12,13 +12,17 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Compares what no schema dump carries: roles, their settings, and the servers' defaults. */
 record SettingsComparison(Site source, Function<Site, SqlSession> sessions) {
-  /** The settings that change what a statement means or returns. */
+  private static final String HIDDEN = " = (hidden)";
+
+  /** The settings that change what a statement means or returns. The move itself may set two. */
   private static final String DEFAULTS =
       """
-      SELECT name || ' = ' || regexp_replace(setting, '^Etc/', '') FROM pg_catalog.pg_settings WHERE name IN (
+      SELECT name || ' = ' || CASE WHEN source !~ 'user' OR name IN ('array_nulls', 'xmloption') THEN regexp_replace(setting, '^Etc/', '') ELSE '(hidden)' END
+      FROM pg_catalog.pg_settings WHERE name IN (
         'array_nulls', 'bytea_output', 'DateStyle', 'default_text_search_config', 'default_transaction_isolation', 'default_transaction_read_only',
         'extra_float_digits', 'IntervalStyle', 'lc_monetary', 'lc_numeric', 'lc_time', 'row_security', 'search_path', 'session_replication_role',
         'standard_conforming_strings', 'TimeZone', 'timezone_abbreviations', 'transform_null_equals', 'xmlbinary', 'xmloption') ORDER BY name
@@ -55,6 +59,18 @@ record SettingsComparison(Site source, Function<Site, SqlSession> sessions) {
   List<String> listDefaultDifferences() throws InterruptedException {
     List<String> expected = readDefaults(source);
     List<String> actual = readDefaults(source.getOther());
+    List<String> hidden =
+        Stream.concat(expected.stream(), actual.stream())
+            .filter(setting -> setting.endsWith(HIDDEN))
+            .distinct()
+            .map(
+                setting ->
+                    "the driver's role overrides the default %s, so the servers cannot be compared; reset it with ALTER ROLE at both sites"
+                        .formatted(setting.replace(HIDDEN, "")))
+            .toList();
+    if (!hidden.isEmpty()) {
+      return hidden;
+    }
     return expected.stream()
         .filter(setting -> !actual.contains(setting))
         .map(

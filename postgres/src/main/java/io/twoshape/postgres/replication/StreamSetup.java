@@ -141,13 +141,12 @@ public final class StreamSetup extends Reconciler {
     primary.session().execute(primary.fence());
     // The dump changes session settings.
     try (SqlSession session = getSession(source.getOther())) {
-      // Older rows may violate a constraint that is not validated.
       session.execute(
           term.formatFence(epoch)
               + """
               SELECT twoshape.pin_settings(), twoshape.run_script(?);
-              UPDATE twoshape.control SET copy_id = ?, script_epoch = ?, deferred_script = twoshape.drop_constraints(ARRAY(
-                SELECT oid FROM pg_constraint WHERE contype IN ('c', 'n') AND NOT convalidated AND conrelid <> 0 AND coninhcount = 0 AND conname !~ '^twoshape_'))
+              UPDATE twoshape.control SET copy_id = ?, script_epoch = ?;
+              SELECT twoshape.drop_constraints(ARRAY(SELECT twoshape.list_unvalidated_constraints()))
               """,
           schema + formatSubscription(source, true),
           copyId,
@@ -201,11 +200,6 @@ public final class StreamSetup extends Reconciler {
     StreamEndpoint standby = getStandby(epoch);
     Set<String> unpublished = Sets.difference(tables, standby.listPublishedTables());
     if (!unpublished.isEmpty()) {
-      standby
-          .session()
-          .execute(
-              standby.fence()
-                  + "SELECT twoshape.run_script(coalesce(deferred_script, '')) FROM twoshape.control; UPDATE twoshape.control SET deferred_script = NULL");
       // The planner needs statistics from the first query after a cutover.
       standby
           .session()
@@ -214,6 +208,7 @@ public final class StreamSetup extends Reconciler {
           .forEach(standby.session()::execute);
     }
     if (!reversed) {
+      addUnvalidatedConstraints(epoch);
       standby.createPublication(tables);
       getSession(epoch.primarySite())
           .execute(
@@ -224,6 +219,23 @@ public final class StreamSetup extends Reconciler {
     standby.publishTables(unpublished);
     if (!getPrimary(epoch).listSubscribedTables().containsAll(tables)) {
       getPrimary(epoch).refreshSubscription(false);
+    }
+  }
+
+  private void addUnvalidatedConstraints(Epoch epoch) {
+    for (String script :
+        getSession(epoch.primarySite())
+            .queryTexts(
+                "SELECT twoshape.format_constraint(twoshape.list_unvalidated_constraints())")) {
+      try {
+        getSession(epoch.primarySite().getOther())
+            .execute(term.formatCommand(epoch) + "SELECT twoshape.run_script(?)", script);
+      } catch (DatabaseException e) {
+        // It exists already, or DDL has run at one site only, which the catalog gate names.
+        if (!e.getSqlState().matches("(42|3F|55).*")) {
+          throw e;
+        }
+      }
     }
   }
 

@@ -46,6 +46,11 @@ public abstract class Reconciler {
     thread.interrupt();
   }
 
+  /** Ends a step that may be blocked on a database which no longer matters. */
+  public final void cancelStep() {
+    thread.interrupt();
+  }
+
   /** Ends the delay before the next step. */
   public final void wakeUp() {
     wakeUps.release();
@@ -77,10 +82,12 @@ public abstract class Reconciler {
     try {
       while (!stopped) {
         wakeUps.drainPermits();
-        var _ = wakeUps.tryAcquire(tryStep().toNanos(), TimeUnit.NANOSECONDS);
+        try {
+          var _ = wakeUps.tryAcquire(tryStep().toNanos(), TimeUnit.NANOSECONDS);
+        } catch (InterruptedException e) {
+          problem = "";
+        }
       }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
     } finally {
       closeSessions();
     }

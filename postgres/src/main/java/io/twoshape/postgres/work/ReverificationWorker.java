@@ -88,15 +88,23 @@ public final class ReverificationWorker extends Reconciler {
           term.shard()
               .locateMessage(
                   primarySite.getOther(),
-                  mismatch
-                      + "; to copy that table again, drop it here and create it empty, or, "
-                      + MoveChecks.NEW_COPY));
+                  mismatch + "; " + describeRemedy(candidate.primary().name())));
     }
     lastKey = round.end();
     if (!mismatch.isEmpty() || lastKey.isEmpty()) {
       comparison = null;
       candidates.remove();
     }
+  }
+
+  /** Dropping the plan's table would also drop its view and triggers. */
+  private String describeRemedy(String table) {
+    return getSession(primarySite)
+            .queryBoolean(
+                "SELECT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = to_regclass(?) AND tgname ^@ '~twoshape_')",
+                table)
+        ? MoveChecks.NEW_COPY
+        : "to copy that table again, drop it here and create it empty, or, " + MoveChecks.NEW_COPY;
   }
 
   private List<Candidate> listUnverifiedTables() {

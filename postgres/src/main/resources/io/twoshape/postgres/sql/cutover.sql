@@ -140,23 +140,28 @@ BEGIN
   PERFORM setval(to_regclass(state ->> 0), (state ->> 1)::bigint, (state ->> 2)::boolean) FROM jsonb_array_elements(states) AS state;
 END $$;
 
--- Returns how far each connected physical replica has flushed.
-CREATE OR REPLACE FUNCTION twoshape.list_replica_positions() RETURNS SETOF pg_lsn LANGUAGE sql AS $$
-  SELECT flush_lsn FROM pg_stat_replication
+CREATE OR REPLACE FUNCTION twoshape.list_physical_replicas() RETURNS TABLE (name text, flush_lsn pg_lsn) LANGUAGE sql AS $$
+  SELECT concat_ws(' at ', application_name, host(client_addr)), flush_lsn FROM pg_stat_replication
   WHERE replay_lsn IS NOT NULL AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE active_pid = pid AND slot_type = 'logical')
 $$;
 
--- Returns once no failover, even to an asynchronous replica, can undo what has been committed.
-CREATE OR REPLACE FUNCTION twoshape.await_replicas() RETURNS void LANGUAGE plpgsql AS $$
+-- Lists the connected physical replicas that do not flush what has been committed within 300 ms.
+CREATE OR REPLACE FUNCTION twoshape.list_lagging_replicas() RETURNS SETOF text LANGUAGE plpgsql AS $$
 DECLARE
   required pg_lsn := pg_current_wal_flush_lsn();
 BEGIN
-  WHILE required > ANY (SELECT twoshape.list_replica_positions()) LOOP
-    IF clock_timestamp() > now() + '300 ms' THEN
-      RAISE 'a physical replica has not stored the cutover within 300 ms';
-    END IF;
+  WHILE required > ANY (SELECT flush_lsn FROM twoshape.list_physical_replicas()) AND clock_timestamp() < now() + '300 ms' LOOP
     PERFORM pg_sleep(0.001);
   END LOOP;
+  RETURN QUERY SELECT name FROM twoshape.list_physical_replicas() WHERE flush_lsn < required;
+END $$;
+
+-- Returns once no failover, even to an asynchronous replica, can undo what has been committed.
+CREATE OR REPLACE FUNCTION twoshape.await_replicas() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF EXISTS (SELECT FROM twoshape.list_lagging_replicas()) THEN
+    RAISE 'a physical replica has not stored the cutover within 300 ms';
+  END IF;
 END $$;
 
 CREATE OR REPLACE PROCEDURE twoshape.seal_database(command_term bigint, seal_epoch bigint) LANGUAGE plpgsql AS $$
@@ -179,7 +184,7 @@ BEGIN
              EXCEPT SELECT prrelid FROM pg_publication_rel JOIN pg_publication ON pg_publication.oid = prpubid WHERE pubname = 'twoshape') THEN
     RAISE 'a table is not published';
   END IF;
-  IF EXISTS (SELECT FROM twoshape.list_replica_positions()) THEN
+  IF EXISTS (SELECT FROM twoshape.list_physical_replicas()) THEN
     COMMIT;
     PERFORM twoshape.await_replicas(), twoshape.check_command(command_term, seal_epoch);
   END IF;
@@ -228,5 +233,5 @@ BEGIN
   END IF;
   UPDATE twoshape.control SET drained_epoch = command_epoch;
   -- The next call waits for the replicas to have this commit.
-  RETURN received.catalog_hash IS NULL OR NOT EXISTS (SELECT FROM twoshape.list_replica_positions());
+  RETURN received.catalog_hash IS NULL OR NOT EXISTS (SELECT FROM twoshape.list_physical_replicas());
 END $$;

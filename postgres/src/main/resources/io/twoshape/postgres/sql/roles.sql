@@ -11,7 +11,8 @@ used AS (
     -- A grant to PUBLIC or to a predefined role leaves no dependency.
     OR rolcanlogin AND NOT rolcreaterole AND has_database_privilege(oid, current_database(), 'CONNECT') AND (
       pg_has_role(oid, 'pg_read_all_data', 'USAGE, SET') OR pg_has_role(oid, 'pg_write_all_data', 'USAGE, SET')
-      OR EXISTS (SELECT FROM (SELECT tableoid, oid, relnamespace, relacl FROM pg_class WHERE reloptions IS DISTINCT FROM '{security_invoker=true}'
+      -- The driver's views give no access.
+      OR EXISTS (SELECT FROM (SELECT tableoid, oid, relnamespace, relacl FROM pg_class WHERE relnatts > 0 AND array_position(reloptions, 'security_invoker=true') IS NULL
                               UNION ALL SELECT tableoid, oid, pronamespace, coalesce(proacl, acldefault('f', proowner)) FROM pg_proc WHERE prosecdef AND prorettype <> 'trigger'::regtype
                              ) AS objects (catalog, id, schema, acl), aclexplode(nullif(acl, '{}'))
                  WHERE id >= 16384 AND grantee = 0 AND schema::regnamespace::text !~ '^(pg_|twoshape)'

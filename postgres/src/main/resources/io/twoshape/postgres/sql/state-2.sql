@@ -12,8 +12,7 @@ ALTER TABLE twoshape.queue ADD written_fields jsonb;
 ALTER TABLE twoshape.control
   ADD copy_failure text,                     -- why the copy cannot be used
   ADD compared_catalogs text[],              -- hash_catalog() here and at the other site, when they were found equal
-  ADD pinned_settings text[],                -- what the move has set for the driver's role
-  ADD deferred_script text;                  -- runs once the rows are copied
+  ADD pinned_settings text[];                -- what the move has set for the driver's role
 
 -- Not replicated. A table counts as verified while its fingerprint is the recorded one at both sites.
 CREATE TABLE twoshape.verified_tables (table_id oid PRIMARY KEY, fingerprint text, invalidation_count bigint NOT NULL DEFAULT 0);

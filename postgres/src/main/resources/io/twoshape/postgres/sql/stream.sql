@@ -22,6 +22,13 @@ BEGIN
     -- Without a control leader there are no heartbeats, so any restart may hide a restore.
     SELECT concat_ws(' ', (SELECT copy_id FROM twoshape.control), extract(epoch FROM pg_postmaster_start_time()),
       name, pg_publication.xmin, pg_publication_rel.oid, coalesce(invalidation_count, 0),
+      -- The stream skips what another origin or subscription writes, and a trigger can be made to fire at both sites.
+      (SELECT sum(hashtext(xmin::text)) FROM pg_replication_origin WHERE roname !~ '^pg_'),
+      (SELECT array_agg(DISTINCT srsubid) FROM pg_subscription_rel),
+      (SELECT sum(hashtext(pg_trigger.xmin::text)) FROM pg_trigger WHERE tgrelid = user_relations.oid AND NOT tgisinternal AND tgname !~ 'twoshape_'),
+      -- Each site computes its generated columns.
+      CASE WHEN bool_or(attgenerated = 's') THEN (
+        SELECT sum(hashtext(pg_proc.xmin::text)) FROM pg_proc WHERE pg_proc.oid >= 16384 AND pronamespace::regnamespace::text !~ '^(pg_|twoshape)') END,
       -- DDL that writes values also writes the column's definition. TRUNCATE and VACUUM FULL do not.
       sum(hashtextextended(attnum || ' ' || pg_attribute.xmin, 0)),
       CASE WHEN max(atttypid) >= 16384 THEN (
@@ -29,6 +36,11 @@ BEGIN
     FROM pg_attribute WHERE attrelid = user_relations.oid AND attnum > 0) AS computed (value)
   WHERE selected_id IS NULL OR user_relations.oid = selected_id;
 END $$;
+
+-- Otherwise a table would count as verified again once an origin or a trigger is dropped.
+CREATE OR REPLACE FUNCTION twoshape.erase_outdated_fingerprints() RETURNS void LANGUAGE sql AS $$
+  UPDATE twoshape.verified_tables SET fingerprint = NULL WHERE fingerprint NOT IN (SELECT current_fingerprint FROM twoshape.list_fingerprints())
+$$;
 
 CREATE OR REPLACE FUNCTION twoshape.list_unverified_tables() RETURNS SETOF text LANGUAGE plpgsql AS $$
 BEGIN
@@ -58,15 +70,24 @@ BEGIN
   RETURN NULL;
 END $$;
 
+CREATE OR REPLACE FUNCTION twoshape.format_constraint(id oid) RETURNS text LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+  SELECT format('ALTER TABLE %s ADD CONSTRAINT %I %s; COMMENT ON CONSTRAINT %2$I ON %1$s IS %4$L;',
+                conrelid::regclass, conname, pg_get_constraintdef(oid), obj_description(oid, 'pg_constraint'))
+  FROM pg_constraint WHERE oid = id
+$$;
+
+-- Older rows may violate these, so the standby gets them after the rows.
+CREATE OR REPLACE FUNCTION twoshape.list_unvalidated_constraints() RETURNS SETOF oid LANGUAGE sql AS $$
+  SELECT oid FROM pg_constraint WHERE contype IN ('c', 'n') AND NOT convalidated AND conrelid <> 0 AND coninhcount = 0 AND conname !~ '^twoshape_'
+$$;
+
 -- Returns the script that adds the constraints again.
 CREATE OR REPLACE FUNCTION twoshape.drop_constraints(ids oid[]) RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   removal text;
   creation text;
 BEGIN
-  SELECT string_agg(format('ALTER TABLE %s DROP CONSTRAINT %I;', conrelid::regclass, conname), ''),
-    string_agg(format('ALTER TABLE %s ADD CONSTRAINT %I %s; COMMENT ON CONSTRAINT %2$I ON %1$s IS %4$L;',
-                      conrelid::regclass, conname, pg_get_constraintdef(oid), obj_description(oid, 'pg_constraint')), '')
+  SELECT string_agg(format('ALTER TABLE %s DROP CONSTRAINT %I;', conrelid::regclass, conname), ''), string_agg(twoshape.format_constraint(oid), '')
   INTO removal, creation FROM pg_constraint WHERE oid = ANY (ids);
   EXECUTE coalesce(removal, '');
   RETURN coalesce(creation, '');
