@@ -34,8 +34,7 @@ public final class ClusterCommand {
   void stopCluster() {
     LocalCluster cluster = LocalCluster.attach(directory.getPath());
     ClusterConfig config = cluster.getDirectory().getConfig();
-    long runningCount =
-        config.nodes().stream().filter(node -> cluster.isRunning(node.id())).count();
+    long runningCount = cluster.listRunningIds().size();
     cluster.stop();
     System.out.println(
         config.local()

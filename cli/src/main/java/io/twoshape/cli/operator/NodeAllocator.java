@@ -6,6 +6,7 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.orchestrator.api.Status;
 import io.twoshape.server.config.ClusterConfig;
 import io.twoshape.server.config.ClusterDirectory;
+import io.twoshape.server.config.NodeEntry;
 import io.twoshape.server.config.Topology;
 import io.twoshape.server.launcher.PortAllocator;
 import java.util.List;
@@ -32,8 +33,9 @@ record NodeAllocator(ClusterDirectory cluster) {
 
   NodeInfo allocateRemoteNode(NodeInfo.Role role, Site site, String host) {
     ClusterConfig config = cluster.getConfig();
-    List<NodeInfo> others = config.getNodeInfos();
-    int firstPort = others.stream().mapToInt(NodeInfo::port).min().orElseThrow();
+    // A removed node holds its ports until it is stopped on its host.
+    List<NodeInfo> others = config.streamAllNodes().map(NodeEntry::toNodeInfo).toList();
+    int firstPort = config.nodes().stream().mapToInt(NodeEntry::port).min().orElseThrow();
     NodeInfo node =
         Topology.assignPorts(config.computeNextNodeId(), role, site, host, firstPort, others);
     if (config.tls()) {

@@ -105,7 +105,7 @@ public final class NodeCommand {
     }
     boolean restart = cluster.getDirectory().getConfig().local() && cluster.isRunning(node.id);
     cluster.killNode(node.id);
-    DataDirectory.Marker.TRUST_DISK.create(dataDirectory);
+    DataDirectory.markTrusted(dataDirectory);
     if (restart) {
       startInBackground(List.of(node.id));
     } else {
@@ -177,7 +177,13 @@ public final class NodeCommand {
       return;
     }
     session.runCommand(new RemoveNode(cluster.getConfig().getNode(node.id).id()));
-    LocalCluster.attach(directory.getPath()).killNode(node.id);
+    LocalCluster processes = LocalCluster.attach(directory.getPath());
+    if (!cluster.getConfig().local() && !processes.isRunning(node.id)) {
+      System.err.printf(
+          "If node %d still runs, stop it on its host: disable its service, or run 'twoshape node stop --id %d'.%n",
+          node.id, node.id);
+    }
+    processes.killNode(node.id);
     cluster.removeNode(node.id);
   }
 
@@ -195,7 +201,10 @@ public final class NodeCommand {
         cluster.awaitListening(nodeId);
         NodeEntry node = cluster.getDirectory().getConfig().getNode(nodeId);
         System.out.printf(
-            "Node %d runs as process %d at %s.%n", nodeId, node.pid(), node.httpUrl());
+            "Node %d runs as process %d at %s.%n",
+            nodeId,
+            cluster.findProcess(nodeId).map(ProcessHandle::pid).orElse(node.pid()),
+            node.httpUrl());
       } catch (ClusterException e) {
         // A node that is only slow must not come up after its failure has been reported.
         if (stoppedIds.contains(nodeId)) {

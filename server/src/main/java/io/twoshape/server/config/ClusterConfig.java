@@ -57,6 +57,11 @@ public record ClusterConfig(
         .orElseThrow(() -> new ConfigurationException("cluster.json has no node with id " + id));
   }
 
+  /** Returns the current nodes, and then the removed ones. */
+  public Stream<NodeEntry> streamAllNodes() {
+    return Stream.concat(nodes.stream(), removedNodes.stream());
+  }
+
   public DriverProvider loadProvider() {
     return DriverProvider.loadProvider(database);
   }
@@ -73,7 +78,7 @@ public record ClusterConfig(
 
   /** Returns the nodes that the cluster was created with, including those removed since. */
   public List<NodeInfo> listBootstrapNodes() {
-    return Stream.concat(nodes.stream(), removedNodes.stream())
+    return streamAllNodes()
         .filter(node -> node.id() <= foundingNodeCount)
         .sorted(Comparator.comparingInt(NodeEntry::id))
         .map(NodeEntry::toNodeInfo)

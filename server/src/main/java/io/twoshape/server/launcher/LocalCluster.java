@@ -94,6 +94,11 @@ public final class LocalCluster implements AutoCloseable {
     return processes.findProcess(nodeId);
   }
 
+  /** Returns the nodes that run on this machine, including removed ones. */
+  public Set<Integer> listRunningIds() {
+    return processes.listProcesses().keySet();
+  }
+
   public boolean isRunning(int nodeId) {
     return findProcess(nodeId).isPresent();
   }
@@ -164,8 +169,9 @@ public final class LocalCluster implements AutoCloseable {
     ClusterConfig config = directory.getConfig();
     PortAllocator ports = new PortAllocator(directory.getPath());
     List<NodeInfo> nodes = new ArrayList<>();
+    Set<Integer> runningIds = listRunningIds();
     for (NodeInfo node : config.getNodeInfos()) {
-      if (isRunning(node.id())) {
+      if (runningIds.contains(node.id())) {
         throw new ClusterException(
             "node " + node.id() + " is running. Run 'twoshape cluster stop' first.");
       }

@@ -2,6 +2,7 @@ package io.twoshape.server.launcher;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.server.ClusterIds;
 import io.twoshape.server.config.ClusterConfig;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.MemoryBudget;
@@ -16,9 +17,14 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The command line of a node process, and so the one place that chooses its JVM options. */
 final class NodeCommandLine {
+  private static final String IDENTITY_OPTION = "-Dtwoshape.node=";
   private static final String DIRECTORY_KEY_OPTION = "-Dtwoshape.directory=";
 
   private NodeCommandLine() {}
@@ -81,6 +87,27 @@ final class NodeCommandLine {
             || commandLine.contains(formatDirectoryKey(directory)));
   }
 
+  /**
+   * Searches this machine's processes for the nodes of {@code directory}, also those that have been
+   * removed, or were started before an address change.
+   */
+  static Map<Integer, ProcessHandle> searchProcesses(
+      ClusterDirectory directory, ClusterConfig config) {
+    Pattern options =
+        Pattern.compile(
+            Pattern.quote(IDENTITY_OPTION)
+                + "(\\d{1,9})@(\\S+) "
+                + Pattern.quote(formatDirectoryKey(directory)));
+    Map<Integer, ProcessHandle> processes = new TreeMap<>();
+    for (ProcessHandle process : ProcessHandle.allProcesses().toList()) {
+      Matcher matcher = options.matcher(process.info().commandLine().orElse(""));
+      if (matcher.find() && ClusterIds.isSameOrSuccessor(config.clusterId(), matcher.group(2))) {
+        processes.put(Integer.valueOf(matcher.group(1)), process);
+      }
+    }
+    return processes;
+  }
+
   /** Unlike a path, the key survives a rename and ignores symbolic links. */
   private static String formatDirectoryKey(ClusterDirectory directory) {
     return DIRECTORY_KEY_OPTION
@@ -90,7 +117,7 @@ final class NodeCommandLine {
   }
 
   private static String formatIdentity(ClusterConfig config, int nodeId) {
-    return "-Dtwoshape.node=" + nodeId + "@" + config.clusterId();
+    return IDENTITY_OPTION + nodeId + "@" + config.clusterId();
   }
 
   private static List<String> selectRuntimeOptions(

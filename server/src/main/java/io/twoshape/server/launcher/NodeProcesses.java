@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** The processes of one cluster's nodes on this machine. It is thread-safe. */
@@ -56,18 +57,46 @@ public final class NodeProcesses {
 
   /** Returns the node's live process. A process that only reuses its pid is never returned. */
   Optional<ProcessHandle> findProcess(int nodeId) {
-    Process child = children.get(nodeId);
+    ClusterConfig config = directory.getConfig();
+    NodeEntry node =
+        config
+            .streamAllNodes()
+            .filter(entry -> entry.id() == nodeId)
+            .findFirst()
+            .orElseGet(() -> config.getNode(nodeId));
+    return findRecordedProcess(config, node)
+        .or(() -> Optional.ofNullable(searchProcesses(config).get(nodeId)));
+  }
+
+  /** Returns every live process by node id, including those of removed nodes. */
+  Map<Integer, ProcessHandle> listProcesses() {
+    ClusterConfig config = directory.getConfig();
+    Map<Integer, ProcessHandle> processes = new TreeMap<>(searchProcesses(config));
+    config
+        .streamAllNodes()
+        .forEach(
+            node ->
+                findRecordedProcess(config, node)
+                    .ifPresent(process -> processes.put(node.id(), process)));
+    return processes;
+  }
+
+  /** Copying a bundle erases the recorded pids. A local cluster has no bundles. */
+  private Map<Integer, ProcessHandle> searchProcesses(ClusterConfig config) {
+    return config.local() ? Map.of() : NodeCommandLine.searchProcesses(directory, config);
+  }
+
+  private Optional<ProcessHandle> findRecordedProcess(ClusterConfig config, NodeEntry node) {
+    Process child = children.get(node.id());
     if (child != null && child.isAlive()) {
       return Optional.of(child.toHandle());
     }
-    ClusterConfig config = directory.getConfig();
-
-    return Optional.ofNullable(config.getNode(nodeId).pid())
+    return Optional.ofNullable(node.pid())
         .flatMap(ProcessHandle::of)
         .filter(
             process ->
                 NodeCommandLine.matchesNode(
-                    process.info().commandLine().orElse(""), directory, config, nodeId));
+                    process.info().commandLine().orElse(""), directory, config, node.id()));
   }
 
   /** Starts the node unless it is running, without waiting for it to be ready. */
@@ -120,10 +149,6 @@ public final class NodeProcesses {
 
   /** Stops every node on this machine. Nodes are crash-only, so stopping one is killing it. */
   synchronized void stopAllNodes() {
-    killNodes(
-        directory.getConfig().nodes().stream()
-            .filter(node -> node.pid() != null)
-            .map(NodeEntry::id)
-            .toList());
+    killNodes(List.copyOf(listProcesses().keySet()));
   }
 }
