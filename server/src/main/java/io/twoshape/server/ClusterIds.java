@@ -8,20 +8,31 @@ package io.twoshape.server;
 public final class ClusterIds {
   private static final String SEPARATOR = "-";
 
+  /** No hexadecimal suffix starts with it. */
+  private static final String MOVE_PREFIX = "m";
+
   /** An id must fit in a handshake. */
   private static final int LENGTH_MAX = 700;
 
   private ClusterIds() {}
 
-  public static String createSuccessor(String clusterId, String randomSuffix) {
+  public static String createSuccessor(String clusterId, String randomSuffix, boolean moved) {
     if (clusterId.length() > LENGTH_MAX) {
       throw new ClusterException(
           "this cluster has been readdressed too often; export its rows into a new one");
     }
-    return clusterId + SEPARATOR + randomSuffix;
+    return clusterId + SEPARATOR + (moved ? MOVE_PREFIX : "") + randomSuffix;
   }
 
   public static boolean isSameOrSuccessor(String clusterId, String earlierId) {
     return (clusterId + SEPARATOR).startsWith(earlierId + SEPARATOR);
+  }
+
+  /**
+   * Returns the id by which an external database knows the cluster: a move keeps it, a copy does
+   * not.
+   */
+  public static String getOwnerId(String clusterId) {
+    return clusterId.replaceAll(SEPARATOR + MOVE_PREFIX + "\\p{XDigit}+", "");
   }
 }

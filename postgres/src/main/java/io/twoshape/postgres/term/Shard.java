@@ -1,5 +1,6 @@
 package io.twoshape.postgres.term;
 
+import com.google.common.hash.Hashing;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.DatabaseUrl;
@@ -31,7 +32,12 @@ public record Shard(String clusterId, int index, Map<Site, DatabaseUrl> urls) {
 
   /** Slot names are unique in a server, which may hold several of the databases. */
   public String formatSlotName(Site site) {
-    return "twoshape_" + clusterId + "_" + index + "_" + site;
+    // An id that release 0.2.0 extended has hyphens, and may exceed the 63 bytes of a name.
+    String validId =
+        clusterId.contains("-")
+            ? Hashing.farmHashFingerprint64().hashUnencodedChars(clusterId).toString()
+            : clusterId;
+    return "twoshape_" + validId + "_" + index + "_" + site;
   }
 
   /** Returns {@code message} with the database that it is about. */

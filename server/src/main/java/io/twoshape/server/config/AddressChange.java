@@ -17,9 +17,14 @@ public final class AddressChange {
   public static void applyAddresses(
       ClusterDirectory directory, List<NodeInfo> nodes, boolean keepTokens) {
     ClusterConfig config = directory.getConfig();
+    if (!keepTokens && config.replicationFactor() == 0) {
+      throw new ConfigurationException(
+          "a copy of this cluster would steer the same databases. Add --keep-tokens to move it, or create a new cluster for other databases.");
+    }
     checkAddresses(nodes, config.tls());
     String clusterId =
-        ClusterIds.createSuccessor(config.clusterId(), CredentialFiles.generateRandomHex(3));
+        ClusterIds.createSuccessor(
+            config.clusterId(), CredentialFiles.generateRandomHex(3), keepTokens);
     if (config.tls()) {
       directory.getCredentials().issueCertificates(nodes.stream().map(NodeInfo::host).toList());
     }
