@@ -55,6 +55,7 @@ public final class DataDirectory implements AutoCloseable {
 
   private static final int FORMAT_VERSION = 2;
   private static final String IDENTITY_FILE = "identity.json";
+  private static final String IDENTITY_COPY_FILE = "identity-copy.json";
 
   // A killed process keeps its lock while the kernel frees its memory.
   private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(3);
@@ -85,6 +86,16 @@ public final class DataDirectory implements AutoCloseable {
     } catch (RuntimeException e) {
       directory.close();
       throw e;
+    }
+  }
+
+  /**
+   * Refuses a directory in use, where the marker would stay for a later start and enter backups.
+   */
+  public static void markTrusted(Path path) {
+    try (DataDirectory directory = UncheckedIo.call(() -> new DataDirectory(path))) {
+      UncheckedIo.run(directory::acquireLock);
+      Marker.TRUST_DISK.create(path);
     }
   }
 
@@ -126,13 +137,18 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   private void checkIdentity(Identity expected) {
-    if (!hasIdentity(path)) {
+    if (!hasIdentity(path) && !disk.exists(IDENTITY_COPY_FILE)) {
       writeIdentity(expected);
       new FileDisk(path.resolve("..")).syncDirectory();
     }
-    Identity found =
-        UncheckedIo.call(
-            () -> Json.MAPPER.readValue(path.resolve(IDENTITY_FILE).toFile(), Identity.class));
+    Identity primary = readIdentity(IDENTITY_FILE);
+    Identity copy = readIdentity(IDENTITY_COPY_FILE);
+    Identity found = primary != null ? primary : copy;
+    if (found == null) {
+      throw new ClusterException(
+          "data directory %s has no readable %s; start the node on an empty disk"
+              .formatted(path, IDENTITY_FILE));
+    }
     if (found.formatVersion > FORMAT_VERSION
         || found.nodeId != expected.nodeId
         || !ClusterIds.isSameOrSuccessor(expected.clusterId, found.clusterId)) {
@@ -142,7 +158,7 @@ public final class DataDirectory implements AutoCloseable {
     if (found.clusterId.equals(expected.clusterId) && found.addresses != null) {
       requireSameAddresses(found.addresses, Objects.requireNonNull(expected.addresses));
     }
-    if (!found.equals(expected)) {
+    if (!expected.equals(primary) || !expected.equals(copy)) {
       writeIdentity(expected);
     }
   }
@@ -158,8 +174,18 @@ public final class DataDirectory implements AutoCloseable {
         });
   }
 
+  /** Returns null if the file is missing or damaged. */
+  private @Nullable Identity readIdentity(String fileName) {
+    try {
+      return Json.MAPPER.readValue(path.resolve(fileName).toFile(), Identity.class);
+    } catch (IOException _) {
+      return null;
+    }
+  }
+
   private void writeIdentity(Identity identity) {
-    disk.replaceFile(
-        IDENTITY_FILE, UncheckedIo.call(() -> Json.MAPPER.writeValueAsBytes(identity)));
+    byte[] content = UncheckedIo.call(() -> Json.MAPPER.writeValueAsBytes(identity));
+    disk.replaceFile(IDENTITY_FILE, content);
+    disk.replaceFile(IDENTITY_COPY_FILE, content);
   }
 }

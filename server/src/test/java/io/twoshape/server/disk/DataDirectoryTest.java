@@ -63,4 +63,25 @@ class DataDirectoryTest {
     NodeInfo peer = new NodeInfo(2, NodeInfo.Role.STORE, Site.A, "127.0.0.1", port, port + 1);
     DataDirectory.open(path, clusterId, 1, List.of(peer)).close();
   }
+
+  @Test
+  void damagedIdentityIsRepairedFromItsCopyOnlyForItsOwner() throws IOException {
+    DataDirectory.open(path, "first", 1, List.of()).close();
+    String intact = Files.readString(path.resolve("identity.json"));
+    List<Path> files = List.of(path.resolve("identity.json"), path.resolve("identity-copy.json"));
+
+    for (Path file : files) {
+      Files.write(file, new byte[64]);
+      assertThatThrownBy(() -> DataDirectory.open(path, "first", 2, List.of()))
+          .hasMessageContaining("holds node 1");
+      DataDirectory.open(path, "first", 1, List.of()).close();
+      assertThat(file).hasContent(intact);
+    }
+
+    for (Path file : files) {
+      Files.write(file, new byte[0]);
+    }
+    assertThatThrownBy(() -> DataDirectory.open(path, "first", 1, List.of()))
+        .hasMessageContaining("start the node on an empty disk");
+  }
 }

@@ -1,0 +1,13 @@
+# A damaged `identity.json` stopped a node at every start
+
+**Found by:** the review of the documented limits.
+
+**How it showed:** The node exited with a parser error, and the only remedy was an empty disk.
+
+**Cause:** The file had no second copy. Writing it anew would let a node adopt the disk of another.
+
+**Fix:** `identity-copy.json` holds the same content, and either file repairs the other. If both are unreadable, the error names the remedy.
+
+**Tests:** `DataDirectoryTest`.
+
+Damage that a running node finds in a row file or in the log still stops it once. It may have applied part of a command by then, and the start is the one tested path back to a consistent state.
