@@ -55,10 +55,10 @@ public interface RaftGroup {
   List<Integer> getJoiningLearnerIds();
 
   /**
-   * Declares, from inside {@link StateMachine#apply}, that the command cannot be applied locally.
-   * The replica applies nothing more until it has installed a snapshot that includes the command,
-   * and may checkpoint the state before it. It still votes, and stores entries up to {@link
-   * RaftSettings#backlogBytesMax}. If it leads, it hands leadership on.
+   * Declares that the command in {@link StateMachine#apply}, or else the next one, cannot be
+   * applied locally. The replica applies nothing more until it has installed a snapshot that
+   * includes the command, and may checkpoint the state before it. It still votes, and stores
+   * entries up to {@link RaftSettings#backlogBytesMax}. If it leads, it hands leadership on.
    */
   void requireSnapshot();
 

@@ -6,6 +6,7 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.runtime.Protocol;
 import io.twoshape.raft.transfer.WindowedFileTransfer;
 import io.twoshape.simruntime.Envelope;
+import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simruntime.NetworkFaults;
 import io.twoshape.simruntime.SimProcess;
 import io.twoshape.simruntime.SimWorld;
@@ -14,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FileTransferTest {
   private static final int KIND = 1;
@@ -147,6 +150,56 @@ class FileTransferTest {
     world.getNetwork().setFaults(NetworkFaults.NONE);
     world.runFor(Duration.ofSeconds(3));
     assertThat(transfer.isLinkSaturated()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1 << 20})
+  void linkOnWhichOneMessageOutlastsTheTimeoutDeliversEveryTransfer(int headerBytes) {
+    byte[] largeContent = new byte[1_500_000];
+    world.getRandom().nextBytes(largeContent);
+    long startNanos = world.nanoTime();
+    MessageFilter queue = world.getNetwork().hold(message -> message.from() == 1);
+    acceptTransfers();
+    for (int i = 0; i < 2; i++) {
+      outbound.send(
+          2,
+          KIND,
+          new byte[headerBytes],
+          new MemoryChunks.Source(sender.getLoop(), largeContent, 500_000),
+          replies::add,
+          results::add);
+    }
+
+    // One connection delivers the messages in order, at 50,000 bytes/s.
+    while (results.size() < 2 && world.nanoTime() - startNanos < Duration.ofMinutes(3).toNanos()) {
+      Envelope next = queue.getHeld().stream().findFirst().orElse(null);
+      world.runFor(Duration.ofNanos(next == null ? 1_000_000 : 20_000L * next.bytes().length));
+      queue.releaseMatching(message -> message.equals(next));
+      world.runFor(Duration.ofMillis(2));
+    }
+
+    assertThat(results).containsExactly(true, true);
+    assertThat(receivedContents).containsExactly(largeContent, largeContent);
+  }
+
+  @Test
+  void largeChunksSurviveLossDuplicationAndReordering() {
+    byte[] largeContent = new byte[1_000_000];
+    world.getRandom().nextBytes(largeContent);
+    world.getNetwork().setFaults(new NetworkFaults(0.1, 0.2, 0.3, Duration.ofMillis(200)));
+    acceptTransfers();
+    for (int chunkBytes : List.of(32_768, 32_769, 65_536, 300_000)) {
+      outbound.send(
+          2,
+          KIND,
+          new byte[chunkBytes],
+          new MemoryChunks.Source(sender.getLoop(), largeContent, chunkBytes),
+          replies::add,
+          results::add);
+    }
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(receivedContents).hasSize(4).containsOnly(largeContent);
   }
 
   private <M> void resend(Protocol<M> protocol, byte[] message) {

@@ -98,9 +98,22 @@ final class Reconfigurer {
                 leader::isHealthy,
                 id -> !log.hasConfigurationAfter(leader.getMatchIndex(id)))
             .planNextChange(node.nodeId);
-    if (next != null) {
+    if (next != null && !removesFetchSource(current, next)) {
       leader.appendConfiguration(next);
     }
+  }
+
+  /** A leaving voter may hold the last copy of the entries that its replacement still fetches. */
+  private boolean removesFetchSource(Configuration current, Configuration next) {
+    return current.getVoters().stream()
+            .anyMatch(id -> !next.getVoters().contains(id) && leader.isHealthy(id))
+        && next.getVoters().stream().anyMatch(id -> leader.isHealthy(id) && isFetching(id));
+  }
+
+  private boolean isFetching(int nodeId) {
+    return nodeId == node.nodeId
+        ? log.getRetained().needsFetch()
+        : leader.getFollower(nodeId).isFetching();
   }
 
   private boolean startTransfer(List<Integer> successorIds, int stableTicks) {

@@ -62,6 +62,10 @@ final class InboundTransfer {
     writeNextChunk();
   }
 
+  void resetTimeout() {
+    silentTicks = 0;
+  }
+
   void onPoll(long pollNumber) {
     silentTicks = 0;
     this.pollNumber = Math.max(this.pollNumber, pollNumber);

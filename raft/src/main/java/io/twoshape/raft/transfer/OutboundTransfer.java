@@ -18,6 +18,7 @@ final class OutboundTransfer implements FileTransfer.Handle {
   private final EventLoop loop;
   private final CongestionWindow congestion = new CongestionWindow();
   private final long transferId;
+  private final int receiverId;
   private final int kind;
   private final ChunkSource source;
   private final QueueDetector queue;
@@ -43,6 +44,7 @@ final class OutboundTransfer implements FileTransfer.Handle {
   OutboundTransfer(
       EventLoop loop,
       long transferId,
+      int receiverId,
       int kind,
       ChunkSource source,
       QueueDetector queue,
@@ -51,6 +53,7 @@ final class OutboundTransfer implements FileTransfer.Handle {
       Consumer<Boolean> onDone) {
     this.loop = loop;
     this.transferId = transferId;
+    this.receiverId = receiverId;
     this.kind = kind;
     this.source = source;
     this.queue = queue;
@@ -71,6 +74,14 @@ final class OutboundTransfer implements FileTransfer.Handle {
             exhausted,
             payload,
             Checksums.computeCrc32c(payload)));
+  }
+
+  boolean isRunningTo(int nodeId) {
+    return !closed && receiverId == nodeId;
+  }
+
+  void resetTimeout() {
+    silentTicks = 0;
   }
 
   boolean isClosed() {
@@ -147,6 +158,8 @@ final class OutboundTransfer implements FileTransfer.Handle {
 
   void pollReceiver(int timeoutTicks) {
     if (++silentTicks >= timeoutTicks) {
+      // A paused receiver would refuse the next attempts until its own timeout.
+      sender.accept(new TransferMessage.Cancel(transferId));
       finish(false);
     } else if (!closed) {
       sender.accept(new TransferMessage.Poll(transferId, ++pollNumber));

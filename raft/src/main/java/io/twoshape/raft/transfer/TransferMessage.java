@@ -1,9 +1,11 @@
 package io.twoshape.raft.transfer;
 
+import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.codec.Tag;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.core.runtime.Protocol;
+import java.util.List;
 
 /** The messages of one transfer, whose id the sender draws at random. */
 sealed interface TransferMessage {
@@ -31,7 +33,11 @@ sealed interface TransferMessage {
       boolean last,
       byte[] payload,
       int checksum)
-      implements TransferMessage {}
+      implements TransferMessage {
+    Chunk withPayload(byte[] newPayload) {
+      return new Chunk(transferId, kind, acceptanceId, sequence, last, newPayload, checksum);
+    }
+  }
 
   /** Asks for a {@link Receipt}. A missing chunk that was sent before the poll counts as lost. */
   @Tag(2)
@@ -54,4 +60,23 @@ sealed interface TransferMessage {
 
   @Tag(4)
   record Cancel(long transferId) implements TransferMessage {}
+
+  /**
+   * A part of the payload of {@code chunk}, which is sent without it.
+   *
+   * @param runningIds the sender's transfers to this node, whose polls may be queued behind it
+   */
+  @Tag(5)
+  record Fragment(
+      Chunk chunk, int payloadLength, int offset, ByteSlice bytes, List<Long> runningIds)
+      implements TransferMessage {
+    @Override
+    public long transferId() {
+      return chunk.transferId();
+    }
+  }
+
+  /** Shows that fragments arrive. It acknowledges nothing. */
+  @Tag(6)
+  record KeepAlive(long transferId) implements TransferMessage {}
 }

@@ -9,10 +9,12 @@ import io.twoshape.raft.transfer.TransferMessage.Chunk;
 import io.twoshape.raft.transfer.TransferMessage.Receipt;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -36,6 +38,10 @@ public final class WindowedFileTransfer implements FileTransfer {
 
   private final Map<Integer, QueueDetector> queuesByNodeId = new HashMap<>();
   private final ByteAllowance allowance = new ByteAllowance();
+  private final ChunkFragments fragments = new ChunkFragments();
+
+  /** The senders that have been sent a keep-alive in this tick. */
+  private final Set<Integer> keptAliveNodeIds = new HashSet<>();
 
   /** Messages are ignored while {@code diskCheck} fails, so that their senders time out. */
   public WindowedFileTransfer(EventLoop loop, Network network, BooleanSupplier diskCheck) {
@@ -81,6 +87,7 @@ public final class WindowedFileTransfer implements FileTransfer {
         new OutboundTransfer(
             loop,
             transferId,
+            nodeId,
             kind,
             source,
             queuesByNodeId.computeIfAbsent(nodeId, _ -> new QueueDetector()),
@@ -96,6 +103,11 @@ public final class WindowedFileTransfer implements FileTransfer {
     InboundTransfer transfer = inbound.get(message.transferId());
     switch (message) {
       case Chunk chunk -> onChunk(senderId, chunk);
+      case TransferMessage.Fragment fragment -> onFragment(senderId, fragment);
+      case TransferMessage.KeepAlive _ ->
+          outbound.values().stream()
+              .filter(running -> running.isRunningTo(senderId))
+              .forEach(OutboundTransfer::resetTimeout);
       case Receipt receipt -> onReceipt(receipt);
       case TransferMessage.Poll poll -> {
         if (transfer == null) {
@@ -111,6 +123,20 @@ public final class WindowedFileTransfer implements FileTransfer {
           transfer.abort();
         }
       }
+    }
+  }
+
+  private void onFragment(int senderId, TransferMessage.Fragment fragment) {
+    fragment.runningIds().stream()
+        .map(inbound::get)
+        .filter(Objects::nonNull)
+        .forEach(InboundTransfer::resetTimeout);
+    if (keptAliveNodeIds.add(senderId)) {
+      sendMessage(senderId, new TransferMessage.KeepAlive(fragment.transferId()));
+    }
+    Chunk chunk = fragments.addFragment(fragment);
+    if (chunk != null) {
+      onChunk(senderId, chunk);
     }
   }
 
@@ -165,6 +191,8 @@ public final class WindowedFileTransfer implements FileTransfer {
 
   private void onTick() {
     allowance.onTick();
+    keptAliveNodeIds.clear();
+    fragments.expireChunks(TIMEOUT_TICKS);
     inbound.values().removeIf(transfer -> transfer.checkTimeout(TIMEOUT_TICKS));
     List.copyOf(outbound.values()).forEach(transfer -> transfer.pollReceiver(TIMEOUT_TICKS));
     outbound.values().removeIf(OutboundTransfer::isClosed);
@@ -172,6 +200,17 @@ public final class WindowedFileTransfer implements FileTransfer {
   }
 
   private void sendMessage(int nodeId, TransferMessage message) {
-    network.send(nodeId, TransferMessage.PROTOCOL, message);
+    if (message instanceof Chunk chunk
+        && chunk.payload().length > ChunkFragments.FRAGMENT_BYTES_MAX) {
+      List<Long> runningIds =
+          outbound.entrySet().stream()
+              .filter(entry -> entry.getValue().isRunningTo(nodeId))
+              .map(Map.Entry::getKey)
+              .toList();
+      ChunkFragments.splitChunk(chunk, runningIds)
+          .forEach(fragment -> sendMessage(nodeId, fragment));
+    } else {
+      network.send(nodeId, TransferMessage.PROTOCOL, message);
+    }
   }
 }

@@ -5,8 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.expectedfailure.ExpectedFailure;
+import io.twoshape.orchestrator.api.Command;
+import io.twoshape.raft.consensus.FetchMessage;
+import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.SimNode;
+import io.twoshape.simulator.workload.Submission;
 import io.twoshape.store.replication.StreamChannel;
 import io.twoshape.store.replication.StreamMessage;
 import java.util.ArrayList;
@@ -53,6 +58,55 @@ class OutageScheduleTest extends ScriptedCluster {
     assertThat(countSnapshots()).isGreaterThanOrEqualTo(3);
 
     healAndExpectNoCopy();
+  }
+
+  @Test
+  void partitionInWhichEveryPrimaryNodeIsDrainedCopiesNoShardAgain() {
+    network.setSiteLinkCut(true);
+    writeLargeRows(14);
+    runMillis(3000);
+    MessageFilter fetches =
+        network.hold(message -> message.protocol().equals(FetchMessage.PROTOCOL));
+    List<SimNode> oldNodes = getStoreNodes(Site.A);
+    oldNodes.forEach(
+        _ ->
+            harness.runCommand(
+                new Command.AddNode(cluster.startNewNode(NodeInfo.Role.STORE, Site.A).getInfo())));
+    List<Submission> drains =
+        oldNodes.stream()
+            .map(node -> harness.submitCommand(new Command.DrainNode(node.getId())))
+            .toList();
+
+    // The backlog takes longer to fetch than the snapshots to install.
+    for (int round = 0; round < 300 && !drains.stream().allMatch(Submission::isFinished); round++) {
+      runMillis(400);
+      fetches.releaseMatching(_ -> true);
+    }
+    drains.forEach(harness::awaitSuccess);
+    oldNodes.forEach(SimNode::losePower);
+    fetches.release();
+
+    healAndExpectNoCopy();
+  }
+
+  @Test
+  @ExpectedFailure("snapshots after the return")
+  void nodeThatWasDownWhileItsLeaderWasReplacedOnlyCatchesUp() {
+    SimNode drained = waitForLeader(Site.A, 0);
+    SimNode stopped = getStoreNodes(Site.A).getLast();
+    stopped.losePower();
+    writeLargeRows(6);
+    SimNode added = cluster.startNewNode(NodeInfo.Role.STORE, Site.A);
+    harness.runCommand(new Command.AddNode(added.getInfo()));
+    Submission drain = harness.submitCommand(new Command.DrainNode(drained.getId()));
+    waitUntil(() -> added.equals(cluster.findLeader(new Group(Site.A, 0))));
+    runMillis(1000);
+    long snapshotCount = countSnapshots();
+
+    restartAndRecover(stopped);
+    harness.awaitSuccess(drain);
+
+    assertThat(countSnapshots()).as("snapshots after the return").isEqualTo(snapshotCount);
   }
 
   @Test

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.orchestrator.api.Command;
+import io.twoshape.protocol.Result;
 import io.twoshape.simruntime.Envelope;
 import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.SimNode;
+import io.twoshape.simulator.workload.AppClient;
 import io.twoshape.store.maintenance.MaintenanceMessage;
 import io.twoshape.store.state.ShardChange;
 import java.time.Duration;
@@ -151,6 +154,51 @@ class RebuildScheduleTest extends LargeShardCluster {
     transfers.remove();
     limitRate(0);
     assertThat(fileCount).isZero();
+  }
+
+  @Test
+  @ExpectedFailure("rebuilt under updates")
+  void transferEndsAlthoughItsUpdatesExceedTheRetainedLog() {
+    wipeNode(Duration.ofSeconds(8));
+    runMillis(1000);
+
+    AppClient writer = harness.startClient(Site.A);
+    // 4 MB per attempt, all to one row, against a budget of 1 MiB.
+    for (int writeCount = 0; writeCount < 240 && !isRebuilt(); writeCount++) {
+      awaitResult(
+          startWrite(writer, createPut(findKey(0), "notes", "x".repeat(50_000))),
+          Result.Written.class);
+      runMillis(100);
+    }
+    boolean rebuilt = isRebuilt();
+    finishRebuild();
+
+    assertThat(rebuilt).as("rebuilt under updates").isTrue();
+  }
+
+  @Test
+  @ExpectedFailure("generations on disk")
+  void snapshotDuringABackfillKeepsAtMostTwoGenerationsOnDisk() {
+    startSlowBackfill();
+    waitUntil(() -> getTable(wiped).hasRewriteCursor());
+    network.isolate(wiped.getId());
+    AppClient writer = harness.startClient(Site.A);
+    for (int writeCount = 0; writeCount < 60; writeCount++) {
+      awaitResult(
+          startWrite(writer, createPut(findKey(0), "notes", "x".repeat(50_000))),
+          Result.Written.class);
+      runMillis(100);
+    }
+    limitRate(SHARD_BYTES / 5);
+    network.heal();
+    runUntilSent(0.5);
+    List<String> generations = wiped.getStores().listNames();
+    finishRebuild();
+
+    assertThat(generations)
+        .filteredOn(name -> name.startsWith("shard-0-"))
+        .as("generations on disk")
+        .hasSizeLessThanOrEqualTo(2);
   }
 
   private void wipeNode(Duration transferDuration) {
