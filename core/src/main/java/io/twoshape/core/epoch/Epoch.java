@@ -48,6 +48,18 @@ public record Epoch(
         tables);
   }
 
+  public Epoch withTables(List<Table> newTables) {
+    return new Epoch(
+        number,
+        phase,
+        primarySite,
+        primarySince,
+        sealed,
+        replicating,
+        phaseAfterHandover,
+        newTables);
+  }
+
   public @Nullable Table findTable(String name) {
     for (Table table : tables) {
       if (table.name().equals(name)) {

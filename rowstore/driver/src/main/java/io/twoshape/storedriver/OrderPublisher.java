@@ -3,7 +3,6 @@ package io.twoshape.storedriver;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.WorkOrder;
-import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
 import io.twoshape.store.control.ControlMessage;
@@ -30,7 +29,7 @@ final class OrderPublisher {
   private final Map<Integer, Acknowledgement> acknowledgements = new HashMap<>();
 
   private List<NodeInfo> storeNodes = List.of();
-  private Epoch epoch = Epoch.INITIAL;
+  private PublishedEpoch published = PublishedEpoch.INITIAL;
   private WorkOrder work = WorkOrder.NONE;
   private long sequence;
   private long refreshId;
@@ -50,8 +49,8 @@ final class OrderPublisher {
     }
   }
 
-  void setEpoch(Epoch epoch) {
-    this.epoch = epoch;
+  void setEpoch(PublishedEpoch published) {
+    this.published = published;
     queuePush();
   }
 
@@ -74,7 +73,7 @@ final class OrderPublisher {
     boolean leadsShard = !report.shards().isEmpty() || (ledShard && report.heartbeat() == null);
     acknowledgements.put(
         nodeId, new Acknowledgement(report.orderSequence(), report.epoch(), leadsShard));
-    if (leadsShard && !ledShard && epoch.sealed()) {
+    if (leadsShard && !ledShard && published.epoch().sealed()) {
       sendOrder(nodeId, report.epoch());
     }
   }
@@ -84,7 +83,7 @@ final class OrderPublisher {
     network.send(
         nodeId,
         ControlMessage.PROTOCOL,
-        new Order(term, sequence, refreshId, nodeEpoch < epoch.number() ? epoch : null, work));
+        new Order(term, sequence, refreshId, published.findUpdate(nodeEpoch), work));
   }
 
   void close() {
@@ -107,10 +106,10 @@ final class OrderPublisher {
   private void pushOrder(long resendMillis) {
     resendTimer.cancel();
     // The leaders that seal or open go first: the write pause waits for them alone.
-    Site primary = epoch.primarySite();
+    Site primary = published.epoch().primarySite();
     int sentCount = pushToNodes(primary, true) + pushToNodes(primary.getOther(), true);
     // A follower has no use for a seal, and its acknowledgement would delay the drain proofs.
-    if (!epoch.sealed()) {
+    if (!published.epoch().sealed()) {
       sentCount += pushToNodes(primary, false) + pushToNodes(primary.getOther(), false);
     }
     if (sentCount > 0) {

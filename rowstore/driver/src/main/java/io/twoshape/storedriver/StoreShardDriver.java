@@ -45,7 +45,7 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
   private final EpochConflicts conflicts = new EpochConflicts();
   private ShardMap map = new ShardMap(0, List.of(), List.of(), List.of());
   private List<NodeInfo> storeNodes = List.of();
-  private Epoch epoch = Epoch.INITIAL;
+  private PublishedEpoch published = PublishedEpoch.INITIAL;
   private @Nullable Term term;
   private @Nullable TablePreparation preparation;
   private @Nullable MirrorPoller mirroring;
@@ -66,7 +66,7 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
             new ReportTable(loop, onStatus),
             new UsageTable(loop));
     term.orders().setStoreNodes(storeNodes);
-    term.orders().setEpoch(epoch);
+    term.orders().setEpoch(published);
   }
 
   @Override
@@ -82,10 +82,10 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
 
   @Override
   public void installEpoch(Epoch epoch) {
-    this.epoch = epoch;
+    published = published.advanceTo(epoch);
     conflicts.setEpoch(epoch);
     if (term != null) {
-      term.orders().setEpoch(epoch);
+      term.orders().setEpoch(published);
     } else {
       // A successor must abort a seal without first paying for a handshake with each node.
       storeNodes.forEach(node -> network.connect(node.id(), ControlMessage.PROTOCOL));
@@ -147,7 +147,7 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
   public Duration getIdleTime(String table, String shape) {
     List<Duration> leaderSilences = new ArrayList<>();
     for (int shard = 0; shard < map.getShardCount(); shard++) {
-      ShardStatus status = getStatus(epoch.primarySite(), shard);
+      ShardStatus status = getStatus(published.epoch().primarySite(), shard);
       if (status == null) {
         return Duration.ZERO;
       }
@@ -156,7 +156,7 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
     Duration idle = getTerm().usage().getIdleTime(table, shape);
     // A node that has been silent since a leader change may have served unreported requests until
     // then.
-    Duration stable = getReports().getTimeSinceLeaderChange(epoch.primarySite());
+    Duration stable = getReports().getTimeSinceLeaderChange(published.epoch().primarySite());
     if (stable.compareTo(idle) < 0
         && storeNodes.stream()
             .anyMatch(node -> getHeartbeatAge(node.id()).compareTo(stable) >= 0)) {
@@ -189,7 +189,7 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
             loop,
             network,
             () -> storeNodes.stream().filter(node -> !getReports().isOverdue(node.id())).toList(),
-            epoch.primarySite(),
+            published.epoch().primarySite(),
             latencyMax);
     return Optional.of(mirroring);
   }
@@ -324,8 +324,7 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
       network.send(nodeId, ControlMessage.PROTOCOL, new ControlMessage.MapChange(delta));
     }
     Committed newer =
-        new Committed(
-            nodeEpoch < epoch.number() ? epoch : null, mapOutdated && delta == null ? map : null);
+        new Committed(published.findUpdate(nodeEpoch), mapOutdated && delta == null ? map : null);
     if (newer.epoch() != null || newer.map() != null) {
       network.send(nodeId, ControlMessage.PROTOCOL, newer);
     }

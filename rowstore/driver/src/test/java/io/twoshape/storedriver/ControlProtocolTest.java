@@ -44,6 +44,21 @@ class ControlProtocolTest {
   }
 
   @Test
+  void nodeThatMissedAnEpochLearnsItFromAPeerWhileControlIsDown() {
+    network.isolate(11);
+    cluster.leader.execute(driver -> driver.installEpoch(LinkedCluster.createEpoch(2, false)));
+    cluster.runForMillis(500);
+    cluster.leader.process().crash();
+    cluster.follower.process().crash();
+    assertThat(cluster.nodes.get(11).epochNumber).isEqualTo(1);
+
+    network.heal();
+    cluster.runForMillis(1500);
+
+    assertThat(cluster.nodes.get(11).epochNumber).isEqualTo(2);
+  }
+
+  @Test
   void sealIsPushedToANodeOnlyOnceItLeadsAShard() {
     LinkedCluster.FakeNode node = cluster.nodes.get(10);
     node.termsByShard.clear();

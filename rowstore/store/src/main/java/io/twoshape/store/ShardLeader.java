@@ -159,7 +159,9 @@ final class ShardLeader {
       log.append(new ShardChange.BeginTimeline(node.loop().getRandom().nextLong()));
     }
     if (epochDue) {
-      log.append(new ShardChange.InstallEpoch(latest));
+      log.append(
+          new ShardChange.InstallEpoch(
+              node.catalogs().getCatalog(latest).computeDelta(log.getCatalog())));
       if (latest.sealed() && stream instanceof StreamSender sender) {
         // The standby commits these changes while the seal commits here.
         sender.sendPendingChanges();

@@ -134,6 +134,10 @@ public final class ShardReplica implements StateMachine {
   public void apply(long index, byte[] encodedCommand) {
     Epoch previousEpoch = state.getCommittedEpoch();
     ShardCommand command = ShardCommand.CODEC.decode(encodedCommand);
+    if (!state.isReadable() && !(command instanceof ShardCommand.InstallCopy)) {
+      shard.group().requireSnapshot();
+      return;
+    }
     switch (command) {
       case ShardCommand.Changes changes -> {
         applyChanges(index, changes);
@@ -239,6 +243,7 @@ public final class ShardReplica implements StateMachine {
   }
 
   void tick() {
+    checkTranslators();
     electionCalls.releaseExpiredCalls();
     retained.trimToLog();
     worker.requestVerificationIfDue();
@@ -270,6 +275,17 @@ public final class ShardReplica implements StateMachine {
             node.getShardMap().version(),
             new Membership(placement, List.of()),
             rebalanceDeferred ? NodeInfo.NO_NODE : preferredLeaderId);
+  }
+
+  /** Only an outdated replica may lack a translator, and a primary's must then not lead. */
+  private void checkTranslators() {
+    long announcedNumber = node.epochs().getAnnouncedEpoch().number();
+    if (announcedNumber > 0 && announcedNumber <= state.getCommittedEpoch().number()) {
+      state.getCatalog().requireMappers();
+    }
+    if (!state.isReadable() && shard.isPrimaryIn(state.getCommittedEpoch())) {
+      shard.group().requireSnapshot();
+    }
   }
 
   private boolean defersRebalance() {

@@ -126,10 +126,12 @@ class RequestScheduleTest extends ScriptedCluster {
     submitAdvance(Phase.DUAL_SHAPE);
     waitUntil(() -> getShardEpoch(Site.A, 0).number() > earlier);
     cluster.getNodes(NodeInfo.Role.CONTROL).forEach(SimNode::losePower);
-    orders.remove();
     assertThat(writeRow(createPut(findKey(0), "status", "ahead")).epoch()).isEqualTo(earlier + 1);
     assertThat(writeRow(createPut(findKey(1), "status", "behind")).epoch()).isEqualTo(earlier);
     assertThat(readRow("v1", findKey(1)).columns().get("status")).isEqualTo("behind");
+
+    orders.remove();
+    waitUntil(() -> getShardEpoch(Site.A, 1).number() > earlier);
   }
 
   @Test

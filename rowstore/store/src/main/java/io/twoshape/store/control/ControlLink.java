@@ -31,6 +31,7 @@ public final class ControlLink {
   // Writes are paused during a seal, so a lost drain acknowledgement must not wait for the next
   // heartbeat.
   private static final Duration SEAL_RETRY_DELAY_MIN = Duration.ofMillis(60);
+  private static final Duration PEER_POLL_INTERVAL = Duration.ofSeconds(1);
   private static final Duration FETCH_INTERVAL_MIN = Duration.ofMillis(100);
 
   /**
@@ -96,6 +97,7 @@ public final class ControlLink {
   private long answeredRefreshId;
   private long reportSequence;
   private long nextFetchNanos;
+  private long peerPollCount;
   private boolean reportQueued;
   private boolean heartbeatDue;
 
@@ -115,6 +117,7 @@ public final class ControlLink {
     loop.execute(this::sendHeartbeat);
     loop.scheduleRepeating(HEARTBEAT_INTERVAL, this::sendHeartbeat);
     loop.scheduleRepeating(HEARTBEAT_INTERVAL, this::fetchEpochWithoutControl);
+    loop.scheduleRepeating(PEER_POLL_INTERVAL, this::pollNextPeer);
   }
 
   /** Reports the shards whose progress changed. Calls within one loop turn share a message. */
@@ -148,11 +151,11 @@ public final class ControlLink {
 
   private void onMessage(Peer sender, ControlMessage message) {
     if (message instanceof Order received) {
-      acceptEpoch(received.epoch());
+      acceptEpoch(resolveEpoch(received.epoch()));
       acceptOrder(sender.id(), received);
     } else if (message instanceof Committed committed) {
       acceptMap(committed.map());
-      onCommittedEpoch(sender.id(), committed.epoch());
+      onCommittedEpoch(sender.id(), resolveEpoch(committed.epoch()));
     } else if (message instanceof Fetch fetch) {
       onFetch(sender.id(), fetch);
     } else if (message instanceof ControlMessage.MapChange(MapDelta delta)) {
@@ -185,17 +188,31 @@ public final class ControlLink {
         .forEach(peerId -> network.send(peerId, ControlMessage.PROTOCOL, fetch));
   }
 
+  /**
+   * A control leader is silent between its orders, so this node cannot tell that it has missed one.
+   */
+  private void pollNextPeer() {
+    List<Integer> peerIds =
+        hasControlLeader() && epoch.number() > 0 ? map.listShardPeers(self) : List.of();
+    if (!peerIds.isEmpty()) {
+      network.send(
+          peerIds.get(Math.floorMod(peerPollCount++, peerIds.size())),
+          ControlMessage.PROTOCOL,
+          new Fetch(epoch.number(), map.version(), order.term()));
+    }
+  }
+
   private void onFetch(int senderId, Fetch fetch) {
     if (fetch.epoch() > 0 || isStoreNode(senderId, self.site())) {
       if (epoch.number() > fetch.epoch()) {
-        network.send(senderId, ControlMessage.PROTOCOL, new Committed(epoch, null));
+        network.send(senderId, ControlMessage.PROTOCOL, new Committed(EpochUpdate.of(epoch), null));
       }
     } else if (!node.getLeaderStatuses().isEmpty()) {
       // Only a leader knows whether its site has become the primary. Another node would return the
       // epoch that it got from the sender's site.
       Epoch stored = node.findNewestLeaderEpoch();
       Epoch newest = stored.number() > epoch.number() ? stored : epoch;
-      network.send(senderId, ControlMessage.PROTOCOL, new Committed(newest, null));
+      network.send(senderId, ControlMessage.PROTOCOL, new Committed(EpochUpdate.of(newest), null));
     }
   }
 
@@ -246,6 +263,10 @@ public final class ControlLink {
     if (heartbeatDue || !newSeal) {
       reportNow();
     }
+  }
+
+  private @Nullable Epoch resolveEpoch(@Nullable EpochUpdate update) {
+    return update == null ? null : update.applyTo(epoch);
   }
 
   private void acceptEpoch(@Nullable Epoch received) {

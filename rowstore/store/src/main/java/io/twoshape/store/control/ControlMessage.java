@@ -8,7 +8,6 @@ import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.driver.TrafficTotals;
 import io.twoshape.core.driver.WorkOrder;
-import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.core.runtime.Protocol;
 import io.twoshape.core.schema.Table;
@@ -37,7 +36,8 @@ public sealed interface ControlMessage {
    * @param epoch null if the node has reported that it has it
    */
   @Tag(1)
-  record Order(long term, long sequence, long refreshId, @Nullable Epoch epoch, WorkOrder work)
+  record Order(
+      long term, long sequence, long refreshId, @Nullable EpochUpdate epoch, WorkOrder work)
       implements ControlMessage {}
 
   /**
@@ -49,7 +49,7 @@ public sealed interface ControlMessage {
 
   /** Committed values, which are valid whoever sends them. */
   @Tag(3)
-  record Committed(@Nullable Epoch epoch, @Nullable ShardMap map) implements ControlMessage {}
+  record Committed(@Nullable EpochUpdate epoch, @Nullable ShardMap map) implements ControlMessage {}
 
   /**
    * A store node's report, which also acknowledges the order that it follows.

@@ -109,8 +109,9 @@ public final class ReplicaWorker {
       case ShardChange.BeginVerification mark -> {
         dropDigest();
         // Before that position, some copied rows are from after this mark.
-        if (shard.state().getPosition()
-            >= shard.state().getStorage().getCopies().getConsistentPosition()) {
+        if (shard.state().hasTranslators()
+            && shard.state().getPosition()
+                >= shard.state().getStorage().getCopies().getConsistentPosition()) {
           digestScan = new DigestScan(shard.state(), loop, mark.inspectorId() == shard.getNodeId());
         }
         digestNeededNanos = loop.nanoTime();
@@ -253,6 +254,9 @@ public final class ReplicaWorker {
   }
 
   private boolean needsRewriteStep(TableStorage table, boolean permitted) {
+    if (!shard.state().isReadable()) {
+      return false;
+    }
     // Nobody polls for a rewrite that finished while this replica was away.
     if (permitted || shard.state().getRewrite().done()) {
       return table.hasPendingRewrite();

@@ -42,7 +42,7 @@ public final class MirrorHandler {
   public void handleCall(ServerCall call) {
     // The request's epoch is ignored: one that the application has fixed says nothing about this
     // replica.
-    if (shard.state().getCommittedEpoch().number() == 0) {
+    if (shard.state().getCommittedEpoch().number() == 0 || !shard.state().hasTranslators()) {
       refuseCall(call, ErrorCode.EPOCH_AHEAD);
       return;
     }

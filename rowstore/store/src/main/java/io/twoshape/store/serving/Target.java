@@ -44,7 +44,7 @@ record Target(
     List<Shape> allowed = call.isWrite() ? table.getWritableShapes() : table.getReadableShapes();
     for (Shape candidate : allowed) {
       if (candidate.name().equals(shape)) {
-        long definitionId = catalog.getDefinitionId(candidate);
+        long definitionId = catalog.getDefinitionId(table, candidate);
         if (request.shapeDefinitionId() != ShapeDefinitions.UNBOUND
             && request.shapeDefinitionId() != definitionId) {
           throw new RefusalException(

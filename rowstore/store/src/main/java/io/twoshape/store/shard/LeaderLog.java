@@ -210,7 +210,7 @@ public final class LeaderLog {
       pendingTimelines = getTimelines().addStart(entry.position, begin.id());
       timelinePosition = entry.position;
     } else if (entry.change instanceof ShardChange.InstallEpoch install) {
-      setPendingEpoch(install.epoch());
+      setPendingEpoch(install.applyTo(getProposedEpoch()));
     }
     if (unproposed.isEmpty()) {
       loop.execute(this::proposeChanges);

@@ -8,9 +8,8 @@ import io.twoshape.core.schema.RecordMapper;
 import io.twoshape.core.schema.Shape;
 import io.twoshape.core.schema.ShapeDefinitions;
 import io.twoshape.core.schema.Table;
-import io.twoshape.plan.RecordMappers;
+import io.twoshape.store.storage.CompiledPlan;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -22,17 +21,25 @@ public final class Catalog {
   private final Epoch epoch;
   private final EpochSummary summary;
   private final int lossCountingTableId;
-  private final Map<Integer, RecordMapper> mappers = new HashMap<>();
-  private final IdentityHashMap<Shape, Long> definitionIds = new IdentityHashMap<>();
+  private final boolean hasMappers;
+  private final Map<Integer, CompiledTable> tablesById;
 
-  private Catalog(Epoch epoch) {
-    this.epoch = epoch;
-    this.summary = epoch.summarize();
-    for (Table table : epoch.tables()) {
+  /** Equal tables of different epochs share one instance. */
+  private record CompiledTable(CompiledPlan plan, Map<String, Long> definitionIdsByShape) {
+    static CompiledTable compile(Table table) {
+      Map<String, Long> ids = new HashMap<>();
       table
           .getReadableShapes()
-          .forEach(shape -> definitionIds.put(shape, ShapeDefinitions.computeId(shape)));
+          .forEach(shape -> ids.putIfAbsent(shape.name(), ShapeDefinitions.computeId(shape)));
+      return new CompiledTable(new CompiledPlan(table), ids);
     }
+  }
+
+  private Catalog(Epoch epoch, Map<Integer, CompiledTable> tablesById) {
+    this.epoch = epoch;
+    this.summary = epoch.summarize();
+    this.tablesById = tablesById;
+    this.hasMappers = tablesById.values().stream().allMatch(table -> table.plan.hasMapper());
     this.lossCountingTableId =
         epoch.phase().compareTo(Phase.BACKFILL) >= 0 && Transitions.isMigrating(epoch)
             ? Transitions.findChangingTable(epoch)
@@ -51,8 +58,8 @@ public final class Catalog {
   }
 
   /** Returns the definition id of one of this epoch's readable shapes. */
-  public long getDefinitionId(Shape shape) {
-    return Objects.requireNonNull(definitionIds.get(shape));
+  public long getDefinitionId(Table table, Shape shape) {
+    return Objects.requireNonNull(getCompiled(table).definitionIdsByShape.get(shape.name()));
   }
 
   /** Returns whether this epoch counts the table's lossy rows: from backfill until contract. */
@@ -62,7 +69,31 @@ public final class Catalog {
 
   /** Returns the mapper of one of this epoch's tables. */
   public RecordMapper getMapper(Table table) {
-    return Objects.requireNonNull(mappers.get(table.id()));
+    return getCompiled(table).plan.getMapper();
+  }
+
+  /** Returns false if a plan needs a translator that this node lacks. */
+  public boolean hasMappers() {
+    return hasMappers;
+  }
+
+  /** Throws a plan's error unless {@link #hasMappers}. */
+  public void requireMappers() {
+    if (!hasMappers) {
+      epoch.tables().forEach(this::getMapper);
+    }
+  }
+
+  /** Returns this epoch without the tables that it shares with {@code previous}. */
+  public Epoch computeDelta(Catalog previous) {
+    return epoch.withTables(
+        epoch.tables().stream()
+            .filter(table -> !getCompiled(table).equals(previous.tablesById.get(table.id())))
+            .toList());
+  }
+
+  private CompiledTable getCompiled(Table table) {
+    return Objects.requireNonNull(tablesById.get(table.id()));
   }
 
   /**
@@ -71,20 +102,30 @@ public final class Catalog {
   public static final class Cache {
     private static final int SPARE_MAPPER_COUNT = 16;
 
-    private final LinkedHashMap<Table, RecordMapper> mappers = new LinkedHashMap<>(16, 0.75f, true);
-    private Catalog latest = new Catalog(Epoch.INITIAL);
+    private final LinkedHashMap<Table, CompiledTable> mappers =
+        new LinkedHashMap<>(16, 0.75f, true);
+    private Catalog latest = new Catalog(Epoch.INITIAL, Map.of());
 
     public Catalog getCatalog(Epoch epoch) {
       if (latest.epoch.number() != epoch.number()) {
-        latest = new Catalog(epoch);
-        for (Table table : epoch.tables()) {
-          latest.mappers.put(table.id(), mappers.computeIfAbsent(table, RecordMappers::create));
-        }
-        while (mappers.size() > epoch.tables().size() + SPARE_MAPPER_COUNT) {
-          mappers.pollFirstEntry();
-        }
+        // One shared list makes the next comparison an identity test.
+        latest =
+            epoch.tables().equals(latest.epoch.tables())
+                ? new Catalog(epoch.withTables(latest.epoch.tables()), latest.tablesById)
+                : new Catalog(epoch, compileTables(epoch));
       }
       return latest;
+    }
+
+    private Map<Integer, CompiledTable> compileTables(Epoch epoch) {
+      Map<Integer, CompiledTable> tablesById = new HashMap<>();
+      for (Table table : epoch.tables()) {
+        tablesById.put(table.id(), mappers.computeIfAbsent(table, CompiledTable::compile));
+      }
+      while (mappers.size() > epoch.tables().size() + SPARE_MAPPER_COUNT) {
+        mappers.pollFirstEntry();
+      }
+      return tablesById;
     }
   }
 }

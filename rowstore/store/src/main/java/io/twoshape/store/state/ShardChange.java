@@ -7,9 +7,12 @@ import io.twoshape.core.codec.Since;
 import io.twoshape.core.codec.Tag;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.schema.Table;
 import io.twoshape.protocol.Result;
 import io.twoshape.protocol.SessionId;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One step of a shard's history. Each takes the next position, and is the same at both sites. */
@@ -50,8 +53,23 @@ public sealed interface ShardChange {
   @Tag(2)
   record ExpireSessions(List<SessionId> sessions) implements ShardChange {}
 
+  /**
+   * {@code delta} may omit unchanged tables, so that a cutover's pause does not grow with the
+   * schema.
+   */
   @Tag(3)
-  record InstallEpoch(Epoch epoch) implements ShardChange {}
+  record InstallEpoch(Epoch delta) implements ShardChange {
+    /** Returns the whole epoch. No epoch removes or reorders a table. */
+    public Epoch applyTo(Epoch previous) {
+      if (delta.tables().isEmpty()) {
+        return delta.withTables(previous.tables());
+      }
+      Map<Integer, Table> tablesById = new LinkedHashMap<>();
+      previous.tables().forEach(table -> tablesById.put(table.id(), table));
+      delta.tables().forEach(table -> tablesById.put(table.id(), table));
+      return delta.withTables(List.copyOf(tablesById.values()));
+    }
+  }
 
   /** Makes every replica rewrite the table's older records for the epoch at this position. */
   @Tag(4)

@@ -25,6 +25,7 @@ public final class ShardState {
   private VerificationResult verification;
   private VersionFloors versionFloors;
   private LossState loss;
+  private boolean readable;
   private Timelines timelines;
 
   public ShardState(ShardImage image, ShardStorage storage, Catalog.Cache catalogs) {
@@ -45,6 +46,7 @@ public final class ShardState {
     verification = image.verification();
     versionFloors = image.versionFloors();
     loss = image.loss();
+    readable = storage.isReadable();
     timelines = image.timelines();
   }
 
@@ -73,7 +75,7 @@ public final class ShardState {
       case ShardChange.RecreateStandby _ ->
           incarnations = incarnations.increment(getCommittedEpoch().primarySite().getOther());
       case ShardChange.BeginTimeline begin -> timelines = timelines.addStart(position, begin.id());
-      case ShardChange.InstallEpoch install -> installEpoch(install.epoch());
+      case ShardChange.InstallEpoch install -> installEpoch(install.applyTo(getCommittedEpoch()));
       case ShardChange.BeginRewrite begin -> beginRewrite(begin);
       case ShardChange.FinishRewrite finish -> rewrite = finish.result();
       case ShardChange.BeginVerification _, ShardChange.SetLossFence _ -> {}
@@ -97,6 +99,16 @@ public final class ShardState {
 
   public long getRowCount(int tableId) {
     return rowCountsByTable.getOrDefault(tableId, 0L);
+  }
+
+  /** Returns {@link ShardStorage#isReadable}, in constant time. */
+  public boolean isReadable() {
+    return readable;
+  }
+
+  /** Returns whether this node has every translator that the epoch and the rows need. */
+  public boolean hasTranslators() {
+    return readable && catalog.hasMappers();
   }
 
   public Catalog getCatalog() {
@@ -187,5 +199,6 @@ public final class ShardState {
     storage.getTable(table.id()).beginRewrite(position, table);
     rewrite = new RewriteResult(begin.rewriteId(), false, 0, 0, 0, "");
     rewritePosition = position;
+    readable = storage.isReadable();
   }
 }

@@ -3,20 +3,23 @@ package io.twoshape.store.storage;
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.schema.RecordMapper;
-import io.twoshape.plan.RecordMappers;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Applies one logged rewrite to a record. */
-record RecordRewriter(long position, RecordMapper mapper) {
+record RecordRewriter(long position, CompiledPlan plan) {
   static RecordRewriter compile(PendingRewrite rewrite) {
-    return new RecordRewriter(rewrite.position(), RecordMappers.create(rewrite.table()));
+    return new RecordRewriter(rewrite.position(), new CompiledPlan(rewrite.table()));
+  }
+
+  RecordMapper mapper() {
+    return plan.getMapper();
   }
 
   /** Returns the rewritten record, or null if it stays as it is. Throws if translation fails. */
   private byte @Nullable [] rewrite(byte[] record) {
-    return covers(ByteSlice.of(record)) ? mapper.rewrite(record) : null;
+    return covers(ByteSlice.of(record)) ? mapper().rewrite(record) : null;
   }
 
   /**

@@ -111,6 +111,11 @@ public final class ShardStorage {
         && !copies.hasOutdatedExport();
   }
 
+  /** Returns false if the rows must be replaced, since a rewrite's translator has been removed. */
+  public boolean isReadable() {
+    return tables.values().stream().allMatch(TableStorage::isReadable);
+  }
+
   public boolean hasPendingRewrite() {
     return tables.values().stream().anyMatch(TableStorage::hasPendingRewrite);
   }

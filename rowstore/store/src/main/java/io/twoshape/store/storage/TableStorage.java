@@ -131,6 +131,11 @@ public final class TableStorage {
     reader = new TableReader(layout, rewriters, registry);
   }
 
+  /** Returns false if a pending rewrite needs a translator that this node lacks. */
+  boolean isReadable() {
+    return rewriters.stream().allMatch(rewriter -> rewriter.plan().hasMapper());
+  }
+
   public boolean hasPendingRewrite() {
     return !rewriters.isEmpty();
   }

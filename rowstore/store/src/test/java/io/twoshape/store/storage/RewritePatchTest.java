@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.schema.RecordMapper;
+import io.twoshape.core.schema.Table;
 import io.twoshape.plan.Plan;
 import io.twoshape.plan.RecordMappers;
 import java.nio.charset.StandardCharsets;
@@ -19,15 +20,14 @@ import net.jqwik.api.constraints.IntRange;
 final class RewritePatchTest {
   private static final long REWRITE_POSITION = 10;
   private static final RecordMapper BASELINE = RecordMappers.create(ShardStorageTest.V1);
-  private static final RecordMapper EXPANDED =
-      RecordMappers.create(
-          Plan.parse(
-                  "plan.yaml",
-                  """
+  private static final Table EXPANDED =
+      Plan.parse(
+              "plan.yaml",
+              """
                   {name: p, table: t, from: v1, to: v2,
                    operations: [{add_column: {column: b, type: text, default: added}}]}
                   """)
-              .attach(ShardStorageTest.V1, 2));
+          .attach(ShardStorageTest.V1, 2);
 
   /** The receiver's mapper changes no record, so only a patch can. */
   @Property(seed = "1", tries = 50)
@@ -42,17 +42,20 @@ final class RewritePatchTest {
     }
     sender.finishPatch(createKey(rowCount).toByteArray(), RewritePatch.Boundary.TABLE);
 
-    RewritePass receiver = createPass(BASELINE, new StepPatches(patches, _ -> {}));
+    RewritePass receiver = createPass(ShardStorageTest.V1, new StepPatches(patches, _ -> {}));
     for (int index = 0; index < rowCount; index += random.nextInt(1, 3)) {
       byte[] record = createRecord(random);
       assertThat(receiver.rewriteRecord(createKey(index), ByteSlice.of(record)).toByteArray())
           .isEqualTo(
-              Arrays.equals(record, senderRecords[index]) ? EXPANDED.rewrite(record) : record);
+              Arrays.equals(record, senderRecords[index])
+                  ? RecordMappers.create(EXPANDED).rewrite(record)
+                  : record);
     }
   }
 
-  private static RewritePass createPass(RecordMapper mapper, StepPatches patches) {
-    RewritePass pass = new RewritePass(List.of(new RecordRewriter(REWRITE_POSITION, mapper)));
+  private static RewritePass createPass(Table table, StepPatches patches) {
+    RewritePass pass =
+        new RewritePass(List.of(new RecordRewriter(REWRITE_POSITION, new CompiledPlan(table))));
     pass.usePatches(patches);
     return pass;
   }

@@ -131,10 +131,12 @@ public final class ChangeInvariants implements ReplicaObserver {
       case ShardChange.Write write ->
           checkDeduplicationEntry(history, write.deduplicationEntry(), location);
       case ShardChange.InstallEpoch install -> {
-        if (install.epoch().number() > epoch.number() + 1) {
+        if (install.delta().number() > epoch.number() + 1) {
           coverage.count("store: superseded epoch skipped");
         }
-        history.epoch = install.epoch();
+        history.epoch = install.applyTo(epoch);
+        Invariant.FENCED_CHANGE.require(
+            history.epoch.equals(epochs.getEpoch(history.epoch.number())), location);
       }
       case ShardChange.BeginRewrite _ ->
           Invariant.PURGE_AFTER_ACTIVE.require(

@@ -1,0 +1,139 @@
+package io.twoshape.cli.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.twoshape.cli.support.CommandRun;
+import io.twoshape.cli.support.HttpCaller;
+import io.twoshape.cli.support.TestCluster;
+import io.twoshape.plan.spi.Translator;
+import io.twoshape.server.launcher.LocalCluster;
+import io.twoshape.server.operator.NodeHttpClient;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Only commands that {@link #runWithTranslator} runs, and their nodes, have the translator. */
+class RemovedTranslatorIT {
+  /** Splits a name at its first space. */
+  public static final class NameTranslator implements Translator {
+    @Override
+    public String getName() {
+      return "person-name";
+    }
+
+    @Override
+    public int getVersion() {
+      return 1;
+    }
+
+    @Override
+    public List<String> getFieldNames() {
+      return List.of("given", "family");
+    }
+
+    @Override
+    public String[] split(String text) {
+      return text.split(" ", 2);
+    }
+
+    @Override
+    public String join(String[] fields) {
+      return String.join(" ", fields);
+    }
+  }
+
+  @TempDir Path root;
+
+  @Test
+  void nodeNeedsATranslatorOnlyWhileTheCurrentEpochNamesIt() throws IOException {
+    installTranslator();
+    String plan =
+        """
+        name: split-name
+        table: shipments
+        from: v1
+        to: v2
+        operations:
+          - split_column: {column: recipient, into: [given, family], unparsed: rest, translator: person-name}
+        """;
+    runWithTranslator(
+        "cluster start --shards 2 --set memory_mib=512 --set jvm_options=-Dtwoshape.rehearsal=false");
+    try (TestCluster cluster = new TestCluster(LocalCluster.attach(root.resolve("cluster")))) {
+      NodeHttpClient http = new NodeHttpClient(cluster.getDirectory());
+      var store = cluster.getDirectory().getConfig().getNode(6);
+      http.sendRequest(
+          store,
+          "PUT",
+          HttpCaller.formatWritePath("one", "v1", 1),
+          Map.of("recipient", "Ada Lovelace"),
+          JsonNode.class);
+
+      // Site b keeps an epoch of the first migration, and node 6 one of the second.
+      runWithTranslator(
+          "migrate start "
+              + Files.writeString(root.resolve("plan.yaml"), plan + "target_site: b\n"));
+      runWithTranslator("migrate advance --to read-flip");
+      runWithTranslator("migrate rollback --to baseline --force");
+      runWithTranslator("migrate start " + Files.writeString(root.resolve("plan.yaml"), plan));
+      runWithTranslator("migrate advance --to site-cutover");
+      cluster.nodes().killNode(6);
+      cluster.nodes().startNode(6);
+      Awaitility.await().atMost(TestCluster.TIMEOUT).until(() -> !cluster.nodes().isRunning(6));
+      assertThat(cluster.getDirectory().getLogFile(6))
+          .content()
+          .contains("unknown translator 'person-name'");
+      runWithTranslator("migrate advance --to contract --force --yes");
+      Awaitility.await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(
+              () -> cluster.runCommand(0, "migrate history").output().contains("purge finished"));
+
+      cluster.nodes().stop();
+      cluster
+          .getDirectory()
+          .getConfig()
+          .nodes()
+          .forEach(node -> cluster.nodes().startNode(node.id()));
+      cluster.nodes().awaitReady(TestCluster.TIMEOUT);
+
+      cluster.runCommand(0, "migrate verify");
+      cluster.nodes().awaitReady(TestCluster.TIMEOUT);
+      assertThat(
+              http.sendRequest(
+                      store, "GET", HttpCaller.ROWS_PATH + "/one?shape=v2", null, JsonNode.class)
+                  .at("/row/family")
+                  .asText())
+          .isEqualTo("Lovelace");
+    }
+  }
+
+  private void installTranslator() throws IOException {
+    String className = NameTranslator.class.getName();
+    Path services = Files.createDirectories(root.resolve("classes/META-INF/services"));
+    Files.writeString(services.resolve(Translator.class.getName()), className);
+    String resource = className.replace('.', '/') + ".class";
+    Path classFile = root.resolve("classes").resolve(resource);
+    Files.createDirectories(classFile.getParent());
+    try (InputStream input = ClassLoader.getSystemResourceAsStream(resource)) {
+      Files.copy(input, classFile);
+    }
+  }
+
+  private void runWithTranslator(String arguments) {
+    ProcessBuilder builder =
+        new ProcessBuilder(CommandRun.createCommandLine(root.resolve("cluster"), arguments));
+    builder.environment().put("TWOSHAPE_CLASSPATH", root.resolve("classes").toString());
+    int classPathIndex = builder.command().indexOf("-cp") + 1;
+    builder
+        .command()
+        .set(classPathIndex, builder.command().get(classPathIndex) + ":" + root.resolve("classes"));
+    CommandRun.runProcess(builder).assertExitStatus(0);
+  }
+}

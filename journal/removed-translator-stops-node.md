@@ -1,0 +1,15 @@
+# A node could not start without a translator that no migration used
+
+**Found by:** an independent test of the operator's tools.
+
+**How it showed:** After the translator's jar was removed, the nodes of a former standby exited at every start, and so did a node that had been down during contract.
+
+**Cause:** A replica compiled the plan of its stored epoch, and of each epoch and rewrite in its log, and a failure was fatal.
+
+**Fix:** A plan that does not compile is an error only when it is used, or when its epoch is the current one. Until then the replica verifies nothing and answers no mirrored request. One that reaches a rewrite which it cannot run asks for a snapshot.
+
+**Tests:** `RemovedTranslatorIT`.
+
+**Rejected:** deleting such a replica. A jar that is missing on every node by mistake would delete the shard.
+
+**Cost:** a node that lacks a current translator now exits when it learns the epoch, just after its start.
