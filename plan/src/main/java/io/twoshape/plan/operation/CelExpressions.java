@@ -98,14 +98,15 @@ final class CelExpressions {
 
   /** Returns one value per output. If all inputs are null, so are all outputs. */
   @Nullable Object[] evaluate(@Nullable Object[] inputs) {
-    return evaluate(inputs, 0, programs.size());
+    return evaluate(inputs, 0, programs.size(), false);
   }
 
   /** Computes only the outputs from {@code startIndex} to before {@code endIndex}. */
-  @Nullable Object[] evaluate(@Nullable Object[] inputs, int startIndex, int endIndex) {
+  @Nullable Object[] evaluate(
+      @Nullable Object[] inputs, int startIndex, int endIndex, boolean runsOnNulls) {
     @Nullable Object[] outputs = new Object[programs.size()];
     Map<String, Object> variables = HashMap.newHashMap(inputs.length);
-    boolean hasValue = false;
+    boolean hasValue = runsOnNulls;
     for (int i = 0; i < inputs.length; i++) {
       hasValue |= inputs[i] != null;
       variables.put(inputNames.get(i), toCelValue(inputs[i]));

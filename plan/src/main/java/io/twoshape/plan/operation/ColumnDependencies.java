@@ -86,7 +86,9 @@ public final class ColumnDependencies {
     try {
       return indexes.stream()
           .allMatch(
-              i -> Objects.equals(outputs[i], operation.translateOutput(direction, inputs, i)));
+              i ->
+                  Objects.equals(
+                      outputs[i], operation.translateOutput(direction, inputs, i, outputs[i])));
     } catch (RefusalException e) {
       return false;
     }

@@ -1,5 +1,6 @@
 package io.twoshape.plan.operation;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.Sets;
 import io.twoshape.plan.spi.Translator;
 import java.util.ArrayList;
@@ -16,19 +17,29 @@ import org.jspecify.annotations.Nullable;
  */
 record FieldConfirmation(FieldEdits edits, Translator translator) {
   private static final int REPLACED_FIELD_COUNT_MAX = 2;
+  private static final int ADDED_DIGIT_COUNT_MAX = 2;
+  private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
 
   /**
    * Returns whether the fewest replacements that let {@code original} survive a join and a split
    * also let {@code edited}, which differs from it in one field.
    */
   boolean confirmsEdit(@Nullable Object[] original, @Nullable Object[] edited) {
+    int editedIndex = Arrays.mismatch(original, edited);
+    if (changesOnlyDigits(
+        String.valueOf(original[editedIndex]), String.valueOf(edited[editedIndex]))) {
+      return true;
+    }
     Set<Integer> otherIndexes = new TreeSet<>();
     IntStream.range(0, edits.fieldCount()).forEach(otherIndexes::add);
-    otherIndexes.remove(Arrays.mismatch(original, edited));
+    otherIndexes.remove(editedIndex);
     List<@Nullable Object[]> samples = new ArrayList<>();
     samples.add(new Object[original.length]);
     translator.getSampleTexts().forEach(text -> samples.add(edits.splitText(text)));
-    for (int count = 0; count <= Math.min(REPLACED_FIELD_COUNT_MAX, otherIndexes.size()); count++) {
+    for (int count = 0; count <= otherIndexes.size(); count++) {
+      if (count > REPLACED_FIELD_COUNT_MAX && count < otherIndexes.size()) {
+        continue; // In a country that the translator lacks, every other field must be replaced.
+      }
       boolean recognizesOriginal = false;
       for (Set<Integer> indexes : Sets.combinations(otherIndexes, count)) {
         for (@Nullable Object[] sample : samples) {
@@ -45,6 +56,12 @@ record FieldConfirmation(FieldEdits edits, Translator translator) {
       }
     }
     return false;
+  }
+
+  /** Such a value has the form of the one that a client gave to this field. */
+  private static boolean changesOnlyDigits(String original, String edited) {
+    return Math.abs(original.length() - edited.length()) <= ADDED_DIGIT_COUNT_MAX
+        && DIGIT.collapseFrom(original, '0').equals(DIGIT.collapseFrom(edited, '0'));
   }
 
   private boolean survivesRoundTrip(

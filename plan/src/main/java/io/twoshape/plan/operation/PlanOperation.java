@@ -155,9 +155,14 @@ public abstract sealed class PlanOperation
     return Optional.empty();
   }
 
-  /** As {@link #translate}, for the output at {@code outputIndex} alone. */
+  /**
+   * As {@link #translate}, for the output at {@code outputIndex} alone.
+   *
+   * @param keptValue the output's value, if no input on which it depends has changed. Unless it is
+   *     null, its expression also runs after the other inputs have become null
+   */
   public @Nullable Object translateOutput(
-      Direction direction, @Nullable Object[] inputs, int outputIndex) {
+      Direction direction, @Nullable Object[] inputs, int outputIndex, @Nullable Object keptValue) {
     return translate(direction, inputs)[outputIndex];
   }
 

@@ -105,9 +105,10 @@ public final class Transform extends PlanOperation {
 
   @Override
   public @Nullable Object translateOutput(
-      Direction direction, @Nullable Object[] inputs, int outputIndex) {
+      Direction direction, @Nullable Object[] inputs, int outputIndex, @Nullable Object keptValue) {
     try {
-      return requireRunnable(direction).evaluate(inputs, outputIndex, outputIndex + 1)[outputIndex];
+      return requireRunnable(direction)
+          .evaluate(inputs, outputIndex, outputIndex + 1, keptValue != null)[outputIndex];
     } catch (RuntimeException | StackOverflowError e) {
       throw createFailure(direction, e);
     }

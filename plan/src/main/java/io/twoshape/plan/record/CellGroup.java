@@ -92,8 +92,25 @@ sealed class CellGroup permits PartialCellGroup {
     }
   }
 
+  /** Marks source values that failed when they were written, by a tombstone beside each. */
+  void markUntranslated(Cells cells) {
+    Arrays.stream(sourceSlots).filter(cells::hasValue).forEach(cells::addTombstone);
+  }
+
+  boolean isMarkedUntranslated(Cells cells) {
+    return cells.hasTombstone()
+        && Arrays.stream(sourceSlots).filter(cells::hasValue).anyMatch(cells::hasTombstone);
+  }
+
+  /** Removes the targets that depend on a source write whose translation failed. */
+  void removeAffectedTargets(Cells cells, BitSet changed, BitSet written) {
+    removeOutputs(cells, Direction.UP);
+  }
+
   void clearSourceTombstones(Cells cells) {
-    Arrays.stream(sourceSlots).forEach(slot -> cells.setTombstone(slot, false));
+    for (int slot : sourceSlots) {
+      cells.setTombstone(slot, false);
+    }
   }
 
   /** Derives every cell that no client wrote. A failure changes no cell. */
@@ -102,6 +119,7 @@ sealed class CellGroup permits PartialCellGroup {
       convertBothShapes(cells);
     } else {
       deriveOutputs(cells, getDerivationDirection(cells));
+      clearSourceTombstones(cells);
     }
   }
 
@@ -164,6 +182,7 @@ sealed class CellGroup permits PartialCellGroup {
       markTargetWritten(cells);
     }
     deriveOutputs(cells, direction);
+    clearSourceTombstones(cells);
   }
 
   /** Marks all target cells as written, including those that a patch did not name. */

@@ -10,6 +10,7 @@ import io.twoshape.plan.operation.Direction;
 import io.twoshape.plan.operation.PlanOperation;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * written ones.
  */
 final class PartialCellGroup extends CellGroup {
+  /** The slots that count as written after a write, and the outputs that depend on it. */
+  private record Change(BitSet writtenSlots, BitSet affectedSlots) {}
+
   private final ColumnDependencies dependencies;
 
   PartialCellGroup(PlanOperation operation, SlotIndex index, ShapeView source, ShapeView target) {
@@ -39,23 +43,12 @@ final class PartialCellGroup extends CellGroup {
   @Override
   void applyChange(
       Cells cells, Direction direction, BitSet changed, BitSet written, boolean mayRefuse) {
-    int[] inputSlots = getInputSlots(direction);
+    Change change = describeChange(direction, changed, written);
     int[] outputSlots = getOutputSlots(direction);
-    Columns affected =
-        dependencies.findAffectedColumns(
-            direction, selectIndexes(inputSlots.length, i -> changed.get(inputSlots[i])));
-    // No expression runs on inputs that are all null, so every output depends on that condition.
-    if (affected.outputs().cardinality() < outputSlots.length
-        && Arrays.stream(inputSlots).anyMatch(cells::hasValue)
+    // Outputs that are all null hold nothing to keep, and no expression has run on them.
+    if (Arrays.stream(outputSlots).anyMatch(change.writtenSlots()::get)
         && Arrays.stream(outputSlots).anyMatch(cells::hasValue)) {
-      @Nullable Object[] inputs = readValues(cells, inputSlots);
-      @Nullable Object[] outputs = deriveValues(cells, direction, inputs, affected.outputs());
-      if (dependencies.checkAgreement(direction, inputs, outputs)) {
-        BitSet nowWritten = (BitSet) written.clone();
-        affected.inputs().stream().forEach(i -> nowWritten.set(inputSlots[i]));
-        affected.outputs().stream().forEach(i -> nowWritten.clear(outputSlots[i]));
-        storeValues(cells, outputSlots, outputs, affected.outputs());
-        markWritten(cells, nowWritten);
+      if (tryDeriveCells(cells, change)) {
         return;
       }
       if (mayRefuse) {
@@ -66,36 +59,31 @@ final class PartialCellGroup extends CellGroup {
   }
 
   @Override
-  void replaceOutputs(Cells cells, Direction direction) {
-    super.replaceOutputs(cells, direction);
-    clearSourceTombstones(cells);
+  void removeAffectedTargets(Cells cells, BitSet changed, BitSet written) {
+    Change change = describeChange(Direction.UP, changed, written);
+    change.affectedSlots().stream().forEach(cells::remove);
+    markWritten(cells, change.writtenSlots());
   }
 
   @Override
   void markWritten(Cells cells, BitSet written) {
     boolean targetWritten = Arrays.stream(targetSlots).anyMatch(written::get);
+    boolean untranslated = isMarkedUntranslated(cells);
     for (int slot : targetSlots) {
       cells.setWritten(slot, written.get(slot));
     }
     for (int slot : sourceSlots) {
       cells.setWritten(slot, written.get(slot));
-      cells.setTombstone(slot, targetWritten && written.get(slot) && !cells.hasValue(slot));
+      cells.setTombstone(
+          slot, cells.hasValue(slot) ? untranslated : targetWritten && written.get(slot));
     }
   }
 
   @Override
   void convertBothShapes(Cells cells) {
-    BitSet written = findWrittenSlots(cells);
-    BitSet derivedSources = selectIndexes(sourceSlots.length, i -> !written.get(sourceSlots[i]));
-    BitSet derivedTargets = selectIndexes(targetSlots.length, i -> !written.get(targetSlots[i]));
-    @Nullable Object[] sources =
-        deriveValues(cells, Direction.DOWN, readValues(cells, targetSlots), derivedSources);
-    @Nullable Object[] targets = deriveValues(cells, Direction.UP, sources, derivedTargets);
-    if (!dependencies.checkAgreement(Direction.UP, sources, targets)) {
+    if (!tryDeriveCells(cells, new Change(findWrittenSlots(cells), new BitSet()))) {
       throw createDisagreement();
     }
-    storeValues(cells, sourceSlots, sources, derivedSources);
-    storeValues(cells, targetSlots, targets, derivedTargets);
   }
 
   @Override
@@ -105,23 +93,58 @@ final class PartialCellGroup extends CellGroup {
             Direction.UP, readValues(cells, sourceSlots), readValues(cells, targetSlots));
   }
 
+  private Change describeChange(Direction direction, BitSet changed, BitSet written) {
+    int[] inputSlots = getInputSlots(direction);
+    Columns affected =
+        dependencies.findAffectedColumns(
+            direction, selectIndexes(inputSlots.length, i -> changed.get(inputSlots[i])));
+    Change change = new Change((BitSet) written.clone(), new BitSet());
+    affected.inputs().stream().forEach(i -> change.writtenSlots().set(inputSlots[i]));
+    affected.outputs().stream()
+        .forEach(i -> change.affectedSlots().set(getOutputSlots(direction)[i]));
+    change.writtenSlots().andNot(change.affectedSlots());
+    return change;
+  }
+
   /**
-   * Returns the stored outputs of {@code direction}, with those in {@code indexes} derived again.
+   * Derives every cell that is not written, unless the shapes would disagree. An unaffected one
+   * changes only if an earlier attempt derived it.
    */
+  private boolean tryDeriveCells(Cells cells, Change change) {
+    @Nullable Object[] sources =
+        deriveValues(cells, Direction.DOWN, readValues(cells, targetSlots), change);
+    @Nullable Object[] targets = deriveValues(cells, Direction.UP, sources, change);
+    if (!dependencies.checkAgreement(Direction.UP, sources, targets)) {
+      return false;
+    }
+    storeValues(cells, sourceSlots, sources, change);
+    storeValues(cells, targetSlots, targets, change);
+    clearSourceTombstones(cells);
+    markWritten(cells, change.writtenSlots());
+    return true;
+  }
+
   private @Nullable Object[] deriveValues(
-      Cells cells, Direction direction, @Nullable Object[] inputs, BitSet indexes) {
-    @Nullable Object[] values = readValues(cells, getOutputSlots(direction));
-    indexes.stream()
-        .forEach(
-            i -> {
-              values[i] = operation.translateOutput(direction, inputs, i);
-              requireAssignable(direction, i, values[i]);
-            });
+      Cells cells, Direction direction, @Nullable Object[] inputs, Change change) {
+    int[] slots = getOutputSlots(direction);
+    @Nullable Object[] values = readValues(cells, slots);
+    for (int i = 0; i < slots.length; i++) {
+      if (!change.writtenSlots().get(slots[i])) {
+        values[i] =
+            operation.translateOutput(
+                direction, inputs, i, change.affectedSlots().get(slots[i]) ? null : values[i]);
+        requireAssignable(direction, i, values[i]);
+      }
+    }
     return values;
   }
 
   private static void storeValues(
-      Cells cells, int[] slots, @Nullable Object[] values, BitSet indexes) {
-    indexes.stream().forEach(i -> cells.set(slots[i], values[i], true));
+      Cells cells, int[] slots, @Nullable Object[] values, Change change) {
+    for (int i = 0; i < slots.length; i++) {
+      if (change.affectedSlots().get(slots[i]) || !Objects.equals(cells.get(slots[i]), values[i])) {
+        cells.set(slots[i], values[i], true);
+      }
+    }
   }
 }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Derives the cells of a record that the current attempt has not converted. Where its plan fails,
  * the newest earlier plan that succeeds gives the values, so an amendment makes no row unreadable.
+ * A value that failed when it was written has never been readable, and gets no such result.
  */
 final class RecordConverter {
   /** {@code groups} compiles the attempt's plan, which most records never need. */
@@ -58,7 +59,10 @@ final class RecordConverter {
           group.getDerivationDirection(cells) == direction || group.isWrittenInBothShapes(cells)
               ? convertGroup(cells, group)
               : null;
-      if (cause == null && failure != null && !failure.readable()) {
+      if (cause == null
+          && failure != null
+          && !failure.readable()
+          && !(direction == Direction.DOWN && group.isMarkedUntranslated(cells))) {
         cause = failure.cause();
       }
     }
@@ -86,7 +90,8 @@ final class RecordConverter {
     } catch (RefusalException e) {
       return new Failure(
           e,
-          !group.operation.lacksTimeZoneDatabase()
+          !group.isMarkedUntranslated(cells)
+              && !group.operation.lacksTimeZoneDatabase()
               && earlierAttempts.stream().anyMatch(attempt -> tryConvert(cells, group, attempt)));
     }
   }

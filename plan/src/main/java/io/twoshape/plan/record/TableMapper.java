@@ -261,7 +261,9 @@ public final class TableMapper implements RecordMapper {
       CellGroup group = groups.get(i);
       RefusalException unreadable = write.findUnreadableCause(group);
       boolean groupChanged = write.insert() || group.containsAny(changed);
-      if (unreadable != null && group.isTargetWritten(cells)) {
+      boolean sourceUnreadable =
+          unreadable != null && group.isTargetWritten(cells) && !group.isMarkedUntranslated(cells);
+      if (sourceUnreadable) {
         // The source cells are an earlier attempt's, so the write must replace all or none.
         List<String> names = group.getInputNames(Direction.UP);
         groupChanged = write.replace() || names.stream().allMatch(write.row()::contains);
@@ -275,7 +277,7 @@ public final class TableMapper implements RecordMapper {
         continue;
       }
       try {
-        if (write.insert() || unreadable != null) {
+        if (write.insert() || sourceUnreadable) {
           group.replaceOutputs(cells, Direction.UP);
         } else {
           group.applyChange(cells, Direction.UP, changed, written[i], targetWritable);
@@ -289,7 +291,12 @@ public final class TableMapper implements RecordMapper {
                 || write.failures().values().stream().allMatch(Failure::readable))) {
           throw e;
         }
-        group.removeOutputs(cells, Direction.UP);
+        if (sourceUnreadable) {
+          group.removeOutputs(cells, Direction.UP);
+        } else {
+          group.removeAffectedTargets(cells, changed, written[i]);
+        }
+        group.markUntranslated(cells);
         converted = false;
       }
     }

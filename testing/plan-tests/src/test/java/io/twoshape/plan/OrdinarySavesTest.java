@@ -78,6 +78,23 @@ class OrdinarySavesTest {
         .isEqualTo(Examples.SPLIT_ADDRESS.translateUp(edit).toMap());
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "street, 14 Queen Street",
+    "street, 12 Victoria Road",
+    "postal_code, 1011",
+    "unit, 4B"
+  })
+  void editIsCarriedInACountryThatTheTranslatorLacks(String field, String value) {
+    Row fields =
+        parseRow(
+            "{'street':'12 Queen Street','unit':'3B','city':'Auckland','postal_code':'1010','country':'New Zealand'}");
+
+    byte[] record = replaceText(DUAL.put(null, "v2", fields, 1), fields.getText(field), value);
+
+    assertThat(DUAL.read(record, "v2")).isEqualTo(fields.toBuilder().set(field, value).build());
+  }
+
   @Test
   void editIsCarriedAcrossASplitAtASeparator() {
     RecordMapper mapper =

@@ -12,6 +12,8 @@ import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.plan.input.InvalidInputException;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** No write of another column, amendment, second attempt or discard replaces a written value. */
 class WrittenValuesTest {
@@ -20,6 +22,8 @@ class WrittenValuesTest {
   private static final String ADD = "add_column: {column: contact, type: text, default: never}";
   private static final String CENTS =
       "transform: {columns: [dollars], into: [{name: cents, type: integer}], up: {cents: dollars * 100}, down: {dollars: cents / 10}}";
+  private static final String SIZES =
+      "transform: {columns: [kg, cm], into: [{name: g, type: integer}, {name: mm, type: integer}], up: {g: 'kg != null && kg >= 0 ? dyn(kg * 1000) : null', mm: 'cm != null ? int(cm) * 10 : 0'}, down: {kg: 'g != null ? dyn(g / 1000) : null', cm: string(mm / 10)}}";
   private static final String TWO_COPIES =
       "transform: {columns: [body], into: [{name: raw, type: text}, {name: search, type: text}], up: {raw: body, search: body.lowerAscii()}, down: {body: raw}}";
 
@@ -65,6 +69,64 @@ class WrittenValuesTest {
     row.enterStage(Stage.RETAINED)
         .patchRow("v1", "{'tare':2}")
         .assertRow("v1", "{'net':1,'tare':2}");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {"v1 | {'cm':'30'}", "v2 | {'mm':300}"})
+  void correctionOfAFailedRowAppliesTheAmendmentToItsOtherColumns(String shape, String patch) {
+    new StoredRow(parseTable("kg integer, cm text"))
+        .runPlan(SIZES.replace("1000", "100").replace("int(cm)", "size(cm)"))
+        .putRow("v1", "{'kg':5,'cm':'long'}")
+        .runPlan(SIZES)
+        .patchRow(shape, patch)
+        .assertRow("v1", "{'kg':5,'cm':'30'}")
+        .assertRow("v2", "{'g':5000,'mm':300}");
+  }
+
+  @Test
+  void untranslatableWriteAfterARollbackKeepsAnIndependentValue() {
+    new StoredRow(parseTable("kg integer, cm text"))
+        .runPlan(SIZES)
+        .putRow("v2", "{'g':1750,'mm':200}")
+        .enterStage(Stage.EXPANDED)
+        .patchRow("v1", "{'cm':''}")
+        .putRow("v1", "{'kg':1,'cm':''}")
+        .assertRow("v1", "{'kg':1,'cm':''}")
+        .patchRow("v1", "{'cm':'30'}")
+        .assertRow("v2", "{'g':1750,'mm':300}");
+  }
+
+  @Test
+  void patchThatLeavesAShapeAllNullKeepsAnIndependentValue() {
+    new StoredRow(parseTable("kg integer, cm text"))
+        .runPlan(SIZES)
+        .putRow("v1", "{'kg':-2,'cm':'20'}")
+        .patchRow("v2", "{'mm':null}")
+        .assertRow("v1", "{'kg':-2,'cm':null}")
+        .putRow("v1", "{'kg':2,'cm':'1'}")
+        .patchRow("v1", "{'cm':null}")
+        .patchRow("v2", "{'g':null}")
+        .runPlan(SIZES)
+        .assertRow("v2", "{'g':null,'mm':0}")
+        .putRow("v2", "{'mm':20}")
+        .assertRow("v2", "{'mm':20}");
+  }
+
+  @Test
+  void replacedPlanDoesNotTranslateALaterWrite() {
+    StoredRow row =
+        new StoredRow(parseTable("dollars integer"))
+            .runPlan(CENTS)
+            .runPlan(CENTS.replace("dollars * 100", "int(uint(dollars))"))
+            .enterStage(Stage.EXPANDED)
+            .putRow("v1", "{'dollars':-5}");
+
+    assertThatThrownBy(() -> row.readRow("v2"))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.TRANSLATION_FAILED);
+    row.runPlan(CENTS).assertRow("v2", "{'cents':-500}");
   }
 
   @Test

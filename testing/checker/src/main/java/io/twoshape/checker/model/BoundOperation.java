@@ -71,16 +71,13 @@ record BoundOperation(
   }
 
   private boolean tryDeriveAgain(Cell[] source, Cell[] target) {
-    BoundOperation down =
-        new BoundOperation(operation, dependencies, Direction.DOWN, outputIndexes, inputIndexes);
+    BoundOperation down = reverseDirection();
     if (!down.hasWrittenInput(target)) {
       replaceOutputs(source, target);
     } else if (!hasWrittenInput(source)) {
       down.replaceOutputs(target, source);
     } else if (dependencies != null) {
-      return down.tryDeriveOutputs(target, source, findDerivedInputs(source))
-          && tryDeriveOutputs(source, target, down.findDerivedInputs(target))
-          && checkAgreement(source, target);
+      return tryDeriveUnwritten(source, target);
     } else if (!down.matchesOutputs(target, source)) {
       if (operation instanceof Transform) {
         return true;
@@ -118,7 +115,8 @@ record BoundOperation(
 
   /** Derives only the outputs that depend on the changed inputs, if the shapes then agree. */
   private boolean tryChangePart(Cell[] previousInput, Cell[] input, Cell[] output) {
-    if (dependencies == null || isNull(input, inputIndexes) || isNull(output, outputIndexes)) {
+    if (dependencies == null
+        || Arrays.stream(readValues(output, outputIndexes)).allMatch(Objects::isNull)) {
       return false;
     }
     @Nullable Object[] before = readValues(previousInput, inputIndexes);
@@ -126,31 +124,36 @@ record BoundOperation(
     ColumnDependencies.Columns affected =
         dependencies.findAffectedColumns(
             direction, selectIndexes(after.length, i -> !Objects.equals(before[i], after[i])));
-    Cell[] result = output.clone();
-    if (affected.outputs().cardinality() == outputIndexes.length
-        || !tryDeriveOutputs(input, result, affected.outputs())
-        || !checkAgreement(input, result)) {
-      return false;
-    }
-    System.arraycopy(result, 0, output, 0, output.length);
+    affected.outputs().stream().forEach(i -> output[outputIndexes[i]] = Cell.of(null));
     affected.inputs().stream()
         .map(i -> inputIndexes[i])
         .forEach(index -> input[index] = input[index].withWritten(direction, true));
-    return true;
+    return reverseDirection().hasWrittenInput(output)
+        && (tryDeriveUnwritten(input, output) || hasFailedOutput(output));
   }
 
-  private boolean tryDeriveOutputs(Cell[] input, Cell[] output, BitSet outputs) {
+  private boolean tryDeriveUnwritten(Cell[] input, Cell[] output) {
+    deriveUnwrittenOutputs(input, output);
+    reverseDirection().deriveUnwrittenOutputs(output, input);
+    return !reverseDirection().hasFailedOutput(input) && checkAgreement(input, output);
+  }
+
+  private void deriveUnwrittenOutputs(Cell[] input, Cell[] output) {
     @Nullable Object[] values = readValues(input, inputIndexes);
-    try {
-      outputs.stream()
-          .forEach(
-              i ->
-                  output[outputIndexes[i]] =
-                      Cell.of(operation.translateOutput(direction, values, i)));
-      return true;
-    } catch (RefusalException e) {
-      return false;
+    for (int i : reverseDirection().findDerivedInputs(output).stream().toArray()) {
+      Cell cell = output[outputIndexes[i]];
+      try {
+        Object value = operation.translateOutput(direction, values, i, cell.value());
+        output[outputIndexes[i]] = Objects.equals(value, cell.value()) ? cell : Cell.of(value);
+      } catch (RefusalException e) {
+        output[outputIndexes[i]] = Cell.FAILED;
+      }
     }
+  }
+
+  private BoundOperation reverseDirection() {
+    return new BoundOperation(
+        operation, dependencies, direction.getOpposite(), outputIndexes, inputIndexes);
   }
 
   private boolean checkAgreement(Cell[] input, Cell[] output) {
@@ -182,10 +185,6 @@ record BoundOperation(
     } catch (RefusalException e) {
       return null;
     }
-  }
-
-  private static boolean isNull(Cell[] cells, int[] indexes) {
-    return Arrays.stream(indexes).allMatch(index -> cells[index].value() == null);
   }
 
   private static @Nullable Object[] readValues(Cell[] cells, int[] indexes) {

@@ -1,0 +1,13 @@
+# A replaced plan translated later writes
+
+**Found by** an independent test of the fixes to translation.
+
+**How it showed.** A value that was written in expand of a second attempt, and on which its plan failed, was served as the defective first plan translates it.
+
+**Cause.** The [fallback to earlier plans](amendment-fails-on-a-row.md) did not know when a value was written.
+
+**Fix.** A write whose translation fails puts a tombstone beside its source values. No earlier plan translates those, and the next successful conversion removes the mark.
+
+**Test.** `WrittenValuesTest.replacedPlanDoesNotTranslateALaterWrite`.
+
+**Remains.** If one amendment translates such a value and the next fails on it before backfill has stored it, it is unreadable in the new shape again.
