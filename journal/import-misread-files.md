@@ -9,6 +9,8 @@ The hint for Excel's text file led to the dump reader. An export without its byt
 
 **Fix.** Each is refused, and the message names the option that decides it.
 
+**Failed attempt.** At first every `--null` value made the markers text. An independent test of the fix showed that `--null NULL` then stored an edited export's `\E` and `\A`. Only the empty value does that now.
+
 **Remains.** PostgreSQL's CSV does not quote the text `\N`, which is the documented null marker; `--null ''` reads it.
 An export that lost both its byte order mark and its exact header leaves no evidence.
 

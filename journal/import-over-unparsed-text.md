@@ -8,4 +8,6 @@
 
 **Fix.** Validation reads the live row unless the PUT is valid over any row. With `--replace`, a patch in the same batch clears the text first. A delete in its place would lose dropped columns.
 
-**Test.** `RestoreIT`.
+An independent test of the fix found that a required old column cannot be cleared. The patch then writes a placeholder, which the same batch replaces.
+
+**Test.** `RestoreIT`, `ImportValidatorTest`.

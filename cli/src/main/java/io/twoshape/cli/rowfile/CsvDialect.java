@@ -67,7 +67,7 @@ final class CsvDialect {
     if (!cell.quoted() && text.equals(options.nullText())) {
       return new Cell("", false);
     }
-    if (options.nullText() != null && CsvCells.isMarker(text)) {
+    if ("".equals(options.nullText()) && CsvCells.isMarker(text)) {
       return new Cell(text, true);
     }
     if (origin != Origin.EXPORT) {
@@ -131,11 +131,12 @@ final class CsvDialect {
       throw createDumpRefusal(
           "a quoted cell in column '" + column.name() + "' that may enclose other rows");
     }
-    if (column.type() != ColumnType.TEXT) {
-      return;
-    }
     boolean mayBeDump = tabSeparated && origin == Origin.UNKNOWN;
-    if (mayBeDump && cell.quoted() && !text.isEmpty() && NEEDS_QUOTES.matchesNoneOf(text)) {
+    if (mayBeDump
+        && column.type() == ColumnType.TEXT
+        && cell.quoted()
+        && !text.isEmpty()
+        && NEEDS_QUOTES.matchesNoneOf(text)) {
       throw createDumpRefusal(
           "quotes in column '" + column.name() + "' that may be part of the text");
     }

@@ -1,6 +1,5 @@
 package io.twoshape.cli.rowfile;
 
-import com.google.common.base.CharMatcher;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
@@ -30,7 +29,7 @@ final class CsvRowReader implements RowReader {
   /** In FastCSV's messages, which count from the start of a block. */
   private static final Pattern LINE_NUMBER = Pattern.compile("(?<=line )\\d+");
 
-  private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
+  private static final Pattern ROW_NUMBER = Pattern.compile("0|[1-9]\\d{0,17}");
   private static final int TITLE_ROW_COUNT_MAX = 20;
 
   /** A record whose only text is in its first cell, which group 1 or 2 holds. */
@@ -149,7 +148,7 @@ final class CsvRowReader implements RowReader {
     // Export writes no blank rows, and release 0.1.0 did not quote a blank key.
     for (CellRecord record : parseRecords(block, origin != Origin.EXPORT)) {
       long line = block.firstLine() - 1 + record.line();
-      block.runAtLine(line, () -> action.accept(decodeRow(record.cells()), line));
+      block.runAtLine(line, () -> action.accept(decodeRow(record.cells(), line), line));
     }
     if (origin == Origin.EXPORT) {
       block.requireFinalLineFeed();
@@ -190,14 +189,19 @@ final class CsvRowReader implements RowReader {
     return false;
   }
 
-  private Row decodeRow(List<Cell> cells) {
+  /** A larger number may be data, such as a postal code. */
+  private static boolean isRowNumber(String text, long line) {
+    return ROW_NUMBER.matcher(text).matches() && Long.parseLong(text) < line;
+  }
+
+  private Row decodeRow(List<Cell> cells, long line) {
     Row.Builder row = Row.builder();
     for (int i = 0; i < cells.size(); i++) {
       Cell cell = cells.get(i);
       // pandas and R write their row numbers in a first column without a name.
       Column column =
           columns.findColumn(
-              i, cell.text().isBlank() || (i == 0 && DIGITS.matchesAllOf(cell.text())));
+              i, cell.text().isBlank() || (i == 0 && isRowNumber(cell.text(), line)));
       if (column != null) {
         Cell resolved = dialect.resolveCell(cell, column);
         CsvCells.decode(resolved.text(), resolved.quoted(), column, row);

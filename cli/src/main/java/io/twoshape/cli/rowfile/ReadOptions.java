@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param columnNames the columns of a text dump that has no header; otherwise empty
  * @param noEscapes whether a CSV file is known not to be a text dump
  * @param apostrophes null to decide by whether export wrote the CSV file
- * @param nullText if not null, the unquoted CSV cell that is null; the markers are then text
+ * @param nullText if not null, the unquoted CSV cell that is null; if empty, the markers are text
  * @param decimalSeparator null to refuse a CSV number whose value depends on it
  */
 public record ReadOptions(

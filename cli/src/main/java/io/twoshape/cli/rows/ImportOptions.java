@@ -50,7 +50,7 @@ final class ImportOptions {
       names = "--null",
       paramLabel = "TEXT",
       description =
-          "The unquoted CSV cell that is null. The markers \\N, \\E and \\A are then text.")
+          "The unquoted CSV cell that is null. If it is empty, the markers \\N, \\E and \\A are text.")
   @Nullable String nullText;
 
   @Option(

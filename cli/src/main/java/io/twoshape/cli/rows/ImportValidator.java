@@ -13,10 +13,11 @@ import io.twoshape.server.FutureResults;
 import io.twoshape.server.driver.RowTransfer;
 import io.twoshape.server.driver.RowTransfer.LiveRow;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Predicts whether the database would refuse an imported row. Thread-safe. */
 final class ImportValidator {
@@ -33,8 +34,8 @@ final class ImportValidator {
   private final List<ConstrainedColumns> constraints;
   private final boolean replace;
 
-  /** The rows whose live unparsed text {@code --replace} removes. */
-  private final Set<String> clearedKeys = ConcurrentHashMap.newKeySet();
+  /** By key, the patches with which {@code --replace} first removes live unparsed text. */
+  private final Map<String, Row> clearingPatches = new ConcurrentHashMap<>();
 
   ImportValidator(
       String fileName, Table table, Shape shape, boolean replace, RowTransfer.Reader liveRows) {
@@ -70,8 +71,9 @@ final class ImportValidator {
 
   /** Returns the mutations that apply the validated {@code mutation}, as one atomic write. */
   List<Mutation> expandMutation(Mutation mutation) {
-    if (clearedKeys.contains(mutation.key())) {
-      return List.of(createPatch(mutation.key(), createClearingRow(mutation.columns())), mutation);
+    Row clearingPatch = clearingPatches.get(mutation.key());
+    if (clearingPatch != null) {
+      return List.of(createPatch(mutation.key(), clearingPatch), mutation);
     }
     if (mutation.kind() != Mutation.Kind.UPSERT
         || mutation.expectedVersion() != Mutation.ANY_VERSION) {
@@ -150,8 +152,9 @@ final class ImportValidator {
                   columns ->
                       !columns.isReplacedBy(row)
                           && live.orElseThrow().columns().get(columns.unparsedName()) != null)) {
-        previous = mapper.patch(previous, shapeName, createClearingRow(row), 2);
-        clearedKeys.add(mutation.key());
+        Row patch = selectClearingPatch(previous, row);
+        previous = mapper.patch(previous, shapeName, patch, 2);
+        clearingPatches.put(mutation.key(), patch);
       }
       mapper.put(previous, shapeName, row, 2);
     } catch (RefusalException e) {
@@ -159,12 +162,29 @@ final class ImportValidator {
     }
   }
 
-  private Row createClearingRow(Row replacement) {
-    Row.Builder nulls = Row.builder();
-    constraints.stream()
-        .filter(columns -> !columns.isReplacedBy(replacement))
-        .forEach(columns -> columns.names().forEach(name -> nulls.set(name, null)));
-    return nulls.build();
+  private Row selectClearingPatch(byte[] previous, Row replacement) {
+    Row nulls = createClearingPatch(replacement, null);
+    try {
+      mapper.patch(previous, shapeName, nulls, 2);
+      return nulls;
+    } catch (RefusalException _) {
+      // The old column is required. No reader sees the placeholder, since the batch is atomic.
+      return createClearingPatch(replacement, "?");
+    }
+  }
+
+  private Row createClearingPatch(Row replacement, @Nullable String requiredValue) {
+    Row.Builder patch = Row.builder();
+    for (ConstrainedColumns columns : constraints) {
+      if (!columns.isReplacedBy(replacement)) {
+        columns
+            .names()
+            .forEach(
+                name ->
+                    patch.set(name, columns.requiredNames().contains(name) ? requiredValue : null));
+      }
+    }
+    return patch.build();
   }
 
   private static Mutation createPatch(String key, Row columns) {

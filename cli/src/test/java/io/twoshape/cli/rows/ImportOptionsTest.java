@@ -80,8 +80,17 @@ class ImportOptionsTest {
   }
 
   @Test
-  void refusesOtherValuesInAnUnnamedColumn() {
-    assertThatThrownBy(() -> readRows("f.csv", ",id\nAnn,k\n".getBytes(UTF_8)))
+  void nullWordLeavesTheMarkersOfAnEditedExport() throws IOException {
+    assertThat(
+            readRows("f.csv", "id,note\r\na,NULL\r\nb,\\E\r\n".getBytes(UTF_8), "--null", "NULL"))
+        .map(row -> row.get("note"))
+        .containsExactly(null, "");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Ann", "01", "97301"})
+  void refusesOtherValuesInAnUnnamedColumn(String value) {
+    assertThatThrownBy(() -> readRows("f.csv", (",id\n" + value + ",k\n").getBytes(UTF_8)))
         .hasMessageContaining("name or remove that column");
   }
 

@@ -12,6 +12,7 @@ import io.twoshape.plan.Plan;
 import io.twoshape.plan.RecordMappers;
 import io.twoshape.plan.SchemaFile;
 import io.twoshape.plan.input.TextFiles;
+import io.twoshape.server.driver.RowTransfer.LiveRow;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -48,6 +49,43 @@ class ImportValidatorTest {
     assertThat(applyPatches("1 Elm St, Boston, MA 02108", batch)).isEqualTo(row);
     assertThatThrownBy(() -> applyPatches("behind the mill", batch))
         .hasMessageContaining("address_unparsed has text");
+  }
+
+  @Test
+  void replaceRemovesUnparsedTextOfARequiredColumn() {
+    Table source =
+        SchemaFile.parse(
+                "schema",
+                "{table: shipments, shape: v1, key: {name: id, type: text}, columns: [{name: address, type: text, nullable: false}]}")
+            .getFirst();
+    Table table =
+        Plan.parse("plan", TABLE.migration().planText())
+            .attach(source, 2)
+            .withStage(Migration.Stage.DUAL);
+    RecordMapper mapper = RecordMappers.create(table);
+    byte[] record = mapper.put(null, "v1", Row.of("address", "behind the mill"), 1);
+    LiveRow live = new LiveRow("v2", 1, mapper.read(record, "v2"));
+    ImportValidator validator =
+        new ImportValidator(
+            "f",
+            table,
+            table.getWritableShapes().getLast(),
+            true,
+            _ -> CompletableFuture.completedFuture(Optional.of(live)));
+    Mutation put =
+        new Mutation(Mutation.Kind.PUT, "k", Row.of("city", "Salem"), Mutation.ANY_VERSION);
+
+    validator.validateMutation(put, 1).ifPresent(Runnable::run);
+    List<Mutation> batch = validator.expandMutation(put);
+    byte[] restored =
+        mapper.put(
+            mapper.patch(record, "v2", batch.getFirst().columns(), 2),
+            "v2",
+            batch.getLast().columns(),
+            2);
+
+    assertThat(mapper.read(restored, "v2")).isEqualTo(put.columns());
+    assertThat(mapper.read(restored, "v1")).isEqualTo(Row.of("address", "Salem"));
   }
 
   private static Row applyPatches(String liveAddress, List<Mutation> patches) {
