@@ -10,4 +10,6 @@
 
 **Tests:** `LargeSchemaScheduleTest`. The simulator compares every merged epoch with the control log's.
 
+**The first fix was not enough.** With 200 tables of 150 columns, 4 to 6 seals still timed out. A profile showed that 46% of the event loops' samples counted purged columns, for each replica and epoch. Equal tables now skip that.
+
 The control log's own entries still hold the whole epoch, once per control node.

@@ -75,7 +75,8 @@ public record Epoch(
 
   /** Returns whether a column has been purged since {@code earlier}, which may not have had it. */
   public boolean hasPurgedColumnSince(Epoch earlier) {
-    return countPurgedColumns() > earlier.countPurgedColumns();
+    // Every replica asks this inside a cutover's pause, where both epochs share one list.
+    return !tables.equals(earlier.tables) && countPurgedColumns() > earlier.countPurgedColumns();
   }
 
   private long countPurgedColumns() {
