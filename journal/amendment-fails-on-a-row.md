@@ -6,7 +6,7 @@
 
 **Cause.** A read derived the value with the current plan alone.
 
-**Fix.** `Migration.earlierAttempts` holds each earlier plan. Where the current one fails, `RecordConverter` uses the newest that succeeds. For that operation of that row it is as if the amendment had been refused. The row counts as failed, so the read flip, the cutover and contract wait for it. Writes of its other columns succeed in both shapes.
+**Fix.** `Migration.earlierAttempts` holds each earlier plan. Where the current one fails, `RecordConverter` uses the newest that succeeds. It does not skip a plan whose translator this node lacks, since other nodes may still have it. For that operation of that row it is as if the amendment had been refused. The row counts as failed, so the read flip, the cutover and contract wait for it. Writes of its other columns succeed in both shapes.
 
 **Test.** `WrittenValuesTest.amendmentWhoseDownFailsChangesNoValueEvenInADiscard` and `amendmentWhoseUpFailsLeavesTheNewShapeReadable`; `MigrationModelTest`.
 

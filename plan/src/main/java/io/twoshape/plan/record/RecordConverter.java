@@ -92,8 +92,15 @@ final class RecordConverter {
           e,
           !group.isMarkedUntranslated(cells)
               && !group.operation.lacksTimeZoneDatabase()
-              && earlierAttempts.stream().anyMatch(attempt -> tryConvert(cells, group, attempt)));
+              && tryEarlierPlans(cells, group));
     }
+  }
+
+  /** Stops at a plan that this node cannot compile, since other nodes may use that one. */
+  private boolean tryEarlierPlans(Cells cells, CellGroup group) {
+    return earlierAttempts.stream()
+        .takeWhile(attempt -> attempt.findCounterpart(group).isPresent())
+        .anyMatch(attempt -> tryConvert(cells, group, attempt));
   }
 
   /**

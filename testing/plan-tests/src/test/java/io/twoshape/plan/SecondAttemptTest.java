@@ -148,6 +148,19 @@ class SecondAttemptTest {
   }
 
   @Test
+  void nodeThatLacksAnEarlierTranslatorUsesNoOlderPlan() {
+    Migration.Attempt first = defective.migration().describeAttempt();
+    Migration.Attempt missing =
+        new Migration.Attempt(4, "plan", first.planText(), Map.of("cel", 99), 0);
+    Table amended = createTransform("cents / (cents - 500)").amend(defective, 6);
+    RecordMapper mapper =
+        RecordMappers.create(replaceAttempts(amended, Map.of("cel", 2), List.of(missing, first)));
+
+    assertThatThrownBy(() -> mapper.read(writtenCents, "v1"))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.TRANSLATION_FAILED);
+  }
+
+  @Test
   void attemptThatAnEarlierReleaseBeganKeepsItsConversion() {
     amendCarriedEditAsEarlierRelease("/").assertRow("v1", "{'location':'A-7/shelf 13'}");
   }
@@ -172,6 +185,13 @@ class SecondAttemptTest {
   }
 
   private static Table storeAsEarlierRelease(Table table, Map<String, Integer> translatorVersions) {
+    return replaceAttempts(table, translatorVersions, List.of());
+  }
+
+  private static Table replaceAttempts(
+      Table table,
+      Map<String, Integer> translatorVersions,
+      List<Migration.Attempt> earlierAttempts) {
     Migration current = table.migration();
     Migration migration =
         new Migration(
@@ -183,7 +203,7 @@ class SecondAttemptTest {
             Stage.DUAL,
             translatorVersions,
             0,
-            List.of(),
+            earlierAttempts,
             0);
     return new Table(
         1,
