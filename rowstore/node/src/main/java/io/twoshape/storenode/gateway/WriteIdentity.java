@@ -43,7 +43,9 @@ record WriteIdentity(String idempotencyKey, String table, String shape, Mutation
   private SessionId deriveSession(ByteWriter output, Map<String, @Nullable Object> columns) {
     List.of(mutation.kind().name(), table, mutation.key(), shape).forEach(output::writeString);
     output.writeVarLong(mutation.expectedVersion());
-    Row.CODEC.write(output, Row.copyOf(new TreeMap<>(columns)));
+    if (mutation.kind() != Mutation.Kind.DELETE) {
+      Row.CODEC.write(output, Row.copyOf(new TreeMap<>(columns)));
+    }
     return IdempotencyKeys.deriveSession(idempotencyKey, output.toByteArray());
   }
 
