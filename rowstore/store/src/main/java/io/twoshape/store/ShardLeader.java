@@ -152,7 +152,10 @@ final class ShardLeader {
     long previousNumber = log.getProposedEpoch().number();
     log.handOverIfDecided(latest.primarySince());
     boolean confirmedPrimary =
-        log.isPrimary() && latest.number() > 0 && latest.primarySite() == shard.getSite();
+        log.isPrimary()
+            && latest.number() > 0
+            && latest.primarySite() == shard.getSite()
+            && !shard.hasMissedContract();
     boolean epochDue = confirmedPrimary && latest.number() > log.getProposedEpoch().number();
     if (!timelineBegun && (epochDue || (confirmedPrimary && log.isWritable()))) {
       timelineBegun = true;

@@ -298,6 +298,12 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
       if (shard.hasMissedCutover()) {
         return Optional.of("shard " + shard.index() + " is older than the last cutover");
       }
+      if (replica.getLeader() != null && shard.hasMissedContract()) {
+        return Optional.of(
+            "shard "
+                + shard.index()
+                + " is older than the last contract; restore every node of both sites from the same backup");
+      }
     }
     if (epoch.number() == 0) {
       return Optional.of("no epoch has arrived from the control leader or the other site");

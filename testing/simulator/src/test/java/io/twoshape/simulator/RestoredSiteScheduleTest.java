@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.epoch.Transition;
+import io.twoshape.core.epoch.Transitions;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.protocol.Result;
 import io.twoshape.simruntime.SimDisk;
@@ -12,6 +15,7 @@ import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.workload.Submission;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -107,6 +111,33 @@ class RestoredSiteScheduleTest extends ScriptedCluster {
     getStoreNodes(Site.A).forEach(cluster::restartNode);
     harness.awaitSuccess(rollback);
     assertThat(readRow("v1", KEY).columns().get("status")).isEqualTo("value-" + writeCount);
+  }
+
+  @Test
+  void primaryOnABackupFromBeforeTheBackfillTakesNoContract() {
+    advanceTo(Phase.DUAL_SHAPE);
+    runMillis(2000);
+    long backupEpoch = getEpoch().number();
+    // Stands for a migration that has gone on without moving the primary.
+    Epoch contracted = getEpoch();
+    while (contracted.phase() != Phase.CONTRACT) {
+      contracted = Transitions.applyTransition(contracted, new Transition.Advance(false));
+    }
+    cluster.getNodes().stream()
+        .filter(node -> !getStoreNodes(Site.A).contains(node))
+        .forEach(SimNode::losePower);
+
+    for (SimNode node : getStoreNodes(Site.A)) {
+      node.findStore().onEpoch(contracted);
+    }
+    CompletableFuture<Result> write = startWrite(client, createPut(KEY, "status", "booked"));
+    runMillis(1000);
+
+    assertThat(write).isNotDone();
+    assertThat(getShardEpoch(Site.A, 0).number()).isEqualTo(backupEpoch);
+    assertThat(getStoreNodes(Site.A).getFirst().findStore().findUnreadyReason().orElseThrow())
+        .contains("older than the last contract");
+    getStoreNodes(Site.A).forEach(SimNode::losePower);
   }
 
   private long getStandbyPosition() {

@@ -224,7 +224,9 @@ public final class RequestGate {
       return ErrorCode.NOT_PRIMARY;
     }
     // A restarted site's own disks do not prove that it is still the primary.
-    return epochs.getAnnouncedEpoch().number() == 0 || shard.hasMissedCutover()
+    return epochs.getAnnouncedEpoch().number() == 0
+            || shard.hasMissedCutover()
+            || shard.hasMissedContract()
         ? ErrorCode.EPOCH_AHEAD
         : null;
   }

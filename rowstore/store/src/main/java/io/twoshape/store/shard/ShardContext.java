@@ -3,6 +3,8 @@ package io.twoshape.store.shard;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.schema.Migration.Stage;
+import io.twoshape.core.schema.Table;
 import io.twoshape.protocol.ShardMap;
 import io.twoshape.raft.RaftGroup;
 import io.twoshape.store.state.ShardState;
@@ -57,5 +59,34 @@ public record ShardContext(
     return latest.primarySite() != getSite()
         && isPrimaryIn(state.getCommittedEpoch())
         && latest.primarySince() > state.getCommittedEpoch().number() + 1;
+  }
+
+  /**
+   * Returns whether the replica is the primary by its own state, and lacks the read flip of a
+   * migration that has contracted. Its rows may then lack the new shape's values.
+   */
+  public boolean hasMissedContract() {
+    Epoch latest = epochs.getAnnouncedEpoch();
+    Epoch committed = state.getCommittedEpoch();
+    if (latest.number() <= committed.number() + 1 || !isPrimaryIn(committed)) {
+      return false;
+    }
+    for (Table table : committed.tables()) {
+      Table later = latest.findTable(table.name());
+      if (later != null
+          && countContracts(later)
+              > countContracts(table) + (hasStage(table, Stage.FLIPPED) ? 1 : 0)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static int countContracts(Table table) {
+    return table.retiredShapes().size() + (hasStage(table, Stage.CONTRACTED) ? 1 : 0);
+  }
+
+  private static boolean hasStage(Table table, Stage stage) {
+    return table.migration() != null && table.migration().stage() == stage;
   }
 }
