@@ -6,8 +6,8 @@
 
 **Cause:** The trigger evaluated the default again to detect an omitted column.
 
-**Fix:** With any translation in the plan, its [origin](postgres-column-defaults.md) decides. Without one, such a default is refused.
+**Fix:** The new shape's view selects from an inner view, which has the dropped column with the plan's default. PostgreSQL applies it to exactly the inserts that pass through that view.
 
-**Test:** `WriterShapeIT.droppedColumnGetsThePlansDefaultInPlaceOfAVolatileOne`.
+**Test:** `WriterShapeIT.droppedColumnGetsThePlansDefaultInPlaceOfAVolatileOne` and `planThatOnlyDropsAColumnSetsItsDefaultInTheNewShape`.
 
-**Costs and alternatives:** Still open without a translation: an insert into `public.t` from a new-version session, with the column's own default, gets the plan's. The view then has no added column that could carry a mark. Functions that do this are refused.
+**Costs and alternatives:** The first fix kept the trigger. In a plan without a translation it had to guess from the session, and replaced a null that a new-version session wrote to `public.t`. It also refused volatile defaults and some functions, which now work.

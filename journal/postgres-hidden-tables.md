@@ -6,8 +6,8 @@
 
 **Cause:** The view's schema is first in the `search_path`, and belonged to the application's role.
 
-**Fix:** No role has `CREATE` there, so the statement fails.
+**Fix:** Until contract no role has `CREATE` there, so the statement fails. After it, [reserved names](postgres-index-after-contract.md) make it fail.
 
 **Test:** `ShapeNamesIT.newVersionCannotCreateATableThatHidesAnother`.
 
-**Costs and alternatives:** PostgreSQL has one privilege for tables and indexes. After contract, `CREATE INDEX` therefore needs a grant or the move back, which a later test reported as a regression. Granting it at contract would bring back the silent failure, so the loud one stays, in `ShapeKnownIssuesIT`.
+**Costs and alternatives:** New tables need a qualified name. The first fix withheld `CREATE` after contract too, which stopped `CREATE INDEX`.

@@ -10,4 +10,4 @@
 
 **Test:** `ShapeNamesIT.contractedNameStaysOccupiedUntilTheTableMovesBack`.
 
-**Costs and alternatives:** Moving the table back needs `DROP VIEW` first. A straggler that uses its own view is still served, since a view follows its table. Such a view cannot contain a replaced column, so no value changes; `ShapeKnownIssuesIT` records it.
+**Costs and alternatives:** Moving the table back needs `DROP VIEW` first. A straggler that uses [its own view](postgres-straggler-own-view.md) is still served.

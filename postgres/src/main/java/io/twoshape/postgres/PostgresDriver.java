@@ -224,8 +224,11 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
     }
     if (transition instanceof Transition.Advance && to.phase() == Phase.DUAL_SHAPE) {
       return List.of(
-          createGate(
-              "conversion", "every row is converted", ShardSteering::listConversionBlockers));
+          createGate("conversion", "every row is converted", ShardSteering::listConversionBlockers),
+          createLockGate(to));
+    }
+    if (transition instanceof Transition.Amend) {
+      return List.of(createLockGate(to));
     }
     if (transition instanceof Transition.Discard) {
       int tableId = Transitions.findChangingTable(to).orElseThrow().id();
@@ -235,7 +238,8 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
               "nothing depends on what discard removes",
               steering ->
                   steering.listCatalogBlockers(
-                      blockers -> blockers.discardByTableId().getOrDefault(tableId, List.of()))));
+                      blockers -> blockers.discardByTableId().getOrDefault(tableId, List.of()))),
+          createLockGate(to));
     }
     if (transition instanceof Transition.Advance && to.phase() == Phase.CONTRACT) {
       return List.of(
@@ -250,9 +254,20 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
                               : Stream.concat(
                                       blockers.contract().stream(),
                                       blockers.boundFunctions().stream())
-                                  .toList())));
+                                  .toList())),
+          createLockGate(to));
     }
     return List.of();
+  }
+
+  private Gate createLockGate(Epoch to) {
+    return createGate(
+        "table-lock",
+        "the table's lock is available",
+        steering ->
+            Transitions.findChangingTable(to)
+                .map(table -> steering.listLockBlockers(table.id()))
+                .orElse(List.of()));
   }
 
   private Gate createGate(

@@ -14,6 +14,7 @@ import io.twoshape.postgres.replication.StreamSetup;
 import io.twoshape.postgres.steering.BlockerMonitor;
 import io.twoshape.postgres.steering.EpochInstaller;
 import io.twoshape.postgres.steering.ShapeMaintainer;
+import io.twoshape.postgres.steering.TableLockMonitor;
 import io.twoshape.postgres.steering.UsageMonitor;
 import io.twoshape.postgres.steering.UsageTotals;
 import io.twoshape.postgres.term.Orders;
@@ -44,6 +45,7 @@ final class ShardSteering {
   private final QueueWorker queueWorker;
   private final StreamSetup streamSetup;
   private final BlockerMonitor blockerMonitor;
+  private final TableLockMonitor lockMonitor;
   private final CutoverMonitor cutoverMonitor;
   private final StandbyGuard standbyGuard;
   private final ReverificationWorker reverification;
@@ -60,6 +62,7 @@ final class ShardSteering {
     streamSetup =
         new StreamSetup(term, () -> bulkWorker.getProgress().isScanned(term.orders().get()));
     blockerMonitor = new BlockerMonitor(term);
+    lockMonitor = new TableLockMonitor(term);
     cutoverMonitor = new CutoverMonitor(term, this::isStreaming);
     standbyGuard = new StandbyGuard(term);
     reverification =
@@ -82,7 +85,7 @@ final class ShardSteering {
                 term.shard().listSites().stream().map(site -> new ShapeMaintainer(workTerm, site)),
                 installers.values().stream(),
                 Stream.of(streamSetup, bulkWorker, queueWorker, blockerMonitor, usageMonitor),
-                Stream.of(cutoverMonitor, standbyGuard, reverification),
+                Stream.of(cutoverMonitor, standbyGuard, reverification, lockMonitor),
                 term.shard().listSites().stream().map(site -> new StreamMonitor(term, site)),
                 heartbeats.values().stream())
             .toList();
@@ -175,6 +178,10 @@ final class ShardSteering {
         .map(text -> term.shard().locateMessage(epoch.primarySite(), text))
         .stream()
         .toList();
+  }
+
+  List<String> listLockBlockers(int tableId) {
+    return lockMonitor.listBlockers(tableId);
   }
 
   List<String> listCopyBlockers() {

@@ -120,4 +120,12 @@ final class PhaseChangeIT extends ShapeFixture {
     shard.awaitEpoch(Site.A);
     assertRefused(newApp, "SELECT * FROM t", "does not exist any more");
   }
+
+  @Test
+  void columnGrantDoesNotBlockContract() {
+    owner.execute("REVOKE SELECT ON t FROM app; GRANT SELECT (id) ON t TO app");
+    shard.advanceTo(Phase.CONTRACT);
+    assertThat(newApp.queryLong("SELECT id FROM t")).isEqualTo(1);
+    assertRefused(newApp, "SELECT grams FROM t", "permission denied");
+  }
 }

@@ -178,4 +178,15 @@ final class PlanCheckIT extends ShapeFixture {
             .formatted(statement));
     return describePlanBlockers(SAME_NAME_PLAN);
   }
+
+  @Test
+  void viewOfWholeRowsIsNamedIfAColumnNameIsReused() {
+    shard.createTables(
+        WEIGHT_TABLE
+            + "; CREATE VIEW documents AS SELECT id, to_jsonb(t) FROM t; CREATE VIEW notes AS SELECT note FROM t");
+    assertThat(describePlanBlockers(GRAMS_PLAN)).isEmpty();
+    assertThat(describePlanBlockers(SAME_NAME_PLAN))
+        .contains("view public.documents")
+        .doesNotContain("notes");
+  }
 }

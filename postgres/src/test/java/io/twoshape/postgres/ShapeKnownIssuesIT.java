@@ -18,13 +18,42 @@ final class ShapeKnownIssuesIT extends ShapeFixture {
   ShapeKnownIssuesIT() throws Exception {}
 
   @Test
-  @ExpectedFailure("permission denied for schema t_v2")
-  void ownerCreatesAnIndexAfterContractWithoutAGrant() {
+  @ExpectedFailure("relation \"t\" already exists")
+  void tableMovesBackWithOneStatement() {
     migrateTo(Phase.CONTRACT, WEIGHT_TABLE, GRAMS_PLAN);
-    assertThat(
-            owner.queryTexts(
-                "CREATE INDEX by_grams ON t_v2.t (grams); SELECT to_regclass('t_v2.by_grams')"))
-        .doesNotContainNull();
+    owner.execute("ALTER TABLE t_v2.t SET SCHEMA public");
+    assertThat(newApp.queryLong("SELECT grams FROM t")).isEqualTo(5000);
+  }
+
+  @Test
+  @ExpectedFailure("cannot drop table customers")
+  void anotherTableIsDroppedAfterContractWithoutCascade() {
+    migrateTo(Phase.CONTRACT, WEIGHT_TABLE + "; CREATE TABLE customers ()", GRAMS_PLAN);
+    assertThat(owner.queryTexts("DROP TABLE customers; SELECT to_regclass('customers')"))
+        .containsOnlyNulls();
+  }
+
+  @Test
+  @ExpectedFailure("the second table")
+  void ownerCannotHideATableThatWasCreatedAfterContract() {
+    migrateTo(Phase.CONTRACT, WEIGHT_TABLE, GRAMS_PLAN);
+    owner.execute("CREATE TABLE public.customers (); SET search_path = t_v2, public");
+    var _ = catchThrowable(() -> owner.execute("CREATE TABLE IF NOT EXISTS customers ()"));
+    assertThat(owner.queryTexts("SELECT to_regclass('t_v2.customers')"))
+        .as("the second table")
+        .containsOnlyNulls();
+  }
+
+  @Test
+  @ExpectedFailure("the stored row's size in bytes")
+  void purgeRemovesADroppedColumnsBytes() {
+    migrateTo(
+        Phase.CONTRACT,
+        WEIGHT_TABLE + "; UPDATE t SET note = repeat('x', 1000)",
+        HEADER + "  - drop_column: {column: note}");
+    assertThat(newApp.queryLong("SELECT pg_column_size(t) FROM t"))
+        .as("the stored row's size in bytes")
+        .isLessThan(1000);
   }
 
   @Test
@@ -91,18 +120,6 @@ final class ShapeKnownIssuesIT extends ShapeFixture {
                   .copyIn("COPY t FROM STDIN", new StringReader("2\t7\tnote\n")))
           .isEqualTo(1);
     }
-  }
-
-  @Test
-  @ExpectedFailure("the supplied null")
-  void oldShapeInsertInANewShapeSessionKeepsADroppedColumn() {
-    migrateTo(
-        Phase.DUAL_SHAPE,
-        WEIGHT_TABLE,
-        HEADER + "  - drop_column: {column: note, default: retired}");
-    assertThat(newApp.queryTexts("INSERT INTO public.t VALUES (2, 2, NULL) RETURNING note"))
-        .as("the supplied null")
-        .containsOnlyNulls();
   }
 
   @Test

@@ -84,4 +84,38 @@ final class ShapeNamesIT extends ShapeFixture {
     shard.startNextTerm();
     shard.waitUntil(() -> newApp.queryLong("SELECT weight FROM t") == 5000);
   }
+
+  @Test
+  void ownerCreatesIndexesAfterContractAndCannotHideAnotherTable() {
+    migrateTo(
+        Phase.CONTRACT,
+        WEIGHT_TABLE
+            + """
+            ; CREATE TABLE customers (id serial); CREATE TYPE status AS ENUM ('open');
+            CREATE SCHEMA billing; CREATE TABLE billing."Invoices" (); CREATE TABLE billing.status (); CREATE TABLE billing.customers ()
+            """,
+        GRAMS_PLAN);
+    SqlSession newOwner = shard.connect(Site.A, "owner", "t_v2, public, billing");
+    newOwner.execute(
+        "CREATE INDEX ON t (grams); ALTER TABLE t ADD UNIQUE (note), ADD number serial");
+    assertRefused(newOwner, "CREATE TABLE IF NOT EXISTS customers ()", "already exists");
+    assertRefused(newOwner, "CREATE TABLE IF NOT EXISTS \"Invoices\" ()", "already exists");
+    assertRefused(newOwner, "CREATE SEQUENCE IF NOT EXISTS customers_id_seq", "already exists");
+    assertRefused(newApp, "CREATE TABLE extra ()", "permission denied");
+    newApp.execute(
+        "INSERT INTO customers SELECT * FROM json_populate_record(NULL::customers, json_build_object('id', nextval('customers_id_seq'))); SELECT 'open'::status");
+    newOwner.execute(
+        "DROP VIEW public.t; ALTER TABLE t_v2.t SET SCHEMA public; SELECT twoshape.release_names('t_v2'); DROP SCHEMA t_v2");
+    assertThat(newApp.queryLong("SELECT grams FROM t JOIN customers USING (id)")).isEqualTo(5000);
+  }
+
+  @Test
+  void tableWhoseNameIsReservedMigrates() {
+    migrateTo(Phase.CONTRACT, WEIGHT_TABLE + ";" + WEIGHT_TABLE.replace(" t ", " u "), GRAMS_PLAN);
+    shard.startMigration(GRAMS_PLAN.replace("table: t", "table: u"));
+    shard.advanceTo(Phase.CONTRACT);
+    SqlSession newOwner = shard.connect(Site.A, "owner", "u_v2, t_v2, public");
+    assertRefused(newOwner, "CREATE TABLE IF NOT EXISTS t ()", "already exists");
+    assertThat(newOwner.queryLong("SELECT grams FROM t JOIN u USING (grams)")).isEqualTo(5000);
+  }
 }

@@ -6,6 +6,8 @@ import io.twoshape.core.epoch.Phase;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The trigger overwrites only what a statement did not supply. */
 final class WriterShapeIT extends ShapeFixture {
@@ -59,17 +61,21 @@ final class WriterShapeIT extends ShapeFixture {
     assertThat(oldApp.queryLong("SELECT weight FROM t WHERE id = 10")).isEqualTo(250);
   }
 
-  @Test
-  void droppedColumnGetsThePlansDefaultInPlaceOfAVolatileOne() {
-    shard.createTables(
-        "CREATE TABLE t (id int PRIMARY KEY, weight bigint, token text DEFAULT md5(random()::text))");
-    String drop = "  - drop_column: {column: token, default: retired}";
-    assertThat(describePlanBlockers(HEADER + drop)).contains("not a constant");
-    shard.startMigration(GRAMS_PLAN + drop);
-    shard.advanceTo(Phase.DUAL_SHAPE);
-    newApp.execute("INSERT INTO t VALUES (1); INSERT INTO public.t VALUES (2, 2, NULL)");
+  @ParameterizedTest
+  @ValueSource(strings = {HEADER, GRAMS_PLAN})
+  void droppedColumnGetsThePlansDefaultInPlaceOfAVolatileOne(String plan) {
+    migrateTo(
+        Phase.DUAL_SHAPE,
+        "CREATE TABLE t (id int PRIMARY KEY, weight bigint, token text DEFAULT 'own' || floor(random()))",
+        plan + "  - drop_column: {column: token, default: retired}");
+    newApp.execute(
+        """
+        INSERT INTO t VALUES (1); INSERT INTO public.t VALUES (2, 2, NULL), (3, 3, DEFAULT);
+        INSERT INTO t VALUES (3, 4000), (4, DEFAULT) ON CONFLICT (id) DO UPDATE SET id = excluded.id
+        """);
     assertThat(oldApp.queryTexts("SELECT token FROM t ORDER BY id"))
-        .containsExactly("retired", null);
+        .containsExactly("retired", null, "own0", "retired");
+    shard.advanceTo(Phase.CONTRACT);
   }
 
   @Test
@@ -79,9 +85,14 @@ final class WriterShapeIT extends ShapeFixture {
         WEIGHT_TABLE,
         HEADER + "  - drop_column: {column: note, default: retired}");
     oldApp.execute("INSERT INTO t VALUES (2); INSERT INTO t_v2.t VALUES (3)");
-    newApp.execute("INSERT INTO t VALUES (4)");
+    newApp.execute("INSERT INTO t VALUES (4); INSERT INTO public.t VALUES (5, 5, NULL)");
     assertThat(oldApp.queryTexts("SELECT note FROM t ORDER BY id"))
-        .containsExactly(null, null, "retired", "retired");
+        .containsExactly(null, null, "retired", "retired", null);
+    owner.execute("REVOKE INSERT ON t FROM app");
+    assertRefused(newApp, "INSERT INTO t VALUES (6)", "permission denied");
+    shard.rollBackTo(Phase.BASELINE);
+    assertRefused(newApp, "DELETE FROM t", "cannot delete from view");
+    discardShape();
   }
 
   @Test

@@ -51,15 +51,6 @@ public record PlanTrial(SqlSession session, ShapeLayout layout) {
               + layout.stored().quoteName()
               + " needs a primary key of built-in types; add one");
     }
-    if (layout.listTranslations().isEmpty() && !layout.listDropsWithDefault().isEmpty()) {
-      listBoundFunctions("insert|merge|copy")
-          .forEach(
-              name ->
-                  blockers.add(
-                      "the inserts of function "
-                          + name
-                          + " could be taken for those of the new shape; let it follow the search_path, or give the dropped column its default in the table instead of the plan"));
-    }
     Optional<Installation> installed = Installation.findInstalled(session, layout.table());
     String viewSchema = layout.getViewSchema();
     if (viewSchema.length() > ShapeLayout.NAME_LENGTH_MAX || viewSchema.startsWith("pg_")) {
@@ -103,10 +94,6 @@ public record PlanTrial(SqlSession session, ShapeLayout layout) {
                 changedNames.stream()
                     .filter(layout.migration().target().getColumnNames()::contains)
                     .toList(),
-                layout.listDropsWithDefault().stream()
-                    .filter(_ -> translations.isEmpty())
-                    .map(drop -> drop.getInputNames(Direction.UP).getFirst())
-                    .toList(),
                 !layout.plan().operations().stream().allMatch(PlanOperation::sharesCell),
                 layout.migration().stage() == Migration.Stage.EXPANDED));
     blockers.addAll(
@@ -141,21 +128,16 @@ public record PlanTrial(SqlSession session, ShapeLayout layout) {
 
   /** Returns the functions that seem to name the table in a way that ignores a caller's shape. */
   public List<String> listBoundFunctions() {
-    return listBoundFunctions("");
-  }
-
-  private List<String> listBoundFunctions(String sourcePattern) {
     return session.queryTexts(
         """
         SELECT oid::regprocedure FROM pg_proc, regexp_replace(?, '\\W', '.', 'g') AS schema, regexp_replace(?, '\\W', '.', 'g') AS name
         WHERE pronamespace::regnamespace::text !~ '^(pg_|information_schema$|twoshape)'
           AND (prosrc ~* ('\\m' || schema || '"?\\."?' || name || '\\M')
-            OR prosrc ~* ('\\m' || name || '\\M') AND proconfig::text ~ 'search_path' AND strpos(proconfig::text, ?) = 0) AND prosrc ~* ?
+            OR prosrc ~* ('\\m' || name || '\\M') AND proconfig::text ~ 'search_path' AND strpos(proconfig::text, ?) = 0)
         """,
         layout.stored().schema(),
         layout.stored().name(),
-        layout.getViewSchema(),
-        sourcePattern);
+        layout.getViewSchema());
   }
 
   /**

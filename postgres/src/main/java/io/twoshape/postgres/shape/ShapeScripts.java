@@ -236,6 +236,7 @@ public final class ShapeScripts {
         SELECT twoshape.run_script(format(%3$s, relid)) FROM pg_partition_tree(%2$s) WHERE level > 0;
         SELECT twoshape.revoke_grants('%1$s');
         GRANT USAGE ON SCHEMA %1$s TO PUBLIC; GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA %1$s TO PUBLIC;
+        GRANT SELECT, INSERT, UPDATE, DELETE ON ALL TABLES IN SCHEMA %1$s TO PUBLIC;
         REVOKE EXECUTE ON FUNCTION %1$s.translate_row FROM PUBLIC;
         SELECT twoshape.run_script('GRANT EXECUTE ON FUNCTION %1$s.translate_row TO ' || relowner::regrole) FROM pg_class WHERE oid = %2$s;
         """

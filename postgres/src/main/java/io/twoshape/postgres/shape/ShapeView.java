@@ -1,5 +1,6 @@
 package io.twoshape.postgres.shape;
 
+import io.twoshape.plan.operation.DropColumn;
 import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.ArrayList;
@@ -15,9 +16,17 @@ record ShapeView(SqlSession session, ShapeLayout layout) {
    * use it: a search_path silently skips a schema that its role may not use.
    */
   String formatCreation(boolean writable, boolean sameAttempt) {
+    List<DropColumn> drops = writable ? layout.listDropsWithDefault() : List.of();
+    String query =
+        drops.isEmpty()
+            ? formatQuery(writable, layout.mapTargetNames())
+            : "SELECT %s FROM %s"
+                .formatted(
+                    Sql.formatList(List.copyOf(layout.mapTargetNames().values()), Sql::quoteName),
+                    formatInnerViewName());
     String creation =
         "CREATE OR REPLACE VIEW %s WITH (security_invoker) AS %s;"
-            .formatted(layout.quoteViewName(), formatQuery(writable));
+            .formatted(layout.quoteViewName(), query);
     // Within an attempt, a column keeps its position when the table's owner renames it.
     String renames =
         "SELECT twoshape.rename_view_columns(to_regclass(%s), ARRAY[%s]::name[]);\n"
@@ -25,6 +34,7 @@ record ShapeView(SqlSession session, ShapeLayout layout) {
                 Sql.quoteText(layout.quoteViewName()),
                 Sql.formatList(List.copyOf(layout.mapTargetNames().values()), Sql::quoteText));
     return formatSchemaCreation()
+        + (drops.isEmpty() ? "" : formatInnerView(drops))
         + (sameAttempt ? renames : "")
         + """
         GRANT USAGE ON SCHEMA %1$s TO PUBLIC; GRANT CREATE ON SCHEMA %1$s TO CURRENT_USER;
@@ -63,7 +73,29 @@ record ShapeView(SqlSession session, ShapeLayout layout) {
             Sql.quoteName(schema), Sql.quoteName(name), Sql.quoteText(name), Sql.quoteText(schema));
   }
 
-  private String formatQuery(boolean writable) {
+  /**
+   * A view cannot have a default for a column that it hides, so an inner view has the dropped
+   * columns and their defaults. Only an insert in the target shape passes through it.
+   */
+  private String formatInnerView(List<DropColumn> drops) {
+    Map<String, String> names = layout.mapTargetNames();
+    StringBuilder defaults = new StringBuilder();
+    for (DropColumn drop : drops) {
+      String alias = ShapeLayout.COLUMN_PREFIX + "dropped_" + names.size();
+      names.put(layout.listSources(drop).getFirst().name(), alias);
+      defaults.append(
+          "ALTER VIEW %s ALTER %s SET DEFAULT %s;\n"
+              .formatted(formatInnerViewName(), alias, Sql.quoteValue(drop.getDefaultValue())));
+    }
+    return "CREATE VIEW %s WITH (security_invoker) AS %s;\n%s"
+        .formatted(formatInnerViewName(), formatQuery(true, names), defaults);
+  }
+
+  private String formatInnerViewName() {
+    return ShapeLayout.formatFunctionSchema(layout.table()) + ".target_with_defaults";
+  }
+
+  private String formatQuery(boolean writable, Map<String, String> namesByStoredName) {
     Map<String, String> expressions = new HashMap<>();
     List<String> conditions = new ArrayList<>(List.of("true"));
     for (Translation translation : layout.listTranslations()) {
@@ -99,7 +131,7 @@ record ShapeView(SqlSession session, ShapeLayout layout) {
     return "SELECT %s FROM %s AS t%s WHERE %s%s"
         .formatted(
             Sql.formatList(
-                List.copyOf(layout.mapTargetNames().entrySet()),
+                List.copyOf(namesByStoredName.entrySet()),
                 names ->
                     expressions.getOrDefault(names.getKey(), "t." + Sql.quoteName(names.getKey()))
                         + " AS "

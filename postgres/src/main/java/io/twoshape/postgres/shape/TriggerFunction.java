@@ -35,7 +35,7 @@ record TriggerFunction(ShapeLayout layout, Mode mode) {
    * Returns the condition that an insert is the second half of an update that moves its row to
    * another partition.
    */
-  static String formatMovedRow(ShapeLayout layout) {
+  private static String formatMovedRow(ShapeLayout layout) {
     return layout.stored().partitioned()
         ? "(coalesce(current_setting('twoshape.moved_row', true), '') <> '' AND current_setting('twoshape.moved_row', true) = %s)"
             .formatted(formatRowHash(layout))

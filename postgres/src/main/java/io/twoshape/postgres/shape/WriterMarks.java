@@ -1,9 +1,7 @@
 package io.twoshape.postgres.shape;
 
-import io.twoshape.plan.operation.DropColumn;
 import io.twoshape.postgres.catalog.CatalogColumn;
 import io.twoshape.postgres.sql.Sql;
-import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -46,10 +44,6 @@ record WriterMarks(ShapeLayout layout) {
       if (layout.migration().floorEpoch() != 0) {
         script.append(formatUpdateTrigger(translation));
       }
-    }
-    List<DropColumn> drops = layout.listDropsWithDefault();
-    for (int index = 0; index < drops.size(); index++) {
-      script.append(formatDropTrigger(drops.get(index), index));
     }
     return script.toString();
   }
@@ -122,36 +116,6 @@ record WriterMarks(ShapeLayout layout) {
         "UPDATE OF " + Sql.formatList(translation.sources(), CatalogColumn::quoteName),
         "OLD.%1$s < 0 AND OLD.%1$s <> -%2$s".formatted(origin, layout.migration().attempt()),
         "NEW." + origin + " := NULL;");
-  }
-
-  /** A plan without a translation adds no origin, so there the session and the value decide. */
-  private String formatDropTrigger(DropColumn drop, int index) {
-    CatalogColumn column = layout.listSources(drop).getFirst();
-    String value = "NEW." + column.quoteName();
-    String omitted =
-        column.hasDefault()
-            ? "record_image_eq(ROW(%s), ROW((%s)::%s))"
-                .formatted(value, column.defaultValue(), column.type())
-            : "num_nulls(" + value + ") = 1";
-    String viewInsert =
-        layout.listTranslations().isEmpty()
-            ? "%s AND (%s OR strpos(lower(current_query()), %s) > 0 AND %s) AND NOT %s"
-                .formatted(
-                    omitted,
-                    TriggerFunction.formatTargetSession(layout),
-                    Sql.quoteText(layout.getViewSchema()),
-                    formatViewLock(),
-                    TriggerFunction.formatMovedRow(layout))
-            : "NEW."
-                + layout.listTranslations().getFirst().origin().quoteName()
-                + " = "
-                + Translation.VIEW_INSERT_ORIGIN;
-    return formatTrigger(
-        "set_default_" + index,
-        "INSERT",
-        "true",
-        "IF %s THEN %s := %s; END IF;"
-            .formatted(viewInsert, value, Sql.quoteValue(drop.getDefaultValue())));
   }
 
   private String formatViewLock() {

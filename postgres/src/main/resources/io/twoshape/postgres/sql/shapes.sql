@@ -28,6 +28,22 @@ CREATE OR REPLACE FUNCTION twoshape.list_lock_holders(table_id regclass) RETURNS
   WHERE datname = current_database() AND pid <> pg_backend_pid() AND granted AND coalesce(pg_partition_root(relation), relation) = table_id
 $$;
 
+-- Returns a process that would make a request for the table's lock time out now, or null. It requests none, so no client waits.
+-- Vacuum is left out, since a request cancels autovacuum.
+CREATE OR REPLACE FUNCTION twoshape.probe_table_lock(table_id regclass) RETURNS int LANGUAGE plpgsql AS $$
+DECLARE
+  holders text[] := ARRAY(
+    SELECT virtualtransaction FROM pg_locks JOIN pg_database ON pg_database.oid = database
+    WHERE datname = current_database() AND pid <> pg_backend_pid() AND granted AND mode <> 'ShareUpdateExclusiveLock'
+      AND coalesce(pg_partition_root(relation), relation) = table_id);
+BEGIN
+  IF holders = '{}' THEN
+    RETURN NULL;
+  END IF;
+  PERFORM pg_sleep(lock_timeout_ms / 1000.0) FROM twoshape.control;
+  RETURN (SELECT pid FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE virtualtransaction = ANY (holders) ORDER BY xact_start LIMIT 1);
+END $$;
+
 -- The first lock blocks no client, and cancels autovacuum after deadlock_timeout. Clients queue behind the second.
 CREATE OR REPLACE FUNCTION twoshape.lock_table(table_id regclass, view_name text, long_timeout_ms int) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
@@ -143,10 +159,37 @@ BEGIN
   END IF;
 END $$;
 
+-- PostgreSQL has one privilege for indexes and tables. A type keeps a table or sequence of its name from being created, and hides neither.
+-- It does hide a table's row type, so it is a domain over that. A name that first leads to a view or to another type stays free.
+CREATE OR REPLACE FUNCTION twoshape.reserve_names(schema_id regnamespace, former_schema_id regnamespace) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM twoshape.run_script(format('CREATE DOMAIN %1$s.%2$I AS %3$s CONSTRAINT reserved_by_twoshape CHECK (true); ALTER DOMAIN %1$s.%2$I OWNER TO %4$s',
+                                    schema_id, name, type_id::regtype, (SELECT nspowner::regrole FROM pg_namespace WHERE oid = schema_id)))
+  FROM (
+    SELECT DISTINCT ON (name) objects.* FROM (
+      SELECT typname, typnamespace, pg_type.oid, relkind IN ('r', 'p', 'f') AND NOT relispartition, typrelid FROM pg_type LEFT JOIN pg_class ON pg_class.oid = typrelid
+      WHERE typnamespace = schema_id OR pg_type.oid NOT IN (SELECT contypid FROM pg_constraint WHERE conname = 'reserved_by_twoshape')
+        AND (relkind = 'v' AND relnatts = 0) IS NOT TRUE -- A retired name's table is in another schema.
+      UNION ALL
+      SELECT relname, relnamespace, 'bigint'::regtype, true, oid FROM pg_class WHERE relkind = 'S' OR relnamespace = schema_id
+    ) AS objects (name, namespace_id, type_id, is_reserved, relation_id)
+    WHERE has_schema_privilege(namespace_id, 'USAGE') AND namespace_id::regnamespace::text !~ '^(pg_|information_schema$|twoshape)'
+    ORDER BY name, array_position(ARRAY[schema_id, former_schema_id, to_regnamespace('public')], namespace_id::regnamespace), namespace_id::regnamespace::text, is_reserved NULLS FIRST
+  ) AS visible
+  WHERE is_reserved AND namespace_id <> schema_id AND has_type_privilege(type_id, 'USAGE') AND relation_id IN (SELECT oid FROM twoshape.user_relations);
+END $$;
+
+-- The schema's owner calls this before DROP SCHEMA, whose CASCADE would drop tables too.
+CREATE OR REPLACE FUNCTION twoshape.release_names(schema_id regnamespace) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM twoshape.run_script('DROP DOMAIN ' || contypid::regtype) FROM pg_constraint WHERE connamespace = schema_id AND conname = 'reserved_by_twoshape';
+END $$;
+
 -- Moves a table and its partitions to the new shape's schema, which gets the users of the old one.
 CREATE OR REPLACE FUNCTION twoshape.move_table(table_id regclass, schema_id regnamespace, retired_shape text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   moved record;
+  former_schema_id regnamespace := (SELECT relnamespace FROM pg_class WHERE oid = table_id);
 BEGIN
   PERFORM twoshape.revoke_schema_privileges(schema_id, 'USAGE');
   EXECUTE format('GRANT USAGE ON SCHEMA %1$s TO %2$s; GRANT CREATE ON SCHEMA %1$s TO CURRENT_USER', schema_id, (
@@ -158,4 +201,9 @@ BEGIN
     PERFORM twoshape.retire_name(moved.relnamespace, moved.relname, moved.relowner, retired_shape);
   END LOOP;
   PERFORM twoshape.revoke_schema_privileges(schema_id, 'CREATE');
+  EXECUTE format('GRANT CREATE ON SCHEMA %s TO %s', schema_id, (
+    SELECT string_agg(owner_id::regrole::text, ', ') FROM (
+      SELECT relowner FROM pg_class WHERE oid IN (SELECT twoshape.list_partition_tree(table_id))
+      UNION SELECT nspowner FROM pg_namespace WHERE oid = schema_id) AS owners (owner_id)));
+  PERFORM twoshape.reserve_names(schema_id, former_schema_id);
 END $$;

@@ -1,8 +1,9 @@
 -- What stops a change of shape. Parameters: the table; the view's schema; the columns that the plan replaces, translates, changes the meaning of,
--- reuses the names of, and compares with their defaults; whether it adds or drops any column; and whether it is being started.
-WITH plan (table_id, view_schema, replaced, translated, retired, reused, compared, changes_columns, is_starting) AS (
-  SELECT ?::regclass, ?::name, ?::name[], ?::name[], ?::name[], ?::name[], ?::name[], ?::boolean, ?::boolean),
+-- and reuses the names of; whether it adds or drops any column; and whether it is being started.
+WITH plan (table_id, view_schema, replaced, translated, retired, reused, changes_columns, is_starting) AS (
+  SELECT ?::regclass, ?::name, ?::name[], ?::name[], ?::name[], ?::name[], ?::boolean, ?::boolean),
 tables AS (SELECT table_id AS oid FROM plan UNION SELECT relid FROM plan, pg_partition_tree(table_id)),
+reserved_types AS (SELECT contypid FROM pg_constraint WHERE conname = 'reserved_by_twoshape'),
 columns AS (SELECT pg_attribute.* FROM plan, tables JOIN pg_attribute ON attrelid = oid WHERE attname = ANY (replaced))
 SELECT format('role %I does not own table %s; run GRANT %s TO %1$I', current_user, tables.oid, relowner::regrole)
 FROM tables JOIN pg_class ON pg_class.oid = tables.oid WHERE NOT pg_has_role(relowner, 'USAGE')
@@ -23,16 +24,20 @@ SELECT format('%s depends on column %I, which the plan replaces; drop it first',
 FROM columns JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = attrelid AND refobjsubid = attnum
 WHERE NOT EXISTS (SELECT FROM pg_attrdef WHERE classid = tableoid AND objid = oid AND adnum = attnum)
   AND NOT EXISTS (SELECT FROM pg_constraint WHERE classid = tableoid AND objid = oid AND contype = 'n')
+  AND NOT EXISTS (SELECT FROM pg_rewrite WHERE classid = tableoid AND objid = oid AND starts_with(ev_class::regclass::text, 'twoshape_table_'))
   AND NOT EXISTS (SELECT FROM pg_trigger WHERE classid = tableoid AND objid = oid AND tgname LIKE '~twoshape\_%')
 UNION
 SELECT format('column %I is generated; drop its expression first', attname) FROM columns WHERE attgenerated <> ''
 UNION
 SELECT format('column %I has privileges of its own; grant them on the table instead', attname) FROM columns WHERE attacl <> '{}'
 UNION
-SELECT format('column %I has a default that is not a constant; drop it first', attname)
-FROM plan, columns JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
-WHERE attname = ANY (compared) AND attgenerated = ''
-  AND pg_get_expr(adbin, adrelid) !~ '^(''([^'']|'''')*''|[0-9.]+|true|false|NULL)(::[\w ."\[\]]+)?$'
+SELECT format('view %s reads whole rows of table %s, so contract would change the meaning of its field %I; name its columns first, or give the new column another name',
+              ev_class::regclass, tables.oid, name)
+FROM plan, unnest(reused) AS name, tables JOIN pg_class ON pg_class.oid = tables.oid
+  JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = tables.oid JOIN pg_rewrite ON classid = 'pg_rewrite'::regclass AND objid = pg_rewrite.oid
+WHERE strpos(ev_action::text, ':varattno 0 :vartype ' || reltype || ' ') > 0
+  AND NOT EXISTS (SELECT FROM pg_depend JOIN pg_proc ON refclassid = pg_proc.tableoid AND refobjid = pg_proc.oid
+                  WHERE classid = pg_rewrite.tableoid AND objid = pg_rewrite.oid AND starts_with(pronamespace::regnamespace::text, 'twoshape_table_'))
 UNION
 SELECT format('trigger %I mentions column %I, which the plan changes; change function %s first', tgname, name, tgfoid::regproc)
 FROM plan, unnest(retired) AS name, tables JOIN pg_trigger ON tgrelid = tables.oid JOIN pg_proc ON pg_proc.oid = tgfoid
@@ -59,8 +64,11 @@ WHERE pronamespace::regnamespace::text NOT LIKE 'twoshape%' AND (SELECT reltype 
   AND prosrc ~* ('\m' || regexp_replace(name, '\W', '.', 'g') || '\M')
 UNION
 SELECT format('%s holds rows of table %s, which would not be converted; give it another type first, such as jsonb', pg_describe_object(classid, objid, objsubid), tables.oid)
-FROM plan, tables JOIN pg_type ON typrelid = tables.oid JOIN pg_depend ON refclassid = 'pg_type'::regclass AND refobjid IN (pg_type.oid, typarray)
-WHERE replaced <> '{}' AND deptype = 'n' AND (classid = 'pg_type'::regclass OR EXISTS (SELECT FROM pg_class WHERE classid = tableoid AND oid = objid AND relkind <> 'v'))
+FROM plan, tables JOIN pg_type AS row_type ON typrelid = tables.oid
+  JOIN pg_type ON pg_type.oid = row_type.oid OR pg_type.typbasetype = row_type.oid AND pg_type.oid IN (TABLE reserved_types)
+  JOIN pg_depend ON refclassid = 'pg_type'::regclass AND refobjid IN (pg_type.oid, pg_type.typarray)
+WHERE replaced <> '{}' AND deptype = 'n'
+  AND (classid = 'pg_type'::regclass AND objid NOT IN (TABLE reserved_types) OR EXISTS (SELECT FROM pg_class WHERE classid = tableoid AND oid = objid AND relkind <> 'v'))
 UNION
 SELECT 'the server does not count the writes in each shape; set track_counts = on' WHERE NOT current_setting('track_counts')::boolean
 UNION
