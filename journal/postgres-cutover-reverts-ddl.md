@@ -9,7 +9,7 @@
 **Fix.** It compares full definitions, owners and grants. For a rare kind, such as a cast or an operator class, it compares every catalog field and dependency.
 `plan check` runs the same comparison on its trial restore.
 
-**Test.** `CatalogComparisonIT.changeIsNamedAndChangesTheHash` has 30 changes.
+**Test.** `CatalogComparisonIT.changeIsNamedAndChangesTheHash` has 31 changes.
 
 **Rejected.** Comparing the output of `pg_dump`: [equal schemas print differently](postgres-false-catalog-difference.md).
 

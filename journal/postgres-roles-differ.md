@@ -13,3 +13,4 @@ No message quotes a role's setting. The copy carries the database's own grants.
 
 **Rejected.** Requiring every login role. On a shared server, that includes the roles of all other databases.
 The first fix counted every predefined role, so a monitoring role that only the target had would have blocked the rollback.
+An independent test of the fix found the same for a backup role, so a rollback now requires only the roles that a grant names.

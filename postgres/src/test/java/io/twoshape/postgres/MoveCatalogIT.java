@@ -78,7 +78,8 @@ final class MoveCatalogIT {
     move.runSql(
         Site.B,
         "admin",
-        roles + "ALTER ROLE watcher SUPERUSER; CREATE ROLE local_monitor LOGIN IN ROLE pg_monitor");
+        roles
+            + "ALTER ROLE watcher SUPERUSER; CREATE ROLE local_monitor LOGIN IN ROLE pg_monitor, pg_read_all_data");
     assertThat(blockers)
         .contains("has: role watcher", "has: role bulk_reader", "BYPASSRLS of role watcher")
         .contains(

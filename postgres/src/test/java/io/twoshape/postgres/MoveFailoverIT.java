@@ -126,8 +126,7 @@ final class MoveFailoverIT {
       }
       shard.commitTransition(seal);
       move.awaitProblem("a physical replica has not stored the cutover");
-      assertThat(shard.getStatus(shard.getEpoch().primarySite().getOther()).epoch())
-          .isLessThan(shard.getEpoch().number());
+      assertThat(move.isDrained()).isFalse();
     } finally {
       runCommand("kill", "-CONT", senderPid);
     }

@@ -78,8 +78,8 @@ record MoveFixture(DrivenShard shard) implements AutoCloseable {
     shard.close();
   }
 
-  private boolean isDrained() {
-    return Optional.ofNullable(shard.getStatus(Site.B))
+  boolean isDrained() {
+    return Optional.ofNullable(shard.getStatus(shard.getEpoch().primarySite().getOther()))
         .filter(status -> status.epoch() == shard.getEpoch().number())
         .isPresent();
   }

@@ -82,6 +82,19 @@ final class MoveStreamIT {
         NOTES
             + "CREATE TABLE t (amount numeric); CREATE INDEX ON t (amount); ALTER TABLE t REPLICA IDENTITY FULL; INSERT INTO t VALUES (1.0), (1.00)");
     move.prepareCutover();
+    move.runDdl("ALTER TABLE t ENABLE TRIGGER USER", Site.values());
+    for (Site site : Site.values()) {
+      shard.waitUntil(
+          () ->
+              !shard
+                  .queryAsAdmin(
+                      site,
+                      "SELECT 1 FROM pg_trigger WHERE tgrelid = 't'::regclass AND tgenabled = 'R'")
+                  .isEmpty());
+    }
+    // The next term compares the catalogs anew, so that only the deletion can stop the seal.
+    shard.startNextTerm();
+    shard.awaitGates(CUTOVER);
     move.runSql(Site.A, "app", "DELETE FROM t WHERE amount::text = '1.00'");
     move.assertSealIsRefused();
     move.awaitBlocker("\"t\" differs between the sites");

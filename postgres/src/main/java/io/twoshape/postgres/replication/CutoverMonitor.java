@@ -80,7 +80,8 @@ public final class CutoverMonitor extends Reconciler {
       differences = checks.listDifferences();
     }
     comparedVersions = List.of();
-    List<String> blockers = new ArrayList<>(checks.listCommonBlockers());
+    List<String> blockers =
+        new ArrayList<>(checks.listCommonBlockers(epoch.phase() == Phase.SITE_CUTOVER));
     if (hashes.equals(queryBothSites(primary, "SELECT twoshape.hash_catalog()"))) {
       comparedVersions = versions;
     } else {

@@ -39,7 +39,7 @@ public record MoveChecks(Shard shard, Site source, Function<Site, SqlSession> se
     if (!blockers.isEmpty()) {
       return blockers;
     }
-    blockers.addAll(listCommonBlockers());
+    blockers.addAll(listCommonBlockers(/* rollback= */ false));
     blockers.addAll(queryBlockers(source, "copy-blockers"));
     blockers.addAll(listDefaultDifferences());
     if (isEmpty(sessions.apply(target))) {
@@ -73,13 +73,14 @@ public record MoveChecks(Shard shard, Site source, Function<Site, SqlSession> se
   }
 
   /** Returns the blockers of both a copy and a cutover. */
-  List<String> listCommonBlockers() {
+  List<String> listCommonBlockers(boolean rollback) {
     return Stream.of(
             queryBlockers(source, "server-blockers"),
             queryBlockers(source, "content-blockers"),
             queryBlockers(source.getOther(), "server-blockers"),
             locateMessages(
-                source.getOther(), new SettingsComparison(source, sessions).listRoleDifferences()))
+                source.getOther(),
+                new SettingsComparison(source, sessions).listRoleDifferences(rollback)))
         .flatMap(List::stream)
         .toList();
   }

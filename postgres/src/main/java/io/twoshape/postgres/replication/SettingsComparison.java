@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Compares what no schema dump carries: roles, their settings, and the servers' defaults. */
 record SettingsComparison(Site source, Function<Site, SqlSession> sessions) {
@@ -35,16 +36,26 @@ record SettingsComparison(Site source, Function<Site, SqlSession> sessions) {
    */
   private record Property(String role, String name, String value) {}
 
-  /** Returns how the other site differs for the roles that use the database at the source. */
-  List<String> listRoleDifferences() {
-    List<Map.Entry<Property, Boolean>> sourceRows = readProperties(source);
+  /**
+   * Returns how the other site differs for the roles that use the database at the source. A {@code
+   * rollback} needs no role that the old site never had and that no grant names, such as one for
+   * backups.
+   */
+  List<String> listRoleDifferences(boolean rollback) {
+    List<Map.Entry<Property, Boolean>> targetRows = readProperties(source.getOther(), null);
+    List<Map.Entry<Property, Boolean>> sourceRows =
+        readProperties(
+            source,
+            rollback
+                ? targetRows.stream().map(row -> row.getKey().role()).distinct().toList()
+                : null);
     Set<String> usedRoles =
         sourceRows.stream()
             .filter(Map.Entry::getValue)
             .map(row -> row.getKey().role())
             .collect(Collectors.toSet());
     Set<Property> expected = selectProperties(sourceRows, usedRoles);
-    Set<Property> actual = selectProperties(readProperties(source.getOther()), usedRoles);
+    Set<Property> actual = selectProperties(targetRows, usedRoles);
     return Sets.symmetricDifference(expected, actual).stream()
         .map(
             property ->
@@ -93,7 +104,8 @@ record SettingsComparison(Site source, Function<Site, SqlSession> sessions) {
         .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
-  private List<Map.Entry<Property, Boolean>> readProperties(Site site) {
+  private List<Map.Entry<Property, Boolean>> readProperties(
+      Site site, @Nullable List<String> roles) {
     return sessions
         .apply(site)
         .queryRows(
@@ -101,7 +113,8 @@ record SettingsComparison(Site source, Function<Site, SqlSession> sessions) {
             row ->
                 Map.entry(
                     new Property(row.getString(1), row.getString(3), row.getString(4)),
-                    row.getBoolean(2)));
+                    row.getBoolean(2)),
+            roles);
   }
 
   /** pgJDBC replaces the defaults of TimeZone and DateStyle as it connects, and psql does not. */

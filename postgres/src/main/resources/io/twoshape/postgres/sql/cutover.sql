@@ -98,6 +98,7 @@ BEGIN
         UNION ALL SELECT conrelid, xmin FROM pg_constraint UNION ALL SELECT indrelid, xmin FROM pg_index
         UNION ALL SELECT inhrelid, xmin FROM pg_inherits UNION ALL SELECT polrelid, xmin FROM pg_policy
         UNION ALL SELECT ev_class, xmin FROM pg_rewrite UNION ALL SELECT tgrelid, xmin FROM pg_trigger
+        UNION ALL SELECT objid, pg_depend.xmin FROM pg_sequence JOIN pg_depend ON classid = 'pg_class'::regclass AND objid = seqrelid
         UNION ALL SELECT stxrelid, xmin FROM pg_statistic_ext UNION ALL SELECT ftrelid, xmin FROM pg_foreign_table
       ) AS parts WHERE attrelid IN (SELECT oid FROM relations)
       UNION ALL SELECT xmin FROM pg_proc WHERE CASE WHEN oid >= 16384 THEN pronamespace IN (SELECT oid FROM schemas) ELSE proacl IS NOT NULL END

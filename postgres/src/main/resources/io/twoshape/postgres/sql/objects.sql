@@ -46,7 +46,8 @@ definitions (name, definition, query) AS (
     ARRAY(SELECT unnest(reloptions || ftoptions) ORDER BY 1), (SELECT srvname FROM pg_foreign_server WHERE oid = ftserver),
     ARRAY(SELECT ROW(inhparent::regclass, inhdetachpending) FROM pg_inherits WHERE inhrelid = id ORDER BY inhseqno),
     CASE WHEN partexprs IS NULL THEN pg_get_partkeydef(oid) ELSE partstrat::text END,
-    seqtypid::regtype, seqstart, seqincrement, seqmax, seqmin, seqcache, seqcycle)::text,
+    seqtypid::regtype, seqstart, seqincrement, seqmax, seqmin, seqcache, seqcycle,
+    ARRAY(SELECT (pg_identify_object(refclassid, refobjid, refobjsubid)).identity FROM pg_depend WHERE relkind = 'S' AND classid = catalog AND objid = id AND deptype = 'a'))::text,
     CASE WHEN relkind IN ('v', 'm') THEN pg_get_viewdef(oid) ELSE 'SELECT ROW(' || pg_get_expr(partexprs, oid) || ') IS NULL FROM ' || relations.name END
   FROM objects JOIN relations ON catalog = 'pg_class'::regclass AND oid = id
     LEFT JOIN pg_foreign_table ON ftrelid = id LEFT JOIN pg_partitioned_table ON partrelid = id LEFT JOIN pg_sequence ON seqrelid = id

@@ -8,8 +8,8 @@ used AS (
   -- Each server has its own administrators and monitoring roles.
   SELECT oid FROM pg_roles WHERE NOT rolsuper AND rolname <> current_user AND (
     EXISTS (SELECT FROM named WHERE pg_has_role(pg_roles.oid, id, 'USAGE, SET'))
-    -- A grant to PUBLIC or to a predefined role leaves no dependency.
-    OR rolcanlogin AND NOT rolcreaterole AND has_database_privilege(oid, current_database(), 'CONNECT') AND (
+    -- A grant to PUBLIC or to a predefined role leaves no dependency. The parameter, unless NULL, limits such roles.
+    OR rolcanlogin AND NOT rolcreaterole AND coalesce(oid::regrole::text = ANY (?::text[]), true) AND has_database_privilege(oid, current_database(), 'CONNECT') AND (
       pg_has_role(oid, 'pg_read_all_data', 'USAGE, SET') OR pg_has_role(oid, 'pg_write_all_data', 'USAGE, SET')
       -- The driver's views give no access.
       OR EXISTS (SELECT FROM (SELECT tableoid, oid, relnamespace, relacl FROM pg_class WHERE relnatts > 0 AND array_position(reloptions, 'security_invoker=true') IS NULL

@@ -16,3 +16,7 @@ FROM twoshape.user_relations AS tables CROSS JOIN LATERAL (
    'AFTER UPDATE OR DELETE ON %1$s FOR EACH ROW EXECUTE FUNCTION twoshape.check_ambiguity(); ALTER TABLE %1$s ENABLE REPLICA TRIGGER %2$s')
 ) AS triggers (trigger_name, applies, definition) LEFT JOIN pg_trigger ON tgrelid = tables.oid AND tgname = trigger_name
 WHERE relkind IN ('r', 'p') AND (tgname IS NULL) = (applies AND ?) AND pg_has_role(relowner, 'USAGE')
+UNION ALL
+-- ENABLE TRIGGER ALL changes its mode.
+SELECT format('SET LOCAL lock_timeout = ''50ms''; ALTER TABLE %s ENABLE REPLICA TRIGGER %I', tgrelid::regclass, tgname)
+FROM pg_trigger WHERE tgname = 'twoshape_ambiguity' AND tgenabled = 'O'

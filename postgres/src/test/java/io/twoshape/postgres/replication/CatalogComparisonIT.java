@@ -76,6 +76,7 @@ final class CatalogComparisonIT {
           future objects|ALTER DEFAULT PRIVILEGES IN SCHEMA public REVOKE ALL ON TABLES FROM app
           the owner of table public.notes|RESET ROLE; ALTER TABLE notes OWNER TO twoshape
           sequence public.blocks|ALTER SEQUENCE blocks INCREMENT BY 50
+          sequence public.blocks|ALTER SEQUENCE blocks OWNED BY notes.id
           constraint parent_key|ALTER TABLE children DROP CONSTRAINT parent_key, ADD CONSTRAINT parent_key FOREIGN KEY (parent) REFERENCES parcels
           constraint size_check|ALTER TABLE parcels DROP CONSTRAINT size_check, ADD CONSTRAINT size_check CHECK (size < 100)
           constraint known|ALTER DOMAIN code DROP CONSTRAINT known
