@@ -3,8 +3,13 @@ package io.twoshape.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.ShapeUsage;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.Status;
+import io.twoshape.protocol.Result;
+import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simulator.cluster.SimNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -48,5 +53,59 @@ class StatusScheduleTest extends ScriptedCluster {
     long count = getStatus().work().backfill().completedCount();
     harness.runCommand(new Command.Resume());
     assertThat(count).as("rows reported as backfilled").isGreaterThanOrEqualTo(expectedCount);
+  }
+
+  @Test
+  @ExpectedFailure("is broken")
+  void linkThatOnlyQueuesMessagesIsNotReportedAsBroken() {
+    advanceTo(Phase.READ_FLIP);
+    List<Integer> primaryIds = getStoreNodes(Site.A).stream().map(SimNode::getId).toList();
+    List<Integer> standbyIds = getStoreNodes(Site.B).stream().map(SimNode::getId).toList();
+    MessageFilter queue =
+        network.hold(
+            message -> standbyIds.contains(message.from()) && primaryIds.contains(message.to()));
+    runMillis(2000);
+
+    List<String> problems = getStatus().problems();
+    queue.release();
+    assertThat(problems).noneMatch(problem -> problem.contains("is broken"));
+  }
+
+  @Test
+  @ExpectedFailure("nodes with a waiting erasure")
+  void restartAfterTheErasureReportsNoWaitingErasure() {
+    harness.finishMigrations(1);
+    harness.checkFinalState();
+    getStoreNodes(Site.A).forEach(SimNode::losePower);
+    harness.<Result>awaitCallback(
+        onResult -> client.write("v2", createPut(findKey(0), "status", "new"), onResult));
+
+    getStoreNodes(Site.B).forEach(SimNode::losePower);
+    getStoreNodes(Site.B).forEach(cluster::restartNode);
+    runMillis(3000);
+
+    assertThat(getStatus().nodes())
+        .as("nodes with a waiting erasure")
+        .noneMatch(health -> health.disk() != null && health.disk().erasureWaiting());
+  }
+
+  @Test
+  @ExpectedFailure("writes counted for shape v1")
+  void writeJustBeforeACrashIsCounted() {
+    runMillis(3000);
+    long expectedCount = countWrites() + 1;
+    writeRow(createPut(findKey(0), "status", "new"));
+
+    getStoreNodes(Site.A).forEach(SimNode::losePower);
+    getStoreNodes(Site.A).forEach(cluster::restartNode);
+    runMillis(3000);
+
+    assertThat(countWrites())
+        .as("writes counted for shape v1")
+        .isGreaterThanOrEqualTo(expectedCount);
+  }
+
+  private long countWrites() {
+    return getStatus().appServers().stream().mapToLong(ShapeUsage::writeCount).sum();
   }
 }
