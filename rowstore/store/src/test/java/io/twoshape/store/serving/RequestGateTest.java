@@ -8,6 +8,7 @@ import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.runtime.Network;
 import io.twoshape.core.runtime.Peer;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.protocol.ClientMessage;
 import io.twoshape.protocol.Operation;
 import io.twoshape.protocol.Result;
@@ -179,6 +180,31 @@ final class RequestGateTest implements ServerCall.Origin {
     sendRequest(1, retry);
 
     assertThat(results).hasSize(3).containsOnly(results.getFirst());
+  }
+
+  @Test
+  @ExpectedFailure("answer to the retry.*OUTCOME_UNKNOWN")
+  void busyShardOfASmallNodeRemembersAKeyForTheDefaultTimeout() {
+    IntFunction<Operation> createWrite =
+        index ->
+            new Operation.Write(
+                new SessionId(shard.loop.currentTimeMillis(), index),
+                1,
+                1,
+                ((Operation.Write) WRITE).mutations());
+    shard.world.runFor(Duration.ofSeconds(3));
+    Operation first = createWrite.apply(0);
+    long sentNanos = shard.loop.nanoTime();
+    sendRequest(1, first);
+    sendWrites(8000, createWrite);
+    while (!shard.loop.hasElapsed(Duration.ofSeconds(9), sentNanos)) {
+      shard.world.runFor(Duration.ofMillis(100));
+      sendWrites(1, createWrite);
+    }
+
+    sendWrites(1, _ -> first);
+
+    assertThat(results.getLast()).as("answer to the retry").isEqualTo(results.getFirst());
   }
 
   @Test
