@@ -17,11 +17,16 @@ import java.util.concurrent.locks.LockSupport;
  * for each task of a burst. Its threads end when idle, so it needs no shutdown.
  */
 final class CallbackExecutor implements Executor {
-  /** The limit while the queue advances. Each stall allows as many workers again. */
+  /** The limit while the queue advances. Each stall doubles the workers. */
   static final int WORKER_COUNT_MAX = 256;
 
   private static final int OVERLOAD_WORKER_COUNT = 4096;
   private static final long STALL_NANOS = 10_000_000;
+
+  /** From this count on, a short stall is more likely a wait for the application's own pool. */
+  private static final int LONG_STALL_WORKER_COUNT = 1024;
+
+  private static final long LONG_STALL_NANOS = 1_000_000_000;
 
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean workerStarting = new AtomicBoolean();
@@ -65,9 +70,10 @@ final class CallbackExecutor implements Executor {
   /** Raises the limit while no worker returns: all may be waiting for a queued completion. */
   private void monitorQueue() {
     for (Runnable oldest = tasks.peek(); oldest != null; oldest = tasks.peek()) {
-      LockSupport.parkNanos(STALL_NANOS);
+      LockSupport.parkNanos(
+          workerCount.get() < LONG_STALL_WORKER_COUNT ? STALL_NANOS : LONG_STALL_NANOS);
       if (oldest.equals(tasks.peek()) && workerCount.get() >= workerLimit) {
-        workerLimit = workerCount.get() + WORKER_COUNT_MAX;
+        workerLimit = 2 * workerCount.get();
         startWorkerIfNeeded();
       }
     }
