@@ -8,6 +8,7 @@ import io.twoshape.core.runtime.Network;
 import io.twoshape.store.control.ControlMessage;
 import io.twoshape.store.control.ControlMessage.Order;
 import io.twoshape.store.control.ControlMessage.Report;
+import io.twoshape.store.control.PublishedEpoch;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -127,7 +128,12 @@ final class OrderPublisher {
       if (node.site() == site
           && acknowledged.mayLeadShard() == shardLeaders
           && acknowledged.sequence() < sequence) {
-        sendOrder(node.id(), acknowledged.epoch());
+        // A node that has not reported in this term probably has the tables, or else asks for them.
+        sendOrder(
+            node.id(),
+            acknowledgements.containsKey(node.id())
+                ? acknowledged.epoch()
+                : published.epoch().number() - 1);
         sentCount++;
       }
     }

@@ -22,6 +22,7 @@ import io.twoshape.store.control.ControlMessage.Heartbeat;
 import io.twoshape.store.control.ControlMessage.Report;
 import io.twoshape.store.control.ControlMessage.ShardReport;
 import io.twoshape.store.control.MapDelta;
+import io.twoshape.store.control.PublishedEpoch;
 import io.twoshape.store.control.ReplicaRecovery;
 import io.twoshape.store.control.ReplicaSet;
 import io.twoshape.store.mirror.MirrorMessage;

@@ -92,6 +92,7 @@ public final class ControlLink {
 
   private ShardMap map;
   private Epoch epoch = Epoch.INITIAL;
+  private PublishedEpoch published = PublishedEpoch.INITIAL;
   private Order order = new Order(0, 0, 0, null, WorkOrder.NONE);
   private int controlLeaderId = NodeInfo.NO_NODE;
   private long answeredRefreshId;
@@ -205,7 +206,10 @@ public final class ControlLink {
   private void onFetch(int senderId, Fetch fetch) {
     if (fetch.epoch() > 0 || isStoreNode(senderId, self.site())) {
       if (epoch.number() > fetch.epoch()) {
-        network.send(senderId, ControlMessage.PROTOCOL, new Committed(EpochUpdate.of(epoch), null));
+        network.send(
+            senderId,
+            ControlMessage.PROTOCOL,
+            new Committed(published.findUpdate(fetch.epoch()), null));
       }
     } else if (!node.getLeaderStatuses().isEmpty()) {
       // Only a leader knows whether its site has become the primary. Another node would return the
@@ -238,8 +242,9 @@ public final class ControlLink {
     if (received.term() < order.term() || (sameTerm && received.sequence() < order.sequence())) {
       return;
     }
-    if (received.work().epoch() > epoch.number()) {
-      // The leader omitted the epoch because this node had it before a restart.
+    if (received.work().epoch() > epoch.number()
+        || (received.epoch() != null && received.epoch().epoch().number() > epoch.number())) {
+      // The leader omitted the epoch or its tables, which this node may have had before a restart.
       fetchEpoch();
       return;
     }
@@ -272,6 +277,7 @@ public final class ControlLink {
   private void acceptEpoch(@Nullable Epoch received) {
     if (received != null && received.number() > epoch.number()) {
       epoch = received;
+      published = published.advanceTo(received);
       node.onEpoch(received);
       if (received.sealed()) {
         scheduleSealRetry(received.number(), SEAL_RETRY_DELAY_MIN);

@@ -1,21 +1,20 @@
-package io.twoshape.storedriver;
+package io.twoshape.store.control;
 
 import io.twoshape.core.epoch.Epoch;
-import io.twoshape.store.control.EpochUpdate;
 import org.jspecify.annotations.Nullable;
 
 /** The committed epoch. Every epoch from number {@code tablesSince} on has its tables. */
-record PublishedEpoch(Epoch epoch, long tablesSince) {
-  static final PublishedEpoch INITIAL = new PublishedEpoch(Epoch.INITIAL, 0);
+public record PublishedEpoch(Epoch epoch, long tablesSince) {
+  public static final PublishedEpoch INITIAL = new PublishedEpoch(Epoch.INITIAL, 0);
 
-  PublishedEpoch advanceTo(Epoch next) {
+  public PublishedEpoch advanceTo(Epoch next) {
     boolean keepsTables =
         next.number() <= epoch.number() + 1 && next.tables().equals(epoch.tables());
     return new PublishedEpoch(next, keepsTables ? tablesSince : next.number());
   }
 
   /** Returns what a node at epoch {@code nodeEpoch} lacks, or null. */
-  @Nullable EpochUpdate findUpdate(long nodeEpoch) {
+  public @Nullable EpochUpdate findUpdate(long nodeEpoch) {
     if (nodeEpoch >= epoch.number()) {
       return null;
     }
