@@ -7,6 +7,7 @@
 **Cause:** A replica compiled the plan of its stored epoch, and of each epoch and rewrite in its log, and a failure was fatal.
 
 **Fix:** A plan that does not compile is an error only when it is used, or when its epoch is the current one. Until then the replica verifies nothing and answers no mirrored request. One that reaches a rewrite which it cannot run asks for a snapshot.
+If every voter does, the node exits with the translator's name: an independent test found that the first fix reported empty disks there.
 
 **Tests:** `RemovedTranslatorIT`.
 

@@ -6,7 +6,6 @@ import io.twoshape.core.driver.DatabaseDriver;
 import io.twoshape.plan.input.YamlNode;
 import io.twoshape.postgres.sql.DatabaseUrl;
 import io.twoshape.postgres.term.Shard;
-import io.twoshape.server.ClusterIds;
 import io.twoshape.server.config.ClusterConfig;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.ConfigurationException;
@@ -48,7 +47,7 @@ public final class PostgresProvider implements DriverProvider {
       DatabaseUrl source = DatabaseUrl.parse(databases.a().get(index));
       shards.add(
           new Shard(
-              ClusterIds.getOwnerId(config.clusterId()),
+              config.clusterId(),
               index,
               databases.b().isEmpty()
                   ? Map.of(Site.A, source)

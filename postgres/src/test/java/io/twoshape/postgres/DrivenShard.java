@@ -107,10 +107,16 @@ final class DrivenShard implements AutoCloseable {
   }
 
   void startNextTerm() {
+    startNextTerm(shard.clusterId());
+  }
+
+  void startNextTerm(String clusterId) {
     runOnLoop(
         () -> {
           driver.endTerm();
-          driver = new PostgresDriver(loop, List.of(shard), LOST_TIMEOUT);
+          driver =
+              new PostgresDriver(
+                  loop, List.of(new Shard(clusterId, 0, shard.urls())), LOST_TIMEOUT);
           driver.installEpoch(epoch);
           driver.startTerm(++term, _ -> {});
         });

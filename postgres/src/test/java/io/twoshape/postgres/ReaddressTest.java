@@ -38,7 +38,7 @@ class ReaddressTest {
   }
 
   @Test
-  void movedClusterKeepsItsIdentityAndSlotInTheDatabase() {
+  void movedClusterKeepsItsSlotAndExtendsItsIdentity() {
     ClusterConfig original = directory.getConfig();
     Shard expected = PostgresProvider.listShards(original).getFirst();
 
@@ -47,7 +47,7 @@ class ReaddressTest {
 
     Shard moved = PostgresProvider.listShards(directory.getConfig()).getFirst();
     assertThat(directory.getConfig().clusterId()).isNotEqualTo(original.clusterId());
-    assertThat(moved.formatIdentity(Site.A)).isEqualTo(expected.formatIdentity(Site.A));
+    assertThat(moved.formatIdentity(Site.A)).startsWith(expected.formatIdentity(Site.A) + "-m");
     assertThat(moved.formatSlotName(Site.A)).isEqualTo(expected.formatSlotName(Site.A));
   }
 

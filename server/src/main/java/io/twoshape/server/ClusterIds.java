@@ -28,10 +28,7 @@ public final class ClusterIds {
     return (clusterId + SEPARATOR).startsWith(earlierId + SEPARATOR);
   }
 
-  /**
-   * Returns the id by which an external database knows the cluster: a move keeps it, a copy does
-   * not.
-   */
+  /** Returns the id that names objects in an external database: a move keeps it. */
   public static String getOwnerId(String clusterId) {
     return clusterId.replaceAll(SEPARATOR + MOVE_PREFIX + "\\p{XDigit}+", "");
   }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.twoshape.cli.support.CommandRun;
 import io.twoshape.cli.support.HttpCaller;
 import io.twoshape.cli.support.TestCluster;
+import io.twoshape.core.cluster.Site;
 import io.twoshape.plan.spi.Translator;
 import io.twoshape.server.launcher.LocalCluster;
 import io.twoshape.server.operator.NodeHttpClient;
@@ -15,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Only commands that {@link #runWithTranslator} runs, and their nodes, have the translator. */
 class RemovedTranslatorIT {
   /** Splits a name at its first space. */
-  public static final class NameTranslator implements Translator {
+  public static class NameTranslator implements Translator {
     @Override
     public String getName() {
       return "person-name";
@@ -49,13 +51,16 @@ class RemovedTranslatorIT {
     }
   }
 
-  @TempDir Path root;
+  /** The version that an amendment selects. */
+  public static final class SecondVersion extends NameTranslator {
+    @Override
+    public int getVersion() {
+      return 2;
+    }
+  }
 
-  @Test
-  void nodeNeedsATranslatorOnlyWhileTheCurrentEpochNamesIt() throws IOException {
-    installTranslator();
-    String plan =
-        """
+  private static final String PLAN =
+      """
         name: split-name
         table: shipments
         from: v1
@@ -63,9 +68,13 @@ class RemovedTranslatorIT {
         operations:
           - split_column: {column: recipient, into: [given, family], unparsed: rest, translator: person-name}
         """;
-    runWithTranslator(
-        "cluster start --shards 2 --set memory_mib=512 --set jvm_options=-Dtwoshape.rehearsal=false");
-    try (TestCluster cluster = new TestCluster(LocalCluster.attach(root.resolve("cluster")))) {
+
+  @TempDir Path root;
+
+  @Test
+  void nodeNeedsATranslatorOnlyWhileTheCurrentEpochNamesIt() throws IOException {
+    installTranslators(NameTranslator.class);
+    try (TestCluster cluster = startCluster()) {
       NodeHttpClient http = new NodeHttpClient(cluster.getDirectory());
       var store = cluster.getDirectory().getConfig().getNode(6);
       http.sendRequest(
@@ -78,10 +87,10 @@ class RemovedTranslatorIT {
       // Site b keeps an epoch of the first migration, and node 6 one of the second.
       runWithTranslator(
           "migrate start "
-              + Files.writeString(root.resolve("plan.yaml"), plan + "target_site: b\n"));
+              + Files.writeString(root.resolve("plan.yaml"), PLAN + "target_site: b\n"));
       runWithTranslator("migrate advance --to read-flip");
       runWithTranslator("migrate rollback --to baseline --force");
-      runWithTranslator("migrate start " + Files.writeString(root.resolve("plan.yaml"), plan));
+      runWithTranslator("migrate start " + Files.writeString(root.resolve("plan.yaml"), PLAN));
       runWithTranslator("migrate advance --to site-cutover");
       cluster.nodes().killNode(6);
       cluster.nodes().startNode(6);
@@ -114,19 +123,72 @@ class RemovedTranslatorIT {
     }
   }
 
-  private void installTranslator() throws IOException {
-    String className = NameTranslator.class.getName();
+  @Test
+  void nodeExitsIfEveryReplicaNeedsTheVersionThatAnAmendmentReplaced() throws IOException {
+    installTranslators(NameTranslator.class, SecondVersion.class);
+    try (TestCluster cluster = startCluster()) {
+      Path planFile = root.resolve("plan.yaml");
+      cluster.runCommand(0, "import --generate 2000");
+      cluster.runCommand(0, "migrate throttle 1");
+      runWithTranslator(
+          "migrate start "
+              + Files.writeString(planFile, PLAN + "translator_versions: {person-name: 1}"));
+      runWithTranslator("migrate advance --to backfill");
+      cluster.waitUntil(
+          status ->
+              status.shards().stream()
+                  .anyMatch(
+                      shard ->
+                          shard.status() != null
+                              && shard.status().work().rewrite().scannedCount() > 0));
+      runWithTranslator(
+          "migrate amend "
+              + Files.writeString(planFile, PLAN + "translator_versions: {person-name: 2}"));
+
+      cluster.nodes().stop();
+      installTranslators(SecondVersion.class);
+      // Its exit status depends on how soon a node exits.
+      var _ = tryWithTranslator("node start --host 127.0.0.1");
+
+      Awaitility.await()
+          .atMost(TestCluster.TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThat(cluster.getStoreIds(Site.A))
+                      .anySatisfy(
+                          id ->
+                              assertThat(cluster.getDirectory().getLogFile(id))
+                                  .content()
+                                  .containsPattern(
+                                      "node stopped: .*version 1 of translator 'person-name'")));
+    }
+  }
+
+  private TestCluster startCluster() {
+    runWithTranslator(
+        "cluster start --shards 2 --set memory_mib=512 --set jvm_options=-Dtwoshape.rehearsal=false");
+    return new TestCluster(LocalCluster.attach(root.resolve("cluster")));
+  }
+
+  private void installTranslators(Class<?>... types) throws IOException {
+    List<String> classNames = Stream.of(types).map(Class::getName).toList();
     Path services = Files.createDirectories(root.resolve("classes/META-INF/services"));
-    Files.writeString(services.resolve(Translator.class.getName()), className);
-    String resource = className.replace('.', '/') + ".class";
-    Path classFile = root.resolve("classes").resolve(resource);
-    Files.createDirectories(classFile.getParent());
-    try (InputStream input = ClassLoader.getSystemResourceAsStream(resource)) {
-      Files.copy(input, classFile);
+    Files.write(services.resolve(Translator.class.getName()), classNames);
+    for (String className : classNames) {
+      String resource = className.replace('.', '/') + ".class";
+      Path classFile = root.resolve("classes").resolve(resource);
+      Files.createDirectories(classFile.getParent());
+      try (InputStream input = ClassLoader.getSystemResourceAsStream(resource)) {
+        Files.write(classFile, input.readAllBytes());
+      }
     }
   }
 
   private void runWithTranslator(String arguments) {
+    tryWithTranslator(arguments).assertExitStatus(0);
+  }
+
+  private CommandRun tryWithTranslator(String arguments) {
     ProcessBuilder builder =
         new ProcessBuilder(CommandRun.createCommandLine(root.resolve("cluster"), arguments));
     builder.environment().put("TWOSHAPE_CLASSPATH", root.resolve("classes").toString());
@@ -134,6 +196,6 @@ class RemovedTranslatorIT {
     builder
         .command()
         .set(classPathIndex, builder.command().get(classPathIndex) + ":" + root.resolve("classes"));
-    CommandRun.runProcess(builder).assertExitStatus(0);
+    return CommandRun.runProcess(builder);
   }
 }

@@ -4,6 +4,7 @@ import com.google.common.base.Strings;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
+import io.twoshape.server.ClusterIds;
 import java.util.List;
 import java.util.Optional;
 
@@ -79,6 +80,22 @@ public final class DriverSchema {
     session.execute("DO " + Sql.quoteText(block));
   }
 
+  /**
+   * Takes the database over if {@code identity} extends its owner by moves only. The nodes at the
+   * old addresses are refused from then on, and their terms no longer count.
+   */
+  public static void adoptAfterMove(SqlSession session, String identity, long term) {
+    String unmovedIdentity = ClusterIds.getOwnerId(identity);
+    if (!unmovedIdentity.equals(identity) && isCreated(session)) {
+      session.execute(
+          "UPDATE twoshape.control SET identity = ?, term = ? WHERE starts_with(?, identity || '-') AND starts_with(identity, ?)",
+          identity,
+          term,
+          identity,
+          unmovedIdentity);
+    }
+  }
+
   /** Every script but state-2 replaces what exists. */
   private static String formatUpgrade() {
     return String.join(
@@ -107,7 +124,8 @@ public final class DriverSchema {
         session.queryRows(
             "SELECT * FROM twoshape.control",
             row -> {
-              if (row.getInt("format_version") != FORMAT_VERSION) {
+              if (row.getString("identity").equals(expectedIdentity)
+                  && row.getInt("format_version") != FORMAT_VERSION) {
                 throw new DatabaseException(
                     "schema twoshape has format version "
                         + row.getInt("format_version")
@@ -130,6 +148,12 @@ public final class DriverSchema {
               .formatted(rows.size()));
     }
     ControlRow control = rows.getFirst();
+    if (expectedIdentity.startsWith(control.identity() + "-")
+        || control.identity().startsWith(expectedIdentity + "-")) {
+      throw new DatabaseException(
+          "the database belongs to %s, not to %s, and 'cluster readdress' made one from the other; use that one or, if it is stopped for good and has taken no later step, run UPDATE twoshape.control SET identity = %s"
+              .formatted(control.identity(), expectedIdentity, Sql.quoteText(expectedIdentity)));
+    }
     if (!control.identity().equals(expectedIdentity)) {
       throw new DatabaseException(
           "the database belongs to %s, not to %s; correct the topology or, if that cluster has no migration in progress and is gone, run DROP SCHEMA %s CASCADE"

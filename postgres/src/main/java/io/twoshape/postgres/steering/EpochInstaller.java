@@ -119,6 +119,9 @@ public final class EpochInstaller extends Reconciler {
   }
 
   private Optional<DriverSchema.ControlRow> readUpgradedControlRow(SqlSession session) {
+    if (!termStarted) {
+      DriverSchema.adoptAfterMove(session, term.shard().formatIdentity(site), term.term());
+    }
     DriverSchema.upgradeSchema(session, term.shard().formatIdentity(site));
     return DriverSchema.readControlRow(session, term.shard().formatIdentity(site));
   }

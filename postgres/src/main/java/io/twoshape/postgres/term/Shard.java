@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.DatabaseUrl;
+import io.twoshape.server.ClusterIds;
 import java.util.List;
 import java.util.Map;
 
@@ -32,12 +33,14 @@ public record Shard(String clusterId, int index, Map<Site, DatabaseUrl> urls) {
 
   /** Slot names are unique in a server, which may hold several of the databases. */
   public String formatSlotName(Site site) {
-    // An id that release 0.2.0 extended has hyphens, and may exceed the 63 bytes of a name.
-    String validId =
-        clusterId.contains("-")
-            ? Hashing.farmHashFingerprint64().hashUnencodedChars(clusterId).toString()
-            : clusterId;
-    return "twoshape_" + validId + "_" + index + "_" + site;
+    return "twoshape_" + shortenId(ClusterIds.getOwnerId(clusterId)) + "_" + index + "_" + site;
+  }
+
+  /** An extended id has hyphens, and may exceed the 63 bytes of a name. */
+  static String shortenId(String clusterId) {
+    return clusterId.contains("-")
+        ? Hashing.farmHashFingerprint64().hashUnencodedChars(clusterId).toString()
+        : clusterId;
   }
 
   /** Returns {@code message} with the database that it is about. */

@@ -43,6 +43,6 @@ public record ShardTerm(Shard shard, long term, Supplier<Orders> orders, Runnabl
   }
 
   private String formatSessionPrefix() {
-    return "twoshape " + shard.clusterId() + " term ";
+    return "twoshape " + Shard.shortenId(shard.clusterId()) + " term ";
   }
 }

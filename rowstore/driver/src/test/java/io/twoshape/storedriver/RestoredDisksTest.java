@@ -7,6 +7,8 @@ import io.twoshape.core.driver.DatabaseDriver;
 import io.twoshape.core.driver.Gate;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Transition;
+import io.twoshape.expectedfailure.ExpectedFailure;
+import io.twoshape.protocol.ShardMap;
 import io.twoshape.storedriver.placement.Placement;
 import java.time.Duration;
 import java.util.List;
@@ -69,6 +71,22 @@ class RestoredDisksTest {
     assertThat(driver.listProblems(LinkedCluster.createEpoch(2, true).handOver()))
         .hasSize(6)
         .allMatch(problem -> problem.contains("has epoch 1, from before the cutover of epoch 3"));
+  }
+
+  @Test
+  @ExpectedFailure("problems with an outdated map")
+  void statusNamesAControlLogFromBeforeAMembershipChange() {
+    ShardMap map = cluster.map;
+    cluster.leader.execute(
+        leader ->
+            leader.publishShardMap(new ShardMap(5, map.nodes(), map.replicasA(), map.replicasB())));
+    cluster.runForMillis(1000);
+    assertThat(cluster.nodes.get(10).knownMap.version()).isEqualTo(5);
+
+    cluster.leader.execute(leader -> leader.publishShardMap(map));
+    cluster.runForMillis(500);
+
+    assertThat(driver.listProblems(first)).as("problems with an outdated map").isNotEmpty();
   }
 
   private void setShardEpoch(Epoch epoch) {

@@ -32,6 +32,7 @@ import io.twoshape.store.storage.CopyCursor;
 import io.twoshape.store.storage.CopyImport;
 import io.twoshape.store.storage.CopyKind;
 import io.twoshape.store.storage.ShardStorage;
+import io.twoshape.store.storage.TableStorage;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -285,6 +286,10 @@ public final class ShardReplica implements StateMachine {
     }
     if (!state.isReadable() && shard.isPrimaryIn(state.getCommittedEpoch())) {
       shard.group().requireSnapshot();
+      if (shard.group().isGroupLost()) {
+        // No peer can send a snapshot, so the translator is still needed.
+        storage.getTables().forEach(TableStorage::requireReadable);
+      }
     }
   }
 

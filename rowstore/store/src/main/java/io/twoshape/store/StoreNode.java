@@ -285,6 +285,9 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
     for (ShardReplica replica : replicas.getAll()) {
       ShardContext shard = replica.getContext();
       GroupStatus group = shard.group().getStatus();
+      if (!shard.state().isReadable() && shard.isPrimaryIn(shard.state().getCommittedEpoch())) {
+        return Optional.of("shard " + shard.index() + " needs a removed translator, or a snapshot");
+      }
       if (group.lost()) {
         return Optional.of("shard " + shard.index() + " has empty disks on most of its nodes");
       }

@@ -136,6 +136,11 @@ public final class TableStorage {
     return rewriters.stream().allMatch(rewriter -> rewriter.plan().hasMapper());
   }
 
+  /** Throws the error of a pending rewrite that does not compile. */
+  public void requireReadable() {
+    rewriters.forEach(RecordRewriter::mapper);
+  }
+
   public boolean hasPendingRewrite() {
     return !rewriters.isEmpty();
   }
