@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.postgres.replication.MoveChecks;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.Sql;
@@ -51,6 +52,23 @@ final class MoveCatalogIT {
     shard.awaitGates(CUTOVER);
     move.runDdl("ALTER TABLE notes ENABLE ROW LEVEL SECURITY", Site.B);
     move.assertSealIsRefused();
+  }
+
+  @Test
+  @ExpectedFailure("the move's blockers")
+  void settingsOfAReaderWithCreateroleAreCompared() {
+    shard.createTables(NOTES);
+    for (Site site : Site.values()) {
+      move.runSql(
+          site, "admin", "CREATE ROLE bulk_reader LOGIN CREATEROLE IN ROLE pg_read_all_data");
+    }
+    move.runSql(
+        Site.A,
+        "admin",
+        "ALTER ROLE bulk_reader IN DATABASE $DATABASE SET TimeZone = 'Asia/Tokyo'");
+    assertThat(shard.inspectPlan(PLAN).blockers().toString())
+        .as("the move's blockers")
+        .contains("TimeZone of role bulk_reader");
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** Transforms in which some output does not depend on some input. */
@@ -40,5 +41,19 @@ final class PartialTransformIT extends ShapeFixture {
     assertRefused(newApp, "UPDATE t SET hundreds = 5 WHERE id = 1", "change all of these columns");
     assertThatThrownBy(() -> shard.inspectPlan(PLAN.replace("1000", "100")))
         .hasMessageContaining("changes the transform of [net, tare]");
+  }
+
+  @Test
+  @ExpectedFailure("the written net_g")
+  void updateBeforeTheNextAttemptsConversionKeepsAnIndependentValue() {
+    migrateTo(Phase.DUAL_SHAPE, TABLE, PLAN);
+    newApp.execute("INSERT INTO t (id, net_g, gross_g) VALUES (1, 1250, 2250)");
+    shard.rollBackTo(Phase.BASELINE);
+    shard.setPaused(true);
+    shard.startMigration(PLAN);
+
+    oldApp.execute("UPDATE t SET tare = 2");
+
+    assertThat(newApp.queryLong("SELECT net_g FROM t")).as("the written net_g").isEqualTo(1250);
   }
 }

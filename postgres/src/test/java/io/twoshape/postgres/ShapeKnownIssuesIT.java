@@ -146,4 +146,47 @@ final class ShapeKnownIssuesIT extends ShapeFixture {
         .as("the rows copied at one row per second")
         .isLessThan(1000);
   }
+
+  /** With thousands of relations, these locks exhaust the server's lock table. */
+  @Test
+  @ExpectedFailure("the lock count of contract")
+  void contractTakesNoLockPerUnrelatedRelation() {
+    migrateTo(
+        Phase.EXPAND,
+        WEIGHT_TABLE
+            + "; DO $$ BEGIN FOR i IN 1..100 LOOP EXECUTE format('CREATE TABLE other_%s ()', i); END LOOP; END $$",
+        GRAMS_PLAN);
+    stopDriver();
+    try (SqlSession driver = shard.connect(Site.A, "twoshape", "pg_catalog")) {
+      driver.execute(
+          "BEGIN; DROP VIEW t_v2.t; SELECT twoshape.move_table('public.t', 't_v2', 'v1')");
+      assertThat(driver.queryLong("SELECT count(*) FROM pg_locks WHERE pid = pg_backend_pid()"))
+          .as("the lock count of contract")
+          .isLessThan(100);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("the function's result")
+  void functionWithTheNameOfASequenceIsStillCalledAfterContract() {
+    migrateTo(
+        Phase.CONTRACT,
+        WEIGHT_TABLE
+            + "; CREATE SEQUENCE invoice_number; CREATE FUNCTION invoice_number(text) RETURNS text RETURN $1 || '-1'",
+        GRAMS_PLAN);
+    assertThat(newApp.queryTexts("SELECT invoice_number('2027')"))
+        .as("the function's result")
+        .containsExactly("2027-1");
+  }
+
+  @Test
+  @ExpectedFailure("the plan's blockers")
+  void sqlBodyFunctionOfWholeRowsIsNamedIfAColumnNameIsReused() {
+    shard.createTables(
+        WEIGHT_TABLE
+            + "; CREATE FUNCTION export_rows() RETURNS jsonb RETURN (SELECT jsonb_agg(t) FROM t)");
+    assertThat(describePlanBlockers(SAME_NAME_PLAN))
+        .as("the plan's blockers")
+        .contains("export_rows");
+  }
 }

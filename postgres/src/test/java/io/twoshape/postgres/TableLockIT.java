@@ -82,6 +82,35 @@ final class TableLockIT extends ShapeFixture {
     assertThat(describePlanBlockers(GRAMS_PLAN)).as("the blockers of a start").contains("lock");
   }
 
+  @Test
+  @ExpectedFailure("the blockers of dual-shape")
+  void gateSeesTheLockModeOfAConcurrentIndexBuild() {
+    migrateTo(Phase.EXPAND, WEIGHT_TABLE, GRAMS_PLAN);
+    owner.execute("BEGIN; LOCK t IN SHARE UPDATE EXCLUSIVE MODE");
+    assertFirstProbeClosesTheGate();
+  }
+
+  @Test
+  @ExpectedFailure("the blockers of dual-shape")
+  void gateSeesAPreparedTransaction() {
+    migrateTo(Phase.EXPAND, WEIGHT_TABLE, GRAMS_PLAN);
+    oldApp.execute("BEGIN; INSERT INTO t VALUES (2); PREPARE TRANSACTION 'lock_holder'");
+    try {
+      assertFirstProbeClosesTheGate();
+    } finally {
+      oldApp.execute("ROLLBACK PREPARED 'lock_holder'");
+    }
+  }
+
+  private void assertFirstProbeClosesTheGate() {
+    shard.startNextTerm();
+    shard.waitUntil(
+        () -> !shard.describeBlockers().contains("the locks of shard 0 have not been read"));
+    assertThat(shard.describeBlockers())
+        .as("the blockers of dual-shape")
+        .contains("the lock of table");
+  }
+
   private void assertGateFollowsTheLock(Transition transition) {
     shard.awaitGates(transition);
     long processId = oldApp.queryLong("BEGIN; SELECT pg_backend_pid() FROM t");
