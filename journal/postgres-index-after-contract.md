@@ -12,7 +12,7 @@
 
 **Costs and alternatives:**
 
-- Contract holds its lock longer: reserving 500 names took 63 ms in one run on a busy machine.
+- It caused two regressions, with [many tables](postgres-contract-lock-table.md) and with [shared names](postgres-reserved-name-casts.md).
 - Until the table moves back, dropping another table needs `CASCADE`, and a new SQL function that returns its rows needs the qualified type. A table that is created after contract is not reserved.
 - Not tried: a type without that dependency would break queries with `NULL::customers`, a view would break `TRUNCATE` and `COPY`, and an event trigger needs a superuser.
 - `SET SCHEMA public` still needs `DROP VIEW` first. Only a relation in `public` ends [a straggler's lookup](postgres-straggler-other-table.md), and a schema cannot have two relations of one name.

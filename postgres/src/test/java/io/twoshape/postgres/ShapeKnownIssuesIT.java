@@ -147,36 +147,21 @@ final class ShapeKnownIssuesIT extends ShapeFixture {
         .isLessThan(1000);
   }
 
-  /** With thousands of relations, these locks exhaust the server's lock table. */
   @Test
-  @ExpectedFailure("the lock count of contract")
-  void contractTakesNoLockPerUnrelatedRelation() {
-    migrateTo(
-        Phase.EXPAND,
-        WEIGHT_TABLE
-            + "; DO $$ BEGIN FOR i IN 1..100 LOOP EXECUTE format('CREATE TABLE other_%s ()', i); END LOOP; END $$",
-        GRAMS_PLAN);
-    stopDriver();
-    try (SqlSession driver = shard.connect(Site.A, "twoshape", "pg_catalog")) {
-      driver.execute(
-          "BEGIN; DROP VIEW t_v2.t; SELECT twoshape.move_table('public.t', 't_v2', 'v1')");
-      assertThat(driver.queryLong("SELECT count(*) FROM pg_locks WHERE pid = pg_backend_pid()"))
-          .as("the lock count of contract")
-          .isLessThan(100);
-    }
+  @ExpectedFailure("return type mismatch")
+  void newSqlFunctionReturnsRowsOfAReservedName() {
+    migrateTo(Phase.CONTRACT, WEIGHT_TABLE + "; CREATE TABLE customers (id int)", GRAMS_PLAN);
+    owner.execute(
+        "SET search_path = t_v2, public; CREATE FUNCTION public.list_customers() RETURNS SETOF customers LANGUAGE sql AS 'TABLE customers'");
+    assertThat(owner.queryTexts("SELECT list_customers()")).isEmpty();
   }
 
   @Test
-  @ExpectedFailure("the function's result")
-  void functionWithTheNameOfASequenceIsStillCalledAfterContract() {
-    migrateTo(
-        Phase.CONTRACT,
-        WEIGHT_TABLE
-            + "; CREATE SEQUENCE invoice_number; CREATE FUNCTION invoice_number(text) RETURNS text RETURN $1 || '-1'",
-        GRAMS_PLAN);
-    assertThat(newApp.queryTexts("SELECT invoice_number('2027')"))
-        .as("the function's result")
-        .containsExactly("2027-1");
+  @ExpectedFailure("reserved_by_twoshape")
+  void newFunctionWithAReservedNameIsCalled() {
+    migrateTo(Phase.CONTRACT, WEIGHT_TABLE + "; CREATE SEQUENCE invoice_number", GRAMS_PLAN);
+    owner.execute("CREATE FUNCTION invoice_number(text) RETURNS text RETURN $1 || '-1'");
+    assertThat(newApp.queryTexts("SELECT invoice_number('2027')")).containsExactly("2027-1");
   }
 
   @Test

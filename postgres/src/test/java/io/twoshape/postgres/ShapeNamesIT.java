@@ -118,4 +118,65 @@ final class ShapeNamesIT extends ShapeFixture {
     assertRefused(newOwner, "CREATE TABLE IF NOT EXISTS t ()", "already exists");
     assertThat(newOwner.queryLong("SELECT grams FROM t JOIN u USING (grams)")).isEqualTo(5000);
   }
+
+  /** With thousands of relations, these locks exhaust the server's lock table. */
+  @Test
+  void contractTakesNoLockPerUnrelatedRelation() {
+    migrateTo(
+        Phase.EXPAND,
+        WEIGHT_TABLE
+            + "; DO $$ BEGIN FOR i IN 1..100 LOOP EXECUTE format('CREATE TABLE other_%s ()', i); END LOOP; END $$",
+        GRAMS_PLAN);
+    stopDriver();
+    try (SqlSession driver = shard.connect(Site.A, "twoshape", "pg_catalog")) {
+      driver.execute(
+          "BEGIN; DROP VIEW t_v2.t; SELECT twoshape.move_table('public.t', 't_v2', 'v1')");
+      assertThat(driver.queryLong("SELECT count(*) FROM pg_locks WHERE pid = pg_backend_pid()"))
+          .as("the lock count of contract")
+          .isLessThan(100);
+    }
+  }
+
+  @Test
+  void functionWithTheNameOfASequenceIsStillCalledAfterContract() {
+    migrateTo(
+        Phase.CONTRACT,
+        WEIGHT_TABLE
+            + "; CREATE SEQUENCE invoice_number; CREATE FUNCTION invoice_number(text) RETURNS text RETURN $1 || '-1'",
+        GRAMS_PLAN);
+    assertThat(newApp.queryTexts("SELECT invoice_number('2027')"))
+        .as("the function's result")
+        .containsExactly("2027-1");
+  }
+
+  @Test
+  void typesOfOtherSchemasAreNotHiddenAfterContract() {
+    migrateTo(
+        Phase.CONTRACT,
+        WEIGHT_TABLE
+            + """
+            ; CREATE SCHEMA archive; CREATE TABLE archive.status (); CREATE TABLE archive.items (id int); CREATE TABLE kind ();
+            CREATE SCHEMA types; CREATE TYPE types.status AS ENUM ('open'); CREATE TABLE types.items (code text); CREATE TYPE types.kind AS (code text)
+            """,
+        GRAMS_PLAN);
+    assertThat(
+            shard
+                .connect(Site.A, "owner", "t_v2, types, public")
+                .queryTexts("SELECT concat('open'::status, '(a)'::items, '(b)'::kind)"))
+        .containsExactly("open(a)(b)");
+  }
+
+  @Test
+  void purgeReservesManyNamesAndTheOwnerReleasesThemInBatches() {
+    migrateTo(
+        Phase.CONTRACT,
+        WEIGHT_TABLE
+            + "; DO $$ BEGIN FOR i IN 1..600 LOOP EXECUTE format('CREATE TABLE other_%s ()', i); END LOOP; END $$",
+        GRAMS_PLAN);
+    SqlSession newOwner = shard.connect(Site.A, "owner", "t_v2, public");
+    newOwner.execute("CREATE INDEX ON t (grams)");
+    assertRefused(newOwner, "CREATE TABLE IF NOT EXISTS other_99 ()", "already exists");
+    assertThat(newOwner.queryLong("SELECT twoshape.release_names('t_v2')")).isEqualTo(100);
+    assertThat(newOwner.queryLong("SELECT twoshape.release_names('t_v2')")).isZero();
+  }
 }

@@ -116,12 +116,17 @@ record ContractScript(SqlSession session, ShapeLayout layout) {
     return ShapeScripts.CONSTRAINT_PREFIX + "not_null_" + table.id() + "_";
   }
 
+  /** DROP SCHEMA locks every object in it before it fails, which may be thousands of domains. */
   private static String formatDropIfEmpty(String schema) {
+    String name = Sql.quoteName(schema);
     return "DO "
         + Sql.quoteText(
-            "BEGIN DROP SCHEMA IF EXISTS "
-                + Sql.quoteName(schema)
-                + "; EXCEPTION WHEN dependent_objects_still_exist THEN END")
+            """
+            BEGIN
+              IF NOT EXISTS (SELECT FROM pg_type WHERE typnamespace = to_regnamespace(%s)) THEN DROP SCHEMA IF EXISTS %s; END IF;
+            EXCEPTION WHEN dependent_objects_still_exist THEN END
+            """
+                .formatted(Sql.quoteText(name), name))
         + ";\n";
   }
 }

@@ -246,6 +246,11 @@ public final class BulkWorker extends Reconciler {
     try (SqlSession session = term.createSession(epoch.primarySite(), Duration.ZERO)) {
       session.execute(
           term.formatFence(epoch) + "SET LOCAL lock_timeout = '50ms'; TRUNCATE twoshape.queue");
+      while (session.queryBoolean(
+          term.formatFence(epoch)
+              + "SET LOCAL lock_timeout = '500ms'; SELECT twoshape.reserve_names()")) {
+        // Each transaction reserves one batch.
+      }
       session
           .queryTexts(
               "SELECT format('ALTER TABLE %s VALIDATE CONSTRAINT %I', conrelid::regclass, conname) FROM pg_constraint WHERE starts_with(conname, ?) AND NOT convalidated",

@@ -160,29 +160,65 @@ BEGIN
 END $$;
 
 -- PostgreSQL has one privilege for indexes and tables. A type keeps a table or sequence of its name from being created, and hides neither.
--- It does hide a table's row type, so it is a domain over that. A name that first leads to a view or to another type stays free.
-CREATE OR REPLACE FUNCTION twoshape.reserve_names(schema_id regnamespace, former_schema_id regnamespace) RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-  PERFORM twoshape.run_script(format('CREATE DOMAIN %1$s.%2$I AS %3$s CONSTRAINT reserved_by_twoshape CHECK (true); ALTER DOMAIN %1$s.%2$I OWNER TO %4$s',
-                                    schema_id, name, type_id::regtype, (SELECT nspowner::regrole FROM pg_namespace WHERE oid = schema_id)))
-  FROM (
-    SELECT DISTINCT ON (name) objects.* FROM (
-      SELECT typname, typnamespace, pg_type.oid, relkind IN ('r', 'p', 'f') AND NOT relispartition, typrelid FROM pg_type LEFT JOIN pg_class ON pg_class.oid = typrelid
+-- It does hide a table's row type, so it is a domain over that. It would also hide another type and turn a function call into a cast, so such names stay free.
+CREATE OR REPLACE FUNCTION twoshape.list_unreserved_names(schema_id regnamespace, former_schema_id regnamespace) RETURNS TABLE (name name, type_id regtype) LANGUAGE sql AS $$
+  SELECT name, type_id FROM (
+    SELECT DISTINCT ON (name) objects.*, count(*) OVER same_name AS object_count, count(is_reserved) OVER same_name AS relation_count FROM (
+      SELECT typname, typnamespace, pg_type.oid, nullif(relkind, 'c') IN ('r', 'p', 'f') AND NOT relispartition, typrelid FROM pg_type LEFT JOIN pg_class ON pg_class.oid = typrelid
       WHERE typnamespace = schema_id OR pg_type.oid NOT IN (SELECT contypid FROM pg_constraint WHERE conname = 'reserved_by_twoshape')
         AND (relkind = 'v' AND relnatts = 0) IS NOT TRUE -- A retired name's table is in another schema.
       UNION ALL
       SELECT relname, relnamespace, 'bigint'::regtype, true, oid FROM pg_class WHERE relkind = 'S' OR relnamespace = schema_id
     ) AS objects (name, namespace_id, type_id, is_reserved, relation_id)
-    WHERE has_schema_privilege(namespace_id, 'USAGE') AND namespace_id::regnamespace::text !~ '^(pg_|information_schema$|twoshape)'
-    ORDER BY name, array_position(ARRAY[schema_id, former_schema_id, to_regnamespace('public')], namespace_id::regnamespace), namespace_id::regnamespace::text, is_reserved NULLS FIRST
+    WHERE namespace_id::regnamespace::text !~ '^(pg_|information_schema$|twoshape)' OR namespace_id = schema_id
+    WINDOW same_name AS (PARTITION BY name)
+    ORDER BY name, array_position(ARRAY[schema_id, former_schema_id, to_regnamespace('public')], namespace_id::regnamespace)
   ) AS visible
-  WHERE is_reserved AND namespace_id <> schema_id AND has_type_privilege(type_id, 'USAGE') AND relation_id IN (SELECT oid FROM twoshape.user_relations);
+  WHERE is_reserved AND namespace_id <> schema_id
+    AND (object_count = 1 OR object_count = relation_count AND namespace_id IN (former_schema_id, to_regnamespace('public')))
+    AND NOT EXISTS (SELECT FROM pg_proc WHERE proname = name AND pronamespace::regnamespace::text !~ '^twoshape')
+    AND has_schema_privilege(namespace_id, 'USAGE') AND has_type_privilege(type_id, 'USAGE') AND relation_id IN (SELECT oid FROM twoshape.user_relations)
+$$;
+
+-- A schema has this comment until all its names are reserved.
+CREATE OR REPLACE FUNCTION twoshape.format_reservation_mark(former_schema text) RETURNS text LANGUAGE sql IMMUTABLE AS $$
+  SELECT 'twoshape is reserving names for a table from schema ' || former_schema
+$$;
+
+-- Each domain takes entries of the server's lock table, so a transaction reserves one batch. The last one grants CREATE. Returns false if nothing was due.
+CREATE OR REPLACE FUNCTION twoshape.reserve_names() RETURNS boolean LANGUAGE plpgsql SET jit = off AS $$
+DECLARE
+  batch_size constant int := 200;
+  reserved_count int;
+  pending record;
+BEGIN
+  SELECT oid::regnamespace AS schema_id, nspowner::regrole AS owner_id, to_regnamespace(substr(mark, length(prefix) + 1)) AS former_schema_id INTO pending
+  FROM pg_namespace, obj_description(oid, 'pg_namespace') AS mark, twoshape.format_reservation_mark('') AS prefix
+  WHERE starts_with(mark, prefix) AND pg_has_role(nspowner, 'USAGE');
+  IF NOT FOUND THEN
+    RETURN false;
+  END IF;
+  EXECUTE format('GRANT CREATE ON SCHEMA %s TO %s', pending.schema_id, pending.owner_id);
+  -- A cast to a sequence's name is a call of a later function, and must fail.
+  PERFORM twoshape.run_script(format('CREATE DOMAIN %1$s.%2$I AS %3$s CONSTRAINT reserved_by_twoshape CHECK (%5$s); ALTER DOMAIN %1$s.%2$I OWNER TO %4$s',
+                                    pending.schema_id, name, type_id, pending.owner_id, (type_id <> 'bigint'::regtype)::text))
+  FROM (SELECT * FROM twoshape.list_unreserved_names(pending.schema_id, pending.former_schema_id) LIMIT batch_size) AS batch;
+  GET DIAGNOSTICS reserved_count = ROW_COUNT;
+  IF reserved_count = batch_size THEN
+    PERFORM twoshape.revoke_schema_privileges(pending.schema_id, 'CREATE');
+  ELSE
+    EXECUTE format('COMMENT ON SCHEMA %1$s IS NULL; GRANT CREATE ON SCHEMA %1$s TO %2$s', pending.schema_id, (
+      SELECT concat_ws(', ', pending.owner_id, string_agg(DISTINCT relowner::regrole::text, ', ')) FROM pg_class WHERE relnamespace = pending.schema_id));
+  END IF;
+  RETURN true;
 END $$;
 
--- The schema's owner calls this before DROP SCHEMA, whose CASCADE would drop tables too.
-CREATE OR REPLACE FUNCTION twoshape.release_names(schema_id regnamespace) RETURNS void LANGUAGE plpgsql AS $$
+-- The schema's owner calls this before DROP SCHEMA, whose CASCADE would drop tables too. It drops one batch, and returns how many domains remain.
+CREATE OR REPLACE FUNCTION twoshape.release_names(schema_id regnamespace) RETURNS bigint LANGUAGE plpgsql AS $$
 BEGIN
-  PERFORM twoshape.run_script('DROP DOMAIN ' || contypid::regtype) FROM pg_constraint WHERE connamespace = schema_id AND conname = 'reserved_by_twoshape';
+  PERFORM twoshape.run_script('DROP DOMAIN ' || contypid::regtype)
+  FROM (SELECT contypid FROM pg_constraint WHERE connamespace = schema_id AND conname = 'reserved_by_twoshape' LIMIT 500) AS batch;
+  RETURN (SELECT count(*) FROM pg_constraint WHERE connamespace = schema_id AND conname = 'reserved_by_twoshape');
 END $$;
 
 -- Moves a table and its partitions to the new shape's schema, which gets the users of the old one.
@@ -201,9 +237,9 @@ BEGIN
     PERFORM twoshape.retire_name(moved.relnamespace, moved.relname, moved.relowner, retired_shape);
   END LOOP;
   PERFORM twoshape.revoke_schema_privileges(schema_id, 'CREATE');
-  EXECUTE format('GRANT CREATE ON SCHEMA %s TO %s', schema_id, (
-    SELECT string_agg(owner_id::regrole::text, ', ') FROM (
-      SELECT relowner FROM pg_class WHERE oid IN (SELECT twoshape.list_partition_tree(table_id))
-      UNION SELECT nspowner FROM pg_namespace WHERE oid = schema_id) AS owners (owner_id)));
-  PERFORM twoshape.reserve_names(schema_id, former_schema_id);
+  EXECUTE format('COMMENT ON SCHEMA %s IS %L', schema_id, twoshape.format_reservation_mark(former_schema_id::text));
+  -- Clients wait for this transaction, so the purge reserves the names of a larger database.
+  IF NOT EXISTS (SELECT FROM twoshape.user_relations WHERE relkind IN ('r', 'p', 'f', 'S') OFFSET 50) THEN
+    PERFORM twoshape.reserve_names();
+  END IF;
 END $$;
