@@ -192,6 +192,14 @@ class RemovedTranslatorIT {
     ProcessBuilder builder =
         new ProcessBuilder(CommandRun.createCommandLine(root.resolve("cluster"), arguments));
     builder.environment().put("TWOSHAPE_CLASSPATH", root.resolve("classes").toString());
+    // The optimizing compilers of 12 nodes would take most of the test's time.
+    builder
+        .command()
+        .replaceAll(
+            argument ->
+                argument.startsWith("jvm_options=")
+                    ? argument + " -XX:TieredStopAtLevel=1"
+                    : argument);
     int classPathIndex = builder.command().indexOf("-cp") + 1;
     builder
         .command()
