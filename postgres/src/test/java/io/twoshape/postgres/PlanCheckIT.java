@@ -189,4 +189,14 @@ final class PlanCheckIT extends ShapeFixture {
         .contains("view public.documents")
         .doesNotContain("notes");
   }
+
+  @Test
+  void sqlBodyFunctionOfWholeRowsIsNamedIfAColumnNameIsReused() {
+    shard.createTables(
+        WEIGHT_TABLE
+            + "; CREATE FUNCTION export_rows() RETURNS jsonb RETURN (SELECT jsonb_agg(t) FROM t)");
+    assertThat(describePlanBlockers(SAME_NAME_PLAN))
+        .as("the plan's blockers")
+        .contains("export_rows");
+  }
 }

@@ -163,15 +163,4 @@ final class ShapeKnownIssuesIT extends ShapeFixture {
     owner.execute("CREATE FUNCTION invoice_number(text) RETURNS text RETURN $1 || '-1'");
     assertThat(newApp.queryTexts("SELECT invoice_number('2027')")).containsExactly("2027-1");
   }
-
-  @Test
-  @ExpectedFailure("the plan's blockers")
-  void sqlBodyFunctionOfWholeRowsIsNamedIfAColumnNameIsReused() {
-    shard.createTables(
-        WEIGHT_TABLE
-            + "; CREATE FUNCTION export_rows() RETURNS jsonb RETURN (SELECT jsonb_agg(t) FROM t)");
-    assertThat(describePlanBlockers(SAME_NAME_PLAN))
-        .as("the plan's blockers")
-        .contains("export_rows");
-  }
 }

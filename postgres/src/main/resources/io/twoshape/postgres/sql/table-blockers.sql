@@ -39,6 +39,13 @@ WHERE strpos(ev_action::text, ':varattno 0 :vartype ' || reltype || ' ') > 0
   AND NOT EXISTS (SELECT FROM pg_depend JOIN pg_proc ON refclassid = pg_proc.tableoid AND refobjid = pg_proc.oid
                   WHERE classid = pg_rewrite.tableoid AND objid = pg_rewrite.oid AND starts_with(pronamespace::regnamespace::text, 'twoshape_table_'))
 UNION
+-- A function with an SQL-standard body is bound to the table, as a view is.
+SELECT format('function %s reads whole rows of table %s, so contract would change the meaning of its field %I; name its columns first, or give the new column another name',
+              pg_proc.oid::regprocedure, tables.oid, name)
+FROM plan, unnest(reused) AS name, tables JOIN pg_class ON pg_class.oid = tables.oid
+  JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = tables.oid JOIN pg_proc ON classid = 'pg_proc'::regclass AND objid = pg_proc.oid
+WHERE strpos(prosqlbody::text, ':varattno 0 :vartype ' || reltype || ' ') > 0 AND NOT starts_with(pronamespace::regnamespace::text, 'twoshape_table_')
+UNION
 SELECT format('trigger %I mentions column %I, which the plan changes; change function %s first', tgname, name, tgfoid::regproc)
 FROM plan, unnest(retired) AS name, tables JOIN pg_trigger ON tgrelid = tables.oid JOIN pg_proc ON pg_proc.oid = tgfoid
 WHERE NOT tgisinternal AND pronamespace::regnamespace::text NOT LIKE 'twoshape%'
