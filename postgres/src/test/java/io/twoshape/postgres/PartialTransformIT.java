@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twoshape.core.epoch.Phase;
-import io.twoshape.expectedfailure.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** Transforms in which some output does not depend on some input. */
@@ -44,7 +43,6 @@ final class PartialTransformIT extends ShapeFixture {
   }
 
   @Test
-  @ExpectedFailure("the written net_g")
   void updateBeforeTheNextAttemptsConversionKeepsAnIndependentValue() {
     migrateTo(Phase.DUAL_SHAPE, TABLE, PLAN);
     newApp.execute("INSERT INTO t (id, net_g, gross_g) VALUES (1, 1250, 2250)");

@@ -60,7 +60,8 @@ public final class PartialTransforms {
   /**
    * Returns the trigger's statements that undo the derivation of outputs on which an update has no
    * influence. If the shapes then disagree, they refuse it or, without {@code mayRefuse}, do
-   * nothing.
+   * nothing. Targets that a client wrote under an earlier attempt count too, given {@link
+   * #requireSameExpressions}.
    */
   static String formatRestoration(ShapeLayout layout, Translation translation, boolean mayRefuse) {
     ColumnDependencies dependencies =
@@ -74,7 +75,7 @@ public final class PartialTransforms {
       List<CatalogColumn> outputs = translation.getOutputs(direction);
       statements.append(
           """
-          IF %1$s AND abs(OLD.%2$s) = %3$s AND num_nonnulls(%4$s) > 0 AND num_nonnulls(%5$s) > 0 THEN
+          IF %1$s AND (OLD.%2$s = %3$s OR OLD.%2$s < 0) AND num_nonnulls(%4$s) > 0 AND num_nonnulls(%5$s) > 0 THEN
             DECLARE restored record := NEW; BEGIN
               %6$s
               restored.%2$s := -NEW.%2$s;
