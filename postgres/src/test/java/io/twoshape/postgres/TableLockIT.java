@@ -83,7 +83,6 @@ final class TableLockIT extends ShapeFixture {
   }
 
   @Test
-  @ExpectedFailure("the blockers of dual-shape")
   void gateSeesTheLockModeOfAConcurrentIndexBuild() {
     migrateTo(Phase.EXPAND, WEIGHT_TABLE, GRAMS_PLAN);
     owner.execute("BEGIN; LOCK t IN SHARE UPDATE EXCLUSIVE MODE");
@@ -91,12 +90,12 @@ final class TableLockIT extends ShapeFixture {
   }
 
   @Test
-  @ExpectedFailure("the blockers of dual-shape")
   void gateSeesAPreparedTransaction() {
     migrateTo(Phase.EXPAND, WEIGHT_TABLE, GRAMS_PLAN);
     oldApp.execute("BEGIN; INSERT INTO t VALUES (2); PREPARE TRANSACTION 'lock_holder'");
     try {
       assertFirstProbeClosesTheGate();
+      assertThat(shard.describeBlockers()).contains("prepared transaction 'lock_holder'");
     } finally {
       oldApp.execute("ROLLBACK PREPARED 'lock_holder'");
     }

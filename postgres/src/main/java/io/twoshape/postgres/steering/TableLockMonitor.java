@@ -61,12 +61,14 @@ public final class TableLockMonitor extends Reconciler {
     Map<Integer, Contention> contentions = new HashMap<>();
     for (ShapeLayout layout : ShapeLayout.listInstalled(session, epoch)) {
       String table = layout.stored().quoteName();
-      long processId =
-          session.queryLong("SELECT coalesce(twoshape.probe_table_lock(to_regclass(?)), 0)", table);
-      if (processId != 0) {
+      String holder =
+          session
+              .queryTexts("SELECT coalesce(twoshape.probe_table_lock(to_regclass(?)), '')", table)
+              .getFirst();
+      if (!holder.isEmpty()) {
         String message =
-            "transactions hold the lock of table %s for too long, such as that of process %s; wait for it or, if they always overlap, raise twoshape.control.lock_timeout_ms"
-                .formatted(table, processId);
+            "transactions hold the lock of table %s for too long, such as %s; wait for it or, if they always overlap, raise twoshape.control.lock_timeout_ms"
+                .formatted(table, holder);
         contentions.put(
             layout.table().id(),
             new Contention(

@@ -23,25 +23,26 @@ BEGIN
 END $$;
 SELECT twoshape.drop_public_enqueue();
 
-CREATE OR REPLACE FUNCTION twoshape.list_lock_holders(table_id regclass) RETURNS TABLE (process_id int, start_time timestamptz) LANGUAGE sql AS $$
-  SELECT pid, xact_start FROM pg_locks JOIN pg_stat_activity USING (pid)
-  WHERE datname = current_database() AND pid <> pg_backend_pid() AND granted AND coalesce(pg_partition_root(relation), relation) = table_id
+-- A prepared transaction has no process. Left out: predicate locks, which block nothing, and autovacuum, which has no role and which a request cancels.
+CREATE OR REPLACE FUNCTION twoshape.list_lock_holders(table_id regclass) RETURNS TABLE (transaction_id text, holder text, start_time timestamptz) LANGUAGE sql AS $$
+  WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE granted AND mode <> 'SIReadLock' AND pid IS DISTINCT FROM pg_backend_pid())
+  SELECT virtualtransaction, coalesce('process ' || pid, format('prepared transaction %L', gid)), coalesce(xact_start, prepared)
+  FROM locks LEFT JOIN pg_stat_activity AS activity USING (pid)
+    LEFT JOIN (SELECT virtualtransaction, gid, prepared FROM locks JOIN pg_prepared_xacts ON transaction = transactionid) AS prepared_transactions USING (virtualtransaction)
+  WHERE database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND coalesce(pg_partition_root(relation), relation) = table_id
+    AND (activity.pid IS NULL OR usesysid IS NOT NULL)
 $$;
 
--- Returns a process that would make a request for the table's lock time out now, or null. It requests none, so no client waits.
--- Vacuum is left out, since a request cancels autovacuum.
-CREATE OR REPLACE FUNCTION twoshape.probe_table_lock(table_id regclass) RETURNS int LANGUAGE plpgsql AS $$
+-- Returns a holder that would make a request for the table's lock time out now, or null. It requests none, so no client waits.
+CREATE OR REPLACE FUNCTION twoshape.probe_table_lock(table_id regclass) RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
-  holders text[] := ARRAY(
-    SELECT virtualtransaction FROM pg_locks JOIN pg_database ON pg_database.oid = database
-    WHERE datname = current_database() AND pid <> pg_backend_pid() AND granted AND mode <> 'ShareUpdateExclusiveLock'
-      AND coalesce(pg_partition_root(relation), relation) = table_id);
+  transaction_ids text[] := ARRAY(SELECT transaction_id FROM twoshape.list_lock_holders(table_id));
 BEGIN
-  IF holders = '{}' THEN
+  IF transaction_ids = '{}' THEN
     RETURN NULL;
   END IF;
   PERFORM pg_sleep(lock_timeout_ms / 1000.0) FROM twoshape.control;
-  RETURN (SELECT pid FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE virtualtransaction = ANY (holders) ORDER BY xact_start LIMIT 1);
+  RETURN (SELECT holder FROM twoshape.list_lock_holders(table_id) WHERE transaction_id = ANY (transaction_ids) ORDER BY start_time LIMIT 1);
 END $$;
 
 -- The first lock blocks no client, and cancels autovacuum after deadlock_timeout. Clients queue behind the second.
@@ -59,8 +60,8 @@ BEGIN
   -- Clients also lock the view before its table.
   EXECUTE 'LOCK ' || concat_ws(', ', to_regclass(view_name), table_id);
 EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
-  RAISE 'lock timeout on table %, whose oldest holder is process %; wait for it or, if transactions always overlap, raise twoshape.control.lock_timeout_ms', table_id, (
-    SELECT process_id FROM twoshape.list_lock_holders(table_id) ORDER BY start_time LIMIT 1)
+  RAISE 'lock timeout on table %, whose oldest holder is %; wait for it or, if transactions always overlap, raise twoshape.control.lock_timeout_ms', table_id, (
+    SELECT holder FROM twoshape.list_lock_holders(table_id) ORDER BY start_time LIMIT 1)
   USING ERRCODE = 'lock_not_available';
 END $$;
 
