@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
-import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.postgres.replication.MoveChecks;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.Sql;
@@ -55,7 +54,6 @@ final class MoveCatalogIT {
   }
 
   @Test
-  @ExpectedFailure("the move's blockers")
   void settingsOfAReaderWithCreateroleAreCompared() {
     shard.createTables(NOTES);
     for (Site site : Site.values()) {

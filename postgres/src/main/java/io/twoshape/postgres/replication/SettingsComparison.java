@@ -8,7 +8,6 @@ import io.twoshape.postgres.sql.SqlSession;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -36,26 +35,33 @@ record SettingsComparison(Site source, Function<Site, SqlSession> sessions) {
    */
   private record Property(String role, String name, String value) {}
 
+  private record PropertyRow(Property property, boolean isUsed, boolean hasUnnamedAccess) {}
+
   /**
    * Returns how the other site differs for the roles that use the database at the source. A {@code
    * rollback} needs no role that the old site never had and that no grant names, such as one for
    * backups.
    */
   List<String> listRoleDifferences(boolean rollback) {
-    List<Map.Entry<Property, Boolean>> targetRows = readProperties(source.getOther(), null);
-    List<Map.Entry<Property, Boolean>> sourceRows =
-        readProperties(
-            source,
-            rollback
-                ? targetRows.stream().map(row -> row.getKey().role()).distinct().toList()
-                : null);
+    List<PropertyRow> targetRows = readProperties(source.getOther(), null);
+    List<String> targetRoles =
+        targetRows.stream().map(row -> row.property().role()).distinct().toList();
+    List<PropertyRow> sourceRows = readProperties(source, rollback ? targetRoles : null);
     Set<String> usedRoles =
         sourceRows.stream()
-            .filter(Map.Entry::getValue)
-            .map(row -> row.getKey().role())
+            .filter(PropertyRow::isUsed)
+            .map(row -> row.property().role())
             .collect(Collectors.toSet());
-    Set<Property> expected = selectProperties(sourceRows, usedRoles);
-    Set<Property> actual = selectProperties(targetRows, usedRoles);
+    // An administrator's attributes and memberships belong to its server, but its settings change
+    // results.
+    Set<String> sharedRoles =
+        sourceRows.stream()
+            .filter(PropertyRow::hasUnnamedAccess)
+            .map(row -> row.property().role())
+            .filter(targetRoles::contains)
+            .collect(Collectors.toSet());
+    Set<Property> expected = selectProperties(sourceRows, usedRoles, sharedRoles);
+    Set<Property> actual = selectProperties(targetRows, usedRoles, sharedRoles);
     return Sets.symmetricDifference(expected, actual).stream()
         .map(
             property ->
@@ -97,23 +103,27 @@ record SettingsComparison(Site source, Function<Site, SqlSession> sessions) {
   }
 
   private static Set<Property> selectProperties(
-      List<Map.Entry<Property, Boolean>> rows, Set<String> roles) {
+      List<PropertyRow> rows, Set<String> roles, Set<String> settingsOnlyRoles) {
     return rows.stream()
-        .map(Map.Entry::getKey)
-        .filter(property -> roles.contains(property.role()))
+        .map(PropertyRow::property)
+        .filter(
+            property ->
+                roles.contains(property.role())
+                    || (settingsOnlyRoles.contains(property.role())
+                        && property.name().startsWith("the setting ")))
         .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
-  private List<Map.Entry<Property, Boolean>> readProperties(
-      Site site, @Nullable List<String> roles) {
+  private List<PropertyRow> readProperties(Site site, @Nullable List<String> roles) {
     return sessions
         .apply(site)
         .queryRows(
             Sql.loadScript("roles"),
             row ->
-                Map.entry(
+                new PropertyRow(
                     new Property(row.getString(1), row.getString(3), row.getString(4)),
-                    row.getBoolean(2)),
+                    row.getBoolean(2),
+                    row.getBoolean(5)),
             roles);
   }
 
