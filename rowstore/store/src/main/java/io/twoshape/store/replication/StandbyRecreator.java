@@ -25,6 +25,10 @@ public final class StandbyRecreator {
   /** Lets one incarnation answer all replicas that started together. */
   private static final Duration COLLECTION_DELAY = Duration.ofMillis(500);
 
+  /** A lost group repeats its report. A new one stops once its bootstrap permits have arrived. */
+  private static final Duration REPORT_AGE_MAX =
+      LostGroupReporter.CHECK_INTERVAL.multipliedBy(3).dividedBy(2);
+
   private final ShardContext shard;
   private final EventLoop loop;
   private final EpochSource epochs;
@@ -33,6 +37,7 @@ public final class StandbyRecreator {
   private final Map<Integer, Long> requestIdsByNodeId = new TreeMap<>();
   private final Map<Integer, BootstrapPermit> permitsByNodeId = new TreeMap<>();
   private boolean recreating;
+  private long lastReportNanos;
 
   public StandbyRecreator(
       ShardContext shard,
@@ -53,6 +58,7 @@ public final class StandbyRecreator {
       channel.send(senderId, permit);
     } else if (shard.getRemoteReplicas().contains(senderId)) {
       requestIdsByNodeId.put(senderId, report.requestId());
+      lastReportNanos = loop.nanoTime();
       if (!recreating) {
         recreating = true;
         loop.schedule(COLLECTION_DELAY, this::proposeIncarnation);
@@ -63,7 +69,8 @@ public final class StandbyRecreator {
   private void proposeIncarnation() {
     Epoch latest = epochs.getAnnouncedEpoch();
     recreating =
-        log.isOpen()
+        !loop.hasElapsed(REPORT_AGE_MAX, lastReportNanos)
+            && log.isOpen()
             && log.isWritable()
             && log.getProposedEpoch().number() > 0
             && latest.number() == log.getProposedEpoch().number();
