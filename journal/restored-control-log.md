@@ -1,15 +1,20 @@
-# A control log from a backup reused an epoch number
+# The standby's control nodes kept a log that a restore had discarded
 
-**Found by:** an independent test of the operator's tools.
+**Found by** an independent test of restores. Release 0.2.0 has it too.
 
-**How it showed:** Only the control nodes were restored, at epoch 3, while the shards had epoch 4. A rollback committed another epoch 4 and reported it active, but the shards still accepted the shape that it closes.
+**Symptom.** The primary site was restored from a backup, as the runbook said. The standby's control nodes then exited at every start, or silently kept the discarded commands.
+After the next cutover they were the voters, and the control log went back from epoch 8 to epoch 5.
 
-**Cause:** An acknowledgement was compared by number, and a number above the log's was ignored.
+**Cause.** The restored voters used the discarded terms again, so different entries had the same term and index. A learner also accepted any position below its checkpoint unchecked.
 
-**Fix:** Each report carries the number and a digest of the newest epoch among the node's shards. If the log lacks that epoch, the `control-log` gate closes every step and status names the remedy. If a rollback commits before the first report, the digest keeps it from becoming active. Status also names primary shards that were restored from before a cutover.
+**Fix.** In a group with learners, a candidate that has known no leader since its start campaigns in a term of at least the seconds since 2026. The conflict then shows in the terms.
+A restarted learner replaces the discarded entries like any uncommitted ones. A running one has applied them, so it exits once. A learner whose checkpoint contradicts the leader exits, and names the remedy.
 
-**Tests:** `RestoredDisksTest`.
+A random term was rejected: PostgreSQL refuses a term below the highest that it has seen, so half of all restores would have locked the control nodes out.
 
-**Rejected:** adopting the shards' epoch. The log also holds the migration's scope, the work ids and the membership, which no shard has. A checksum of the encoded epoch would depend on map order and on the format version.
+**Test.** `RestoredControlLogScheduleTest`.
 
-**Cost:** 5 bytes or more per report.
+**Still open.** A learner whose checkpoint holds discarded entries needs an empty disk, because a replica cannot install a snapshot older than its state. The test has that as an expected failure.
+Terms can still repeat if the clock is behind a time that an earlier start saw.
+
+**Cost.** After a restart of all voters, terms have eight digits.

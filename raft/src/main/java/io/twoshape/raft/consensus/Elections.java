@@ -1,5 +1,6 @@
 package io.twoshape.raft.consensus;
 
+import io.twoshape.raft.Incarnations;
 import io.twoshape.raft.consensus.RaftMessage.VoteGranted;
 import io.twoshape.raft.consensus.RaftMessage.VoteRequest;
 import io.twoshape.raft.log.GroupLog;
@@ -14,6 +15,7 @@ final class Elections {
   private final NodeContext node;
   private final GroupLog log;
   private int termsWithoutLeader;
+  private boolean leaderKnownSinceStart;
 
   /** Counts from another leader's last message, through all roles and terms. */
   private long leaderSilentTicks = Integer.MAX_VALUE;
@@ -33,11 +35,13 @@ final class Elections {
   }
 
   void onElected() {
+    leaderKnownSinceStart = true;
     termsWithoutLeader = 0;
     leaderSilentTicks = Integer.MAX_VALUE;
   }
 
   void onLeaderHeard(int leaderId) {
+    leaderKnownSinceStart = true;
     termsWithoutLeader = 0;
     leaderSilentTicks = -node.stalls.getGraceTicks(leaderId);
   }
@@ -49,6 +53,20 @@ final class Elections {
   boolean isLeaderExpiring() {
     return leaderSilentTicks >= node.timing.getLeaderLivenessTicks()
         && leaderSilentTicks < node.timing.getFollowerLivenessTicks();
+  }
+
+  /**
+   * Returns the term to campaign in. If all voters run on a backup, the learners may hold other
+   * entries of the terms that follow it. The clock skips those terms, so that the learners detect
+   * the conflict. Any higher term is safe, whatever the clock says.
+   */
+  long selectNextTerm() {
+    long term = replica.getTerm();
+    return leaderKnownSinceStart
+            || term == 0
+            || log.getLastConfiguration().membership().learners().isEmpty()
+        ? term + 1
+        : Math.max(term + 1, Incarnations.computeClockTerm(node.loop.currentTimeMillis()));
   }
 
   boolean isLeaderSilentFor(int tickCount) {

@@ -101,6 +101,11 @@ final class Follower implements Role {
       return;
     }
     LogPosition previous = append.previous();
+    if (contradictsLearnerCheckpoint(previous)) {
+      failIfAdmitted(previous.index());
+      sendReply(null);
+      return;
+    }
     if (previous.index() >= log.getBaseIndex()
         && !log.contains(previous.index(), previous.term())) {
       long hintIndex = Math.max(log.getBaseIndex(), log.findPossibleMatch(previous));
@@ -143,16 +148,16 @@ final class Follower implements Role {
     long index = previousIndex;
     for (Entry entry : entries) {
       index++;
+      if (index < log.getBaseIndex()
+          && contradictsLearnerCheckpoint(new LogPosition(entry.term(), index))) {
+        failIfAdmitted(index);
+        return false;
+      }
       if (index < log.getBaseIndex() || log.contains(index, entry.term())) {
         continue;
       }
       if (index <= applier.getCommitIndex()) {
-        // Before admission the term may be too low to reject a deposed leader.
-        if (replica.recovery.isAdmitted()) {
-          throw new IllegalStateException(
-              "leader %d overwrites committed entry %d: %s"
-                  .formatted(leaderId, index, replica.getStatus()));
-        }
+        failIfAdmitted(index);
         return false;
       }
       log.storeEntry(index, entry);
@@ -160,6 +165,22 @@ final class Follower implements Role {
     }
     verifiedIndex = Math.max(verifiedIndex, index);
     return stored;
+  }
+
+  /** Terms never fall within a log, so no compacted entry has a higher term than the base. */
+  private boolean contradictsLearnerCheckpoint(LogPosition position) {
+    return position.index() < log.getBaseIndex()
+        && position.term() > log.getPosition(log.getBaseIndex()).term()
+        && !log.getLastConfiguration().getPossibleVoters().contains(replica.node.nodeId);
+  }
+
+  /** Before admission the term may be too low to reject a deposed leader. */
+  private void failIfAdmitted(long conflictIndex) {
+    if (replica.recovery.isAdmitted()) {
+      throw new IllegalStateException(
+          "leader %d overwrites committed entry %d; if the leader's site was restored from a backup, start this node on an empty disk: %s"
+              .formatted(leaderId, conflictIndex, replica.getStatus()));
+    }
   }
 
   private void sendReply(@Nullable Mismatch mismatch) {

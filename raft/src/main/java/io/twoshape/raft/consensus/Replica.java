@@ -328,7 +328,7 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
   }
 
   void transitionToCandidate() {
-    startTerm(getTerm() + 1, node.nodeId);
+    startTerm(elections.selectNextTerm(), node.nodeId);
     startBallot(new Candidate(this, false));
   }
 

@@ -192,7 +192,7 @@ public final class StoreDriver implements DatabaseDriver {
         .findFirst()
         .map(
             status ->
-                "shard %d has diverged: site %s runs on a backup, and site %s has later changes; replication has stopped. Save the disks of site %s, and start its store nodes on empty ones"
+                "shard %d has diverged: site %s runs on a backup, and site %s has later changes; replication has stopped. Save the disks of site %s, and start its store and control nodes on empty ones"
                     .formatted(status.shard(), epoch.primarySite(), standby, standby));
   }
 

@@ -1,0 +1,101 @@
+package io.twoshape.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.cluster.Site;
+import io.twoshape.expectedfailure.ExpectedFailure;
+import io.twoshape.orchestrator.api.Command;
+import io.twoshape.simruntime.SimDisk;
+import io.twoshape.simruntime.SimWorld;
+import io.twoshape.simulator.cluster.Group;
+import io.twoshape.simulator.cluster.SimCluster;
+import io.twoshape.simulator.cluster.SimNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** All control voters return on a backup, while the learners hold later entries. */
+class RestoredControlLogScheduleTest {
+  private static final String REMEDY = "start this node on an empty disk";
+
+  /** Enough to make each control node write a checkpoint and compact its log. */
+  private static final int CHECKPOINT_COMMAND_COUNT = 1000;
+
+  private final SimWorld world = new SimWorld(1);
+  private final Harness harness = new Harness(world, ScriptedCluster.SETTINGS);
+  private final SimCluster cluster = harness.cluster;
+  private final List<SimNode> learners = cluster.getNodes(NodeInfo.Role.CONTROL, Site.B);
+
+  @ParameterizedTest
+  @CsvSource({"2, 8", "8, 2"})
+  void learnerReplacesDiscardedEntries(int discardedCount, int laterCount) {
+    restoreVoters(discardedCount, laterCount);
+
+    assertLearnersFollowLeader();
+  }
+
+  @Test
+  void learnerWithADiscardedCheckpointStops() {
+    restoreVoters(CHECKPOINT_COMMAND_COUNT, 2);
+
+    assertThatThrownBy(this::startLearners).hasStackTraceContaining(REMEDY);
+  }
+
+  @Test
+  void emptiedLearnerFollowsTheRestoredLog() {
+    restoreVoters(CHECKPOINT_COMMAND_COUNT, 2);
+    learners.forEach(SimNode::reprovision);
+
+    assertLearnersFollowLeader();
+  }
+
+  @Test
+  @ExpectedFailure(REMEDY)
+  void learnerReplacesADiscardedCheckpoint() {
+    restoreVoters(CHECKPOINT_COMMAND_COUNT, 2);
+
+    assertLearnersFollowLeader();
+  }
+
+  private void restoreVoters(int discardedCount, int laterCount) {
+    runCommands(1, 1);
+    List<SimNode> voters = cluster.getNodes(NodeInfo.Role.CONTROL, Site.A);
+    voters.forEach(SimNode::losePower);
+    Map<SimNode, SimDisk> backup = cluster.copyDisks(voters);
+    Runnable restoreHistories = harness.raft.saveHistories(List.of(Group.CONTROL));
+    voters.forEach(cluster::restartNode);
+    runCommands(discardedCount, 7);
+    cluster.getNodes(NodeInfo.Role.CONTROL).forEach(SimNode::losePower);
+    world.runFor(Duration.ofSeconds(1));
+
+    restoreHistories.run();
+    cluster.restoreDisks(backup);
+    runCommands(laterCount, 9000);
+  }
+
+  private void runCommands(int commandCount, long rowsPerSecond) {
+    for (int index = 0; index < commandCount; index++) {
+      harness.runCommand(new Command.Throttle(rowsPerSecond));
+    }
+    world.runFor(Duration.ofSeconds(1));
+  }
+
+  private void startLearners() {
+    learners.forEach(cluster::restartNode);
+    world.runFor(Duration.ofSeconds(10));
+  }
+
+  private void assertLearnersFollowLeader() {
+    assertThatCode(this::startLearners).doesNotThrowAnyException();
+    for (SimNode learner : learners) {
+      assertThat(learner.findControl().getHistory())
+          .isEqualTo(cluster.findLeader(Group.CONTROL).findControl().getHistory());
+    }
+  }
+}
