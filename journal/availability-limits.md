@@ -12,8 +12,7 @@ None of these loses data or gives a wrong answer. `AvailabilityLimitsScheduleTes
 
 ## The unexplained pauses
 
-The shard that did not stream on [1,000 machines](scale.md) is still unexplained. Only the coordinator's log was kept, and reading `StreamSender` and `StreamReceiver` showed no state that stops a stream.
-One untested guess: relays are chosen by pings on the interactive connection, so a fault of only the replication connection gets no relay.
+[Some schedules](unexplained-pauses.md) give the same symptoms.
 
 `LargeClusterScheduleTest` ran once at 198 shards and 600 nodes, with the source deciding, and without its final scan and history check. Simulated tasks take no CPU time, so this says nothing about overload.
 
@@ -23,9 +22,10 @@ One untested guess: relays are chosen by pings on the interactive connection, so
 | Four machines lack a fifth of their links throughout | 393 ms |
 | They lose those links at the seal | 504 ms |
 
-The pauses of 2,828 and 2,094 ms on small machines, and the recovery after a healed link, were not diagnosed. The faults were not repeated on many real nodes, since other work overloaded the only machine.
+The faults were not repeated on many real nodes, since other work overloaded the only machine.
 
 ## Raft seeds that end with another leader
 
-In 2,500 seeds of `RaftSimulationTest`, 11 did not converge within 30 s, against 7 in release 0.2.0. All 11 had a leader and settled members, and the ones that were read lacked only their preferred leader.
-The likely cause is that a node stays marked as degraded for 30 s. The 2,500 seeds that swap all voters passed.
+In 2,500 seeds of `RaftSimulationTest`, 11 did not converge within 30 s, against 7 in release 0.2.0. Given more time, each converged 0.1 to 1.9 s later.
+A node that was slow [gets no group back for 30 s](half-broken-machines.md), while the test requires the preferred leader 33 s after the heal. That leaves 3 s for the node's average to decay, and for the transfer.
+In an experiment with a hold of 20 s, all 2,500 passed. The hold is documented, so neither it nor the test was changed. The default seeds are not among the 11.
