@@ -187,9 +187,14 @@ class CommandTest {
     cluster.runForSeconds(3);
     assertThat(cluster.getStatus().blocker()).startsWith("backfill: 0 of 8");
     assertThat(cluster.getStatus().work().throttleReason()).contains("paused");
+    cluster.store.workHeld = true;
+    CommandRequest advance = cluster.assertBlocked(new Command.Advance(null, true), "backfill");
+    cluster.runCommand(new Command.Pause());
+    cluster.store.workHeld = false;
+    cluster.runForSeconds(3);
+    assertThat(cluster.submitRequest(advance)).isInstanceOf(CommandResult.Waiting.class);
     cluster.runCommand(new Command.Resume());
-    cluster.runForSeconds(1);
-    assertThat(cluster.getStatus().blocker()).isEmpty();
+    cluster.assertDone(advance);
     assertThat(cluster.store.workOrders.getLast().rowsPerSecondMax()).isEqualTo(100);
     assertThat(cluster.store.workOrders.getLast().priority()).isEqualTo(WorkPriority.SPEED);
     assertThat(cluster.getStatus().work().priority()).isEqualTo(WorkPriority.SPEED);

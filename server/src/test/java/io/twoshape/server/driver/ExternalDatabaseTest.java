@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.Command;
+import io.twoshape.rpc.emulation.LinkConditions;
 import io.twoshape.server.config.ClusterConfig;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.ClusterInitializer;
@@ -24,6 +25,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,8 +36,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class ExternalDatabaseTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
+  @SuppressWarnings("InlineFormatString")
   private static final String PLAN =
-      "{name: add, table: items, from: v1, to: v2, operations: [add_column: {column: size, type: integer}]}";
+      "{name: add, table: items, from: v1, to: v2, %s operations: [add_column: {column: size, type: integer}]}";
 
   private static final String TOPOLOGY =
       """
@@ -48,19 +51,31 @@ final class ExternalDatabaseTest {
   @TempDir Path path;
 
   @Test
-  void singleControlNodeRunsAMigration() throws Exception {
-    LocalClusterOptions options =
-        LocalClusterOptions.createSingleNode(
-            DatabaseConfig.createExternal(EmptyDatabaseProvider.NAME, 2, SERVERS),
-            new EmptyDatabaseProvider().getDefaultSettings(),
-            true);
-    try (LocalCluster cluster = LocalCluster.start(path, options)) {
+  void moveWithoutAControlNodeAtTheTargetNamesTheRemedy() throws Exception {
+    try (LocalCluster cluster = startCluster(List.of(Site.A))) {
       OperatorClient operator = new OperatorClient(cluster.getDirectory());
-      operator.execute(new Command.Start("plan.yaml", PLAN), TIMEOUT, _ -> {});
+      operator.execute(
+          new Command.Start("plan.yaml", PLAN.formatted("target_site: b,")), TIMEOUT, _ -> {});
+      operator.execute(new Command.Advance(Phase.READ_FLIP, false), TIMEOUT, _ -> {});
+
+      assertThat(operator.previewCommand(new Command.Advance(Phase.SITE_CUTOVER, false)))
+          .asString()
+          .contains("node add --role control");
+    }
+  }
+
+  /** A site move has one control node at each site. */
+  @ParameterizedTest
+  @CsvSource({"'', A", "'target_site: b,', B"})
+  void singleControlNodeRunsAMigration(String targetSite, Site expectedPrimary) throws Exception {
+    try (LocalCluster cluster = startCluster(List.copyOf(EnumSet.of(Site.A, expectedPrimary)))) {
+      OperatorClient operator = new OperatorClient(cluster.getDirectory());
+      operator.execute(
+          new Command.Start("plan.yaml", PLAN.formatted(targetSite)), TIMEOUT, _ -> {});
       operator.execute(new Command.Advance(Phase.CONTRACT, false), TIMEOUT, _ -> {});
 
       assertThat(operator.getStatus().phase()).isEqualTo(Phase.CONTRACT);
-      assertThat(operator.getStatus().primarySite()).isEqualTo(Site.A);
+      assertThat(operator.getStatus().primarySite()).isEqualTo(expectedPrimary);
       assertThat(fetchBody(cluster.getDirectory(), "/metrics"))
           .contains("twoshape_control_leader 1");
       assertThat(fetchBody(cluster.getDirectory(), "/v1/dashboard"))
@@ -95,6 +110,19 @@ final class ExternalDatabaseTest {
         .hasMessageContaining(":1: database is 'rowstore'; expected one of [empty]");
     assertThatThrownBy(() -> loadTopology(TOPOLOGY + "replication_factor: 3"))
         .hasMessageContainingAll(":4:", "replication_factor");
+  }
+
+  private LocalCluster startCluster(List<Site> sites) throws Exception {
+    return LocalCluster.start(
+        path,
+        new LocalClusterOptions(
+            DatabaseConfig.createExternal(EmptyDatabaseProvider.NAME, 2, SERVERS),
+            sites,
+            0,
+            1,
+            LinkConditions.NONE,
+            new EmptyDatabaseProvider().getDefaultSettings(),
+            true));
   }
 
   private Topology loadTopology(String text) throws IOException {

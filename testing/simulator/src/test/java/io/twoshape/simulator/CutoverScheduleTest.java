@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Each test runs with the default decision site, which is the target here, and with the source. */
+/** Each test runs with the default decision site, which is the source, and with the target. */
 @ParameterizedClass
 @NullSource
 @EnumSource(value = DecisionSite.class, names = "TARGET")

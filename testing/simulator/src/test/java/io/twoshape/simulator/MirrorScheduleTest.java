@@ -286,6 +286,21 @@ class MirrorScheduleTest extends ScriptedCluster {
   }
 
   @Test
+  void rollbackDuringATwoSecondOverloadKeepsThePauseBound() {
+    advanceTo(Phase.SITE_CUTOVER);
+    runMillis(3000);
+    startLoad();
+    MessageFilter backlog = delayRequestsTo(Site.B);
+
+    Submission rollback = harness.submitCommand(new Command.Rollback(Phase.READ_FLIP, false));
+    runMillis(2000);
+    backlog.release();
+
+    harness.awaitSuccess(rollback);
+    assertWritesCompleteWithin(2000);
+  }
+
+  @Test
   void mirroringEndsWhenTheControlNodesFail() {
     startLoad();
     MessageFilter copies = network.drop(matchType(ClientMessage.MirroredRequest.class));
