@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
@@ -11,6 +12,7 @@ import io.twoshape.core.row.Row;
 import io.twoshape.core.schema.Column;
 import io.twoshape.core.schema.ColumnType;
 import io.twoshape.core.schema.Shape;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.text.NumberFormat;
@@ -77,6 +79,13 @@ class ImportOptionsTest {
   void skipsTitlesAndRowNumbers(String text) throws IOException {
     assertThat(readRows("f.csv", text.getBytes(UTF_8)))
         .containsExactly(Row.builder().set("id", "k").set("count", 3L).build());
+  }
+
+  @Test
+  @ExpectedFailure("name or remove that column")
+  void skipsTheRowNumbersOfAFilteredDataFrame() {
+    assertThatCode(() -> readRows("f.csv", ",id\n0,a\n3,b\n".getBytes(UTF_8)))
+        .doesNotThrowAnyException();
   }
 
   @Test

@@ -8,13 +8,18 @@ import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
 import io.twoshape.core.epoch.Transitions;
+import io.twoshape.core.schema.Table;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.orchestrator.api.Command;
+import io.twoshape.plan.Plan;
 import io.twoshape.protocol.Result;
 import io.twoshape.simruntime.SimDisk;
 import io.twoshape.simulator.cluster.SimNode;
+import io.twoshape.simulator.workload.Shipments;
 import io.twoshape.simulator.workload.Submission;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -138,6 +143,34 @@ class RestoredSiteScheduleTest extends ScriptedCluster {
     assertThat(getStoreNodes(Site.A).getFirst().findStore().findUnreadyReason().orElseThrow())
         .contains("older than the last contract");
     getStoreNodes(Site.A).forEach(SimNode::losePower);
+  }
+
+  @Test
+  @ExpectedFailure("the restored leader's unready reason")
+  void primaryOnABackupOfADiscardedShapeTakesNoContract() {
+    advanceTo(Phase.READ_FLIP);
+    runMillis(2000);
+    Epoch epoch = getEpoch();
+    while (epoch.phase() != Phase.BASELINE) {
+      epoch = Transitions.applyTransition(epoch, new Transition.Rollback(false, true));
+    }
+    epoch = Transitions.applyTransition(epoch, new Transition.Discard(null));
+    epoch = Transitions.applyTransition(epoch, new Transition.FinishPurge());
+    Table table =
+        Plan.parse("plan", Shipments.PLANS.getFirst())
+            .attach(epoch.tables().getFirst(), epoch.number() + 1);
+    epoch = Transitions.applyTransition(epoch, new Transition.Expand(table, false));
+    while (epoch.phase() != Phase.CONTRACT) {
+      epoch = Transitions.applyTransition(epoch, new Transition.Advance(false));
+    }
+    SimNode leader = waitForLeader(Site.A, 0);
+
+    cluster.getNodes().stream().filter(node -> !node.equals(leader)).forEach(SimNode::losePower);
+    leader.findStore().onEpoch(epoch);
+    Optional<String> reason = leader.findStore().findUnreadyReason();
+    leader.losePower();
+
+    assertThat(reason).as("the restored leader's unready reason").isPresent();
   }
 
   private long getStandbyPosition() {
