@@ -8,6 +8,7 @@
 
 **Fix.** A shard takes a contract only from that table's read flip. Otherwise it changes nothing, serves nothing, and its leader's `/readyz` gives the remedy.
 
-**Not tried.** A backup from a read flip that was later rolled back and replaced by another plan.
+**Remains.** An independent test of this fix restored a backup from the read flip of a plan that was later replaced or amended. It served empty or outdated rows.
+A fix needs `Table` to record the contracted attempt.
 
 **Test.** `RestoredSiteScheduleTest.primaryOnABackupFromBeforeTheBackfillTakesNoContract`.
