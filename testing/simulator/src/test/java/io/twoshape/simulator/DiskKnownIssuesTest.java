@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
-import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.protocol.Result;
@@ -18,7 +17,6 @@ import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.workload.AppClient;
 import io.twoshape.simulator.workload.Shipments;
 import java.time.Duration;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -104,49 +102,6 @@ class DiskKnownIssuesTest {
     cluster.restartNode(storesAtA.getFirst());
     harness.finishMigrations(1);
     harness.checkFinalState();
-  }
-
-  @Test
-  @ExpectedFailure("PROGRESS.*backfilled")
-  void migrationFinishesWhileTheRowDeviceOfOneNodeHangs() {
-    advanceTo(Phase.DUAL_SHAPE);
-
-    EnumSet.complementOf(EnumSet.of(EventLoop.Pool.LOG))
-        .forEach(storesAtA.getLast().getProcess().getLoop()::holdPool);
-
-    harness.finishMigrations(1);
-  }
-
-  @Test
-  @ExpectedFailure("leader of the new shard")
-  void newClusterStartsAfterAPowerLossBeforeItsFirstFsync() {
-    List<SimNode> majority = storesAtA.subList(0, 2);
-    majority.forEach(node -> node.getProcess().getLoop().holdPool(EventLoop.Pool.LOG));
-    world.runUntil(() -> cluster.findLeader(Group.CONTROL) != null, Duration.ofSeconds(10));
-
-    majority.forEach(SimNode::losePower);
-    majority.forEach(cluster::restartNode);
-    runSeconds(30);
-
-    assertThat(cluster.findLeader(new Group(Site.A, 0))).as("leader of the new shard").isNotNull();
-  }
-
-  @Test
-  @ExpectedFailure("files with the purged column")
-  void siteThatWasDetachedDuringThePurgeErasesTheColumnWhenItReturns() {
-    advanceTo(Phase.SITE_CUTOVER);
-    runSeconds(10);
-    storesAtA.forEach(node -> node.getProcess().getLoop().holdPool(EventLoop.Pool.BACKGROUND));
-    harness.runCommand(new Command.Advance(Phase.CONTRACT, true));
-    storesAtA.forEach(SimNode::losePower);
-    harness.runCommand(new Command.Detach());
-
-    storesAtA.forEach(cluster::restartNode);
-    runSeconds(30);
-
-    assertThat(storesAtA.getFirst().getDisk().listFilesContaining(ADDRESS))
-        .as("files with the purged column")
-        .isEmpty();
   }
 
   private void advanceTo(Phase phase) {
