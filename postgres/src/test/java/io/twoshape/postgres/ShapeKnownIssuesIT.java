@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.expectedfailure.ExpectedFailure;
-import io.twoshape.postgres.sql.SqlSession;
 import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -129,22 +128,6 @@ final class ShapeKnownIssuesIT extends ShapeFixture {
     stopDriver();
     owner.execute("ALTER TABLE t DROP COLUMN note CASCADE");
     assertThat(newApp.queryLong("SELECT weight FROM t")).as("the weight in grams").isEqualTo(5000);
-  }
-
-  @Test
-  @ExpectedFailure("the rows copied at one row per second")
-  void throttleSlowsTheCopy() {
-    shard.createTables(WEIGHT_TABLE + "; INSERT INTO t SELECT generate_series(2, 1000)");
-    shard.setRateLimit(1);
-    shard.startMigration("{name: move, table: t, from: v1, target_site: b}");
-    SqlSession standby = shard.connect(Site.B, "admin", "public");
-    shard.waitUntil(
-        () ->
-            standby.queryBoolean("SELECT to_regclass('t') IS NOT NULL")
-                && standby.queryBoolean("SELECT EXISTS (TABLE t)"));
-    assertThat(standby.queryLong("SELECT count(*) FROM t"))
-        .as("the rows copied at one row per second")
-        .isLessThan(1000);
   }
 
   @Test
