@@ -19,6 +19,8 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Assumptions;
@@ -27,20 +29,26 @@ import org.junit.jupiter.api.Assumptions;
 public final class TestServer implements AutoCloseable {
   public static final String PASSWORD = "secret 'of' the\\tests";
 
-  private static final Map<Site, TestServer> SHARED = new EnumMap<>(Site.class);
+  private static final ThreadLocal<Map<Site, TestServer>> SHARED =
+      ThreadLocal.withInitial(() -> new EnumMap<>(Site.class));
+  private static final Set<Integer> ALLOCATED_PORTS = ConcurrentHashMap.newKeySet();
   private static final AtomicInteger DATABASE_COUNT = new AtomicInteger();
 
   final Path directory;
   final int port;
 
-  /** Returns a server that lasts until the JVM ends. */
-  public static synchronized TestServer getShared(Site site) throws Exception {
-    if (!SHARED.containsKey(site)) {
+  /**
+   * Returns a server that lasts until the JVM ends. Each thread has its own, because roles and
+   * replication origins belong to a whole server.
+   */
+  public static TestServer getShared(Site site) throws Exception {
+    Map<Site, TestServer> servers = SHARED.get();
+    if (!servers.containsKey(site)) {
       TestServer server = create();
       Runtime.getRuntime().addShutdownHook(new Thread(server::close));
-      SHARED.put(site, server);
+      servers.put(site, server);
     }
-    return SHARED.get(site);
+    return servers.get(site);
   }
 
   public static TestServer create() throws Exception {
@@ -107,16 +115,14 @@ public final class TestServer implements AutoCloseable {
     }
   }
 
+  /** Returns no port twice, because its server may be stopped or not started yet. */
   static int findFreePort() throws IOException {
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
+      return ALLOCATED_PORTS.add(socket.getLocalPort()) ? socket.getLocalPort() : findFreePort();
     }
   }
 
-  private TestServer() throws IOException {
-    directory = Files.createTempDirectory("twoshape-postgres-");
-    port = findFreePort();
-    Files.writeString(directory.resolve("password"), PASSWORD);
+  private static synchronized void createPasswordFile() throws IOException {
     if (System.getProperty("org.postgresql.pgpassfile") == null) {
       Path file =
           Files.writeString(
@@ -125,6 +131,13 @@ public final class TestServer implements AutoCloseable {
       file.toFile().deleteOnExit();
       System.setProperty("org.postgresql.pgpassfile", file.toString());
     }
+  }
+
+  private TestServer() throws IOException {
+    directory = Files.createTempDirectory("twoshape-postgres-");
+    port = findFreePort();
+    Files.writeString(directory.resolve("password"), PASSWORD);
+    createPasswordFile();
     if (isRoot()) {
       Files.setOwner(
           directory,
