@@ -13,6 +13,7 @@ A physical slot whose replica is not streaming closes the `catalog` gate. A fail
 
 **Cost.** The write pause includes a round trip to each site's replicas. One that takes over 300 ms can abort the cutover.
 
-**Open.** A replica that has no slot and is disconnected, a cascading one, or a backup is unknown to the server. Once promoted, it accepts writes until the driver reaches it at the site's URL
-(`MoveKnownIssuesIT.replicaThatMissedTheSealRefusesWritesOncePromoted`). Only a lease that every write checks could stop it, and then each outage of the control nodes would stop the application.
-The commits that an asynchronous failover of the primary loses were acknowledged by PostgreSQL alone, so no driver can keep them. Setting `twoshape.control.epoch` remains the operator's consent to that loss.
+A replica that the server does not know has [its own entry](postgres-promoted-replica-accepts-writes.md).
+
+**Open.** An asynchronous failover of the primary loses its last commits (`MoveKnownIssuesIT.asynchronousFailoverKeepsEveryCommit`). PostgreSQL acknowledged them when only the lost disk had them, so no driver can keep them.
+A gate against asynchronous replicas would prevent nothing: the same failover loses the same commits before and after a move. Setting `twoshape.control.epoch` remains the operator's consent to that loss.

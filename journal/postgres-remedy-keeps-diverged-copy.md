@@ -10,5 +10,4 @@
 
 **Test.** `MoveStreamIT.changeThatIsUndoneStillInvalidatesTheVerification`.
 
-**Open.** Such an object leaves no trace if it is created and dropped between two inspections, which are a second apart while a control leader runs
-(`MoveKnownIssuesIT.originThatNoInspectionSawInvalidatesTheVerification`). Only the WAL records it, and a sender filters it from there.
+An origin that is created and dropped between two inspections has [its own entry](postgres-dropped-origin-loses-rows.md).

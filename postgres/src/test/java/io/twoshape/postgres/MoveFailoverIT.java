@@ -3,11 +3,14 @@ package io.twoshape.postgres;
 import static io.twoshape.postgres.MoveFixture.CUTOVER;
 import static io.twoshape.postgres.MoveFixture.NOTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
 import io.twoshape.postgres.sql.PostgresPrograms;
+import io.twoshape.postgres.sql.SqlSession;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
@@ -69,6 +72,31 @@ final class MoveFailoverIT {
       serverB.appendSettings("synchronous_standby_names = ''");
       move.runSql(Site.B, "admin", "SELECT pg_reload_conf()");
       serverB.runProgram("pg_ctl", "stop", "-D", "replica", "-m", "immediate");
+    }
+  }
+
+  @Test
+  void promotedReplicaAcceptsWritesOnlyIfItIsStillThePrimary() throws Exception {
+    shard.advanceTo(Phase.SITE_CUTOVER);
+    try (TestReplica outdated = new TestReplica(serverB)) {
+      shard.rollBackTo(Phase.READ_FLIP);
+      outdated.promote(TestServer.findFreePort());
+      try (SqlSession app = outdated.connect(move.getDatabase(Site.B), "app")) {
+        assertThatThrownBy(() -> app.execute("INSERT INTO public.notes VALUES (1)"))
+            .hasMessageContaining("has been promoted");
+      }
+    }
+
+    shard.advanceTo(Phase.SITE_CUTOVER);
+    try (TestReplica current = new TestReplica(serverB)) {
+      serverB.crash();
+      current.promote(serverB.port);
+      shard.waitUntil(
+          () ->
+              catchThrowable(() -> move.runSql(Site.B, "app", "INSERT INTO notes VALUES (1)"))
+                  == null);
+    } finally {
+      serverB.start();
     }
   }
 

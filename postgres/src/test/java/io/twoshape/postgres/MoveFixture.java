@@ -58,12 +58,34 @@ record MoveFixture(DrivenShard shard) implements AutoCloseable {
 
   /** Seals as if the gates were still open, requires that the seal never drains, and aborts it. */
   void assertSealIsRefused() {
-    shard.applyTransition(CUTOVER);
+    shard.commitTransition(CUTOVER);
+    assertSealDoesNotDrain();
+  }
+
+  /** Requires that the committed seal never drains, and aborts it. */
+  void assertSealDoesNotDrain() {
+    shard.awaitEpoch(shard.getEpoch().primarySite());
     shard.waitUntil(
         () -> isDrained() || shard.listProblems().toString().contains("since they were compared"));
     assertThat(isDrained()).as("the seal has drained").isFalse();
     shard.applyTransition(new Transition.Abort());
     assertThat(isOpen(Site.A)).isTrue();
+  }
+
+  /** Returns once the driver's last statement has ended. */
+  void endTerm() {
+    shard.endTerm();
+    awaitNoSession("application_name LIKE '% term %'");
+  }
+
+  /** Waits until no row of pg_stat_activity at either site meets {@code condition}. */
+  void awaitNoSession(String condition) {
+    String query =
+        "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND pid <> pg_backend_pid() AND "
+            + condition;
+    for (Site site : Site.values()) {
+      shard.waitUntil(() -> shard.queryAsAdmin(site, query).isEmpty());
+    }
   }
 
   void recreateDatabase(Site site) {

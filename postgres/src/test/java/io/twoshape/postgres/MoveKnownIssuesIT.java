@@ -9,10 +9,8 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
 import io.twoshape.expectedfailure.ExpectedFailure;
-import io.twoshape.postgres.sql.DatabaseUrl;
 import io.twoshape.postgres.sql.SqlSession;
 import java.time.Duration;
-import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -68,7 +66,7 @@ final class MoveKnownIssuesIT {
   @Order(2)
   @ExpectedFailure("the standby accepts a session")
   void newGrantNeverOpensTheStandby() {
-    endTerm();
+    move.endTerm();
     try {
       move.runSql(Site.A, "admin", "GRANT CONNECT ON DATABASE $DATABASE TO app");
       assertThat(move.isOpen(Site.A)).as("the standby accepts a session").isFalse();
@@ -79,22 +77,16 @@ final class MoveKnownIssuesIT {
 
   @Test
   @Order(3)
-  @ExpectedFailure("a write at the promoted replica")
-  void replicaThatMissedTheSealRefusesWritesOncePromoted() throws Exception {
-    serverB.runProgram("pg_basebackup", "-D", "replica", "-U", "admin", "-N", "-c", "fast");
-    shard.rollBackTo(Phase.READ_FLIP);
-    int port = TestServer.findFreePort();
-    serverB.runProgram("pg_ctl", "start", "-D", "replica", "-l", "replica.log", "-o", "-p " + port);
-    try (SqlSession app =
-        new SqlSession(
-            new DatabaseUrl("127.0.0.1", port, move.getDatabase(Site.B), "app", Map.of()),
-            "test",
-            Duration.ofMinutes(1))) {
-      assertThat(catchThrowable(() -> app.execute("INSERT INTO public.notes VALUES (1)")))
-          .as("the error of a write at the promoted replica")
-          .isNotNull();
-    } finally {
-      serverB.runProgram("pg_ctl", "stop", "-D", "replica", "-m", "immediate");
+  @ExpectedFailure("the rows at the promoted replica")
+  void asynchronousFailoverKeepsEveryCommit() throws Exception {
+    try (TestReplica replica = new TestReplica(serverB)) {
+      move.runSql(Site.B, "app", "INSERT INTO notes VALUES (1)");
+      replica.promote(TestServer.findFreePort());
+      try (SqlSession app = replica.connect(move.getDatabase(Site.B), "app")) {
+        assertThat(app.queryTexts("SELECT id FROM public.notes"))
+            .as("the rows at the promoted replica")
+            .containsExactly("1");
+      }
     }
   }
 
@@ -113,31 +105,6 @@ final class MoveKnownIssuesIT {
     } finally {
       serverB.start();
       shard.waitUntil(() -> move.isOpen(Site.B));
-    }
-  }
-
-  @Test
-  @Order(5)
-  @ExpectedFailure("the unverified tables")
-  void originThatNoInspectionSawInvalidatesTheVerification() {
-    shard.awaitGates(new Transition.Rollback(true, false));
-    endTerm();
-    SqlSession loader = shard.connect(Site.B, "admin", "public");
-    loader.execute(
-        "SELECT pg_replication_origin_create('loader'), pg_replication_origin_session_setup('loader'); INSERT INTO notes VALUES (2)");
-    loader.execute(
-        "SELECT pg_replication_origin_session_reset(), pg_replication_origin_drop('loader')");
-    assertThat(loader.queryTexts("SELECT twoshape.list_unverified_tables()"))
-        .as("the unverified tables")
-        .contains("public.notes");
-  }
-
-  private void endTerm() {
-    shard.endTerm();
-    String sessions =
-        "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND application_name LIKE '% term %'";
-    for (Site site : Site.values()) {
-      shard.waitUntil(() -> shard.queryAsAdmin(site, sessions).isEmpty());
     }
   }
 }

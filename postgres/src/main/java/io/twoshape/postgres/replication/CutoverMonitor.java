@@ -96,7 +96,10 @@ public final class CutoverMonitor extends Reconciler {
     }
     blockers.addAll(checks.listSealBlockers());
     blockers.addAll(differences);
-    var _ = queryBothSites(primary, "SELECT twoshape.erase_outdated_fingerprints()");
+    var _ =
+        queryBothSites(
+            primary,
+            "SELECT twoshape.check_dropped_origins(), twoshape.erase_outdated_fingerprints()");
     return new Inspection(
         epoch.number(),
         blockers,

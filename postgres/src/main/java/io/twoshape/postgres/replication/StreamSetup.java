@@ -133,7 +133,7 @@ public final class StreamSetup extends Reconciler {
         .session()
         .execute(
             primary.fence()
-                + "SELECT twoshape.pin_settings(); UPDATE twoshape.control SET copy_id = ?, copy_failure = NULL",
+                + "SELECT twoshape.pin_settings(), twoshape.check_dropped_origins(); UPDATE twoshape.control SET copy_id = ?, copy_failure = NULL",
             copyId);
     primary.createPublication(primary.listTables());
     String schema = SchemaDump.dumpSchema(primary.session());

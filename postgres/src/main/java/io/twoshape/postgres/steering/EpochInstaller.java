@@ -97,6 +97,10 @@ public final class EpochInstaller extends Reconciler {
     }
     publishReport(orders, startNanos);
     boolean primary = epoch.primarySite() == site;
+    // A failover that has lost commits stops the steering below, but not the applications.
+    if (primary && control.isPresent() && !epoch.sealed()) {
+      session.execute("SELECT twoshape.confirm_timeline(?)", epoch.primarySince());
+    }
     if (primary && epoch.number() - storedEpoch > EPOCH_GAP_MAX) {
       throw new DatabaseException(
           "the database is at epoch %s of %s, so it is an old copy or has lost commits in a failover"

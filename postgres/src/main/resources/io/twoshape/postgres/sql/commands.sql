@@ -1,9 +1,22 @@
 -- The commands that steer one database. Each is one statement, so a frozen caller holds no lock.
 
+-- Each promotion of a physical replica starts a new timeline. A restart does not.
+CREATE OR REPLACE FUNCTION twoshape.get_timeline() RETURNS text RETURN left(pg_walfile_name('0/1'), 8);
+
+-- Lets a promoted server accept writes, unless it lacks the last handover.
+CREATE OR REPLACE FUNCTION twoshape.confirm_timeline(handover_epoch bigint) RETURNS void LANGUAGE sql AS $$
+  INSERT INTO twoshape.timeline (id) SELECT twoshape.get_timeline() FROM twoshape.control WHERE primary_since = handover_epoch
+  EXCEPT SELECT id FROM twoshape.timeline ON CONFLICT (is_singleton) DO UPDATE SET id = excluded.id
+$$;
+
 CREATE OR REPLACE FUNCTION twoshape.check_fence() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
   IF NOT (SELECT is_open FROM twoshape.fence) THEN
     RAISE 'this database is not the primary site' USING ERRCODE = 'read_only_sql_transaction';
+  ELSIF (SELECT id FROM twoshape.timeline) <> twoshape.get_timeline() THEN
+    RAISE 'this server has been promoted, and the control leader has not confirmed that it is the primary site' USING ERRCODE = 'read_only_sql_transaction';
+  ELSIF EXISTS (SELECT FROM pg_catalog.pg_replication_origin WHERE roname !~ '^pg_') THEN
+    PERFORM twoshape.record_origins();
   END IF;
   RETURN NULL;
 END $$;
@@ -91,6 +104,7 @@ BEGIN
     PERFORM twoshape.restore_connect(control.connect_roles);
   END IF;
   UPDATE twoshape.control SET primary_since = handover_epoch, connect_roles = NULL;
+  PERFORM twoshape.confirm_timeline(handover_epoch);
   EXECUTE preparation;
   INSERT INTO twoshape.epochs (number, script) VALUES (command_epoch, epoch_script);
 END $$;
@@ -116,6 +130,8 @@ BEGIN
     ALTER SUBSCRIPTION twoshape DISABLE;
     ALTER SUBSCRIPTION twoshape SET (slot_name = NONE);
     DROP SUBSCRIPTION twoshape;
+    -- Otherwise its origin would be counted as dropped only during the next copy.
+    PERFORM pg_stat_force_next_flush();
   END IF;
   -- Each table that is being copied has a slot of its own.
   PERFORM twoshape.drop_slot(slot_name) FROM pg_replication_slots, twoshape.control

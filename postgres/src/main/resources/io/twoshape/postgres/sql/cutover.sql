@@ -49,15 +49,32 @@ BEGIN
 END $$;
 
 -- Lists the applications' sessions. One can outlive its role.
-CREATE OR REPLACE FUNCTION twoshape.list_sessions() RETURNS TABLE (pid int, state text) LANGUAGE sql AS $$
-  SELECT pid, state FROM pg_stat_activity
+CREATE OR REPLACE FUNCTION twoshape.list_sessions() RETURNS TABLE (pid int, state text, xact_start timestamptz, is_blocked boolean) LANGUAGE sql AS $$
+  SELECT pid, state, xact_start, wait_event = 'relation' FROM pg_stat_activity
   WHERE datname = current_database() AND usesysid NOT IN (SELECT oid FROM pg_roles WHERE rolsuper OR rolname = session_user)
 $$;
+
+-- Spares a session that may be committing, whose client would get an error for a transaction that has applied.
+-- Unlike the other columns, the wait event is read anew by each call.
+CREATE OR REPLACE FUNCTION twoshape.terminate_session(session_pid int) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM pg_terminate_backend(pid) FROM pg_stat_get_activity(session_pid)
+  WHERE wait_event_type IN ('Client', 'Lock') OR backend_type <> 'client backend'
+    OR state !~ '^idle' AND query !~* '(^|\*/)\s*(commit|end)\M' AND coalesce(wait_event, '') !~* '^(syncrep|wal)';
+END $$;
+
+-- Gives each writing transaction 100 ms, while new ones queue. Once the lock is held, no commit can begin just before its session's signal.
+CREATE OR REPLACE FUNCTION twoshape.await_writers() RETURNS void LANGUAGE plpgsql SET lock_timeout = '100ms' AS $$
+BEGIN
+  PERFORM twoshape.terminate_session(pid) FROM twoshape.list_sessions() WHERE xact_start < clock_timestamp() - interval '100 ms';
+  LOCK twoshape.fence;
+EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
+END $$;
 
 -- Ends every application session, and gives a busy one 20 ms. CONNECT must have been revoked.
 CREATE OR REPLACE FUNCTION twoshape.terminate_sessions() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-  start_time timestamptz := clock_timestamp();
+  start_time timestamptz;
   database_id oid := (SELECT oid FROM pg_database WHERE datname = current_database());
   starting_pids int[];
   session_count int;
@@ -66,6 +83,8 @@ BEGIN
              AND has_database_privilege(oid, database_id, 'CONNECT')) THEN
     RAISE 'a login role still has CONNECT';
   END IF;
+  PERFORM twoshape.await_writers();
+  start_time := clock_timestamp();
   LOOP
     -- A backend that has passed the CONNECT check locks the database until pg_stat_activity lists it.
     IF starting_pids IS DISTINCT FROM '{}' THEN
@@ -74,8 +93,8 @@ BEGIN
         AND locktype = 'object' AND (starting_pids IS NULL OR pid = ANY (starting_pids)));
     END IF;
     PERFORM pg_stat_clear_snapshot();
-    SELECT count(CASE WHEN state = 'idle' OR clock_timestamp() > start_time + '20 ms' THEN pg_terminate_backend(pid) ELSE false END)
-    INTO session_count FROM twoshape.list_sessions();
+    PERFORM CASE WHEN state = 'idle' OR clock_timestamp() > start_time + '20 ms' OR is_blocked THEN twoshape.terminate_session(pid) END FROM twoshape.list_sessions();
+    GET DIAGNOSTICS session_count = ROW_COUNT;
     EXIT WHEN session_count = 0 AND starting_pids = '{}';
     IF clock_timestamp() > start_time + '300 ms' THEN
       RAISE '% sessions have not ended', session_count + cardinality(starting_pids);
@@ -180,7 +199,7 @@ BEGIN
   SET LOCAL synchronous_commit = off;
   COMMIT;
 
-  PERFORM twoshape.check_command(command_term, seal_epoch), twoshape.terminate_sessions(), twoshape.set_fence(false);
+  PERFORM twoshape.check_command(command_term, seal_epoch), twoshape.terminate_sessions(), twoshape.check_dropped_origins(), twoshape.set_fence(false);
   IF EXISTS (SELECT oid FROM twoshape.user_relations WHERE relkind = 'r'
              EXCEPT SELECT prrelid FROM pg_publication_rel JOIN pg_publication ON pg_publication.oid = prpubid WHERE pubname = 'twoshape') THEN
     RAISE 'a table is not published';
@@ -230,7 +249,7 @@ BEGIN
     ELSIF NOT twoshape.is_unchanged(received.catalog_hash) THEN
       RAISE 'the tables of the two sites differ at epoch %, or have changed since they were compared', command_epoch;
     END IF;
-    PERFORM twoshape.write_sequences(received.sequences);
+    PERFORM twoshape.write_sequences(received.sequences), twoshape.check_dropped_origins();
   END IF;
   UPDATE twoshape.control SET drained_epoch = command_epoch;
   -- The next call waits for the replicas to have this commit.

@@ -10,14 +10,14 @@ DECLARE
     WHERE grantee NOT IN (0, owner_id)));
 BEGIN
   EXECUTE format('REVOKE ALL ON ALL TABLES IN SCHEMA %1$s FROM %2$s CASCADE; REVOKE ALL ON ALL ROUTINES IN SCHEMA %1$s FROM %2$s CASCADE;
-                  REVOKE ALL ON SCHEMA %1$s FROM %2$s CASCADE', schema_id, grantees);
+                  REVOKE ALL ON ALL SEQUENCES IN SCHEMA %1$s FROM %2$s CASCADE; REVOKE ALL ON SCHEMA %1$s FROM %2$s CASCADE', schema_id, grantees);
 END $$;
 
 SELECT twoshape.revoke_grants('twoshape');
 GRANT USAGE ON SCHEMA twoshape TO PUBLIC;
 GRANT EXECUTE ON ALL ROUTINES IN SCHEMA twoshape TO PUBLIC;
 REVOKE ALL ON FUNCTION twoshape.check_ambiguity, twoshape.announce_truncation FROM PUBLIC;
-GRANT SELECT ON twoshape.fence, twoshape.source_writes, twoshape.target_writes TO PUBLIC;
+GRANT SELECT ON twoshape.fence, twoshape.timeline, twoshape.source_writes, twoshape.target_writes TO PUBLIC;
 
 -- A member of pg_write_all_data needs no grant.
 CREATE OR REPLACE FUNCTION twoshape.require_owner() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$

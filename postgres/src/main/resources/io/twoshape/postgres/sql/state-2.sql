@@ -12,6 +12,7 @@ ALTER TABLE twoshape.queue ADD written_fields jsonb;
 ALTER TABLE twoshape.control
   ADD copy_failure text,                     -- why the copy cannot be used
   ADD compared_catalogs text[],              -- hash_catalog() here and at the other site, when they were found equal
+  ADD dropped_origin_count bigint,           -- how many replication origins the server had dropped at the last check
   ADD pinned_settings text[];                -- what the move has set for the driver's role
 
 -- Not replicated. A table counts as verified while its fingerprint is the recorded one at both sites.
@@ -19,3 +20,9 @@ CREATE TABLE twoshape.verified_tables (table_id oid PRIMARY KEY, fingerprint tex
 
 -- Has a row only during a TRUNCATE. The standby fills the script.
 CREATE TABLE twoshape.truncations (table_name text PRIMARY KEY, script text);
+
+-- Changes with a write while the server has a new replication origin. Unlike a row, it makes no writer wait or fail.
+CREATE SEQUENCE twoshape.origin_version;
+
+-- Not replicated. The timeline on which the control leader last found this database to be the primary.
+CREATE TABLE twoshape.timeline (is_singleton boolean PRIMARY KEY DEFAULT true, id text NOT NULL);

@@ -10,6 +10,23 @@ CREATE OR REPLACE TRIGGER record_gap AFTER UPDATE ON twoshape.heartbeats
 FOR EACH ROW WHEN (NEW.number <> OLD.number + 1) EXECUTE FUNCTION twoshape.record_gap();
 ALTER TABLE twoshape.heartbeats ENABLE REPLICA TRIGGER record_gap;
 
+-- The stream skips a write under another replication origin, which may be dropped before any inspection.
+CREATE OR REPLACE FUNCTION twoshape.record_origins() RETURNS void LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+  SELECT setval('twoshape.origin_version', sum(xmin::text::bigint)::bigint) FROM pg_replication_origin WHERE roname !~ '^pg_'
+$$;
+
+-- Finds such an origin where no trigger saw it. A session has reported its count by the time it ends.
+-- A standby has no writers, and drops an origin of its own for each table that it copies.
+CREATE OR REPLACE FUNCTION twoshape.check_dropped_origins() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  current_count bigint := pg_stat_get_tuples_deleted('pg_replication_origin'::regclass);
+BEGIN
+  UPDATE twoshape.control SET dropped_origin_count = current_count WHERE dropped_origin_count IS DISTINCT FROM current_count;
+  IF FOUND AND (SELECT is_open FROM twoshape.fence) THEN
+    PERFORM twoshape.invalidate_verification(oid) FROM twoshape.user_relations WHERE relkind = 'r';
+  END IF;
+END $$;
+
 -- Lists the tables that are in both streams. A fingerprint changes with whatever can change rows outside the stream.
 CREATE OR REPLACE FUNCTION twoshape.list_fingerprints(selected_id oid DEFAULT NULL) RETURNS TABLE (table_name text, current_fingerprint text, is_verified boolean)
 LANGUAGE plpgsql SET plan_cache_mode = force_custom_plan AS $$
@@ -23,7 +40,7 @@ BEGIN
     SELECT concat_ws(' ', (SELECT copy_id FROM twoshape.control), extract(epoch FROM pg_postmaster_start_time()),
       name, pg_publication.xmin, pg_publication_rel.oid, coalesce(invalidation_count, 0),
       -- The stream skips what another origin or subscription writes, and a trigger can be made to fire at both sites.
-      (SELECT sum(hashtext(xmin::text)) FROM pg_replication_origin WHERE roname !~ '^pg_'),
+      (SELECT sum(hashtext(xmin::text)) FROM pg_replication_origin WHERE roname !~ '^pg_'), (SELECT last_value FROM twoshape.origin_version),
       (SELECT array_agg(DISTINCT srsubid) FROM pg_subscription_rel),
       (SELECT sum(hashtext(pg_trigger.xmin::text)) FROM pg_trigger WHERE tgrelid = user_relations.oid AND NOT tgisinternal AND tgname !~ 'twoshape_'),
       -- Each site computes its generated columns.

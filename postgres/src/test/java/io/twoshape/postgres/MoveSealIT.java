@@ -1,0 +1,80 @@
+package io.twoshape.postgres;
+
+import static io.twoshape.postgres.MoveFixture.CUTOVER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.postgres.sql.SqlSession;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Writes that reach the source just before its seal, or during it. */
+final class MoveSealIT {
+  private static final String START_ORIGIN =
+      "SELECT pg_replication_origin_create('loader'), pg_replication_origin_session_setup('loader'); ";
+  private static final String DROP_ORIGIN =
+      "SELECT pg_replication_origin_session_reset(), pg_replication_origin_drop('loader')";
+
+  private final DrivenShard shard = new DrivenShard();
+  @AutoClose private final MoveFixture move = new MoveFixture(shard);
+
+  MoveSealIT() throws Exception {
+    shard.createTables(MoveFixture.NOTES);
+  }
+
+  @Test
+  void originThatNoInspectionSawInvalidatesTheVerification() {
+    move.prepareCutover();
+    move.endTerm();
+    SqlSession loader = shard.connect(Site.A, "admin", "public");
+    loader.execute(START_ORIGIN + "INSERT INTO notes VALUES (2)");
+    loader.execute(DROP_ORIGIN);
+    assertThat(loader.queryTexts("SELECT twoshape.list_unverified_tables()"))
+        .contains("public.notes");
+  }
+
+  @Test
+  void originThatNoTriggerSawStopsTheSeal() {
+    move.prepareCutover();
+    move.endTerm();
+    try (SqlSession loader = shard.connect(Site.A, "admin", "public")) {
+      // The origin at the time of the commit applies to the whole transaction.
+      loader.execute("INSERT INTO notes VALUES (2); " + START_ORIGIN);
+      loader.execute(DROP_ORIGIN);
+    }
+    move.awaitNoSession("usename = 'admin'");
+    shard.commitTransition(CUTOVER);
+    shard.startNextTerm();
+    move.assertSealDoesNotDrain();
+    move.awaitBlocker("\"notes\" differs between the sites");
+  }
+
+  @Test
+  void commitInProgressIsAnswered() throws Exception {
+    shard.createTables(
+        """
+        CREATE FUNCTION delay_commit() RETURNS trigger LANGUAGE plpgsql AS $$
+        BEGIN
+          WHILE (SELECT datacl IS NULL FROM pg_database WHERE datname = current_database()) LOOP
+            PERFORM pg_sleep(0.001);
+          END LOOP;
+          PERFORM pg_sleep(0.15);
+          RETURN NULL;
+        END $$;
+        CREATE CONSTRAINT TRIGGER delay_commit AFTER INSERT ON notes INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION delay_commit()
+        """);
+    move.prepareCutover();
+    SqlSession app = shard.connect(Site.A, "app", "public");
+    app.execute("BEGIN; INSERT INTO notes VALUES (1)");
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<?> commit = threads.submit(() -> app.execute("COMMIT"));
+      shard.advanceTo(Phase.SITE_CUTOVER);
+      commit.get();
+    }
+    assertThat(shard.queryAsAdmin(Site.B, "SELECT id FROM notes")).containsExactly("1");
+  }
+}

@@ -1,0 +1,46 @@
+package io.twoshape.postgres;
+
+import io.twoshape.postgres.sql.DatabaseUrl;
+import io.twoshape.postgres.sql.SqlSession;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.Map;
+import java.util.UUID;
+
+/** A physical replica without a slot, which receives nothing after its creation. */
+final class TestReplica implements AutoCloseable {
+  private final TestServer primary;
+  private final String directory = "replica-" + UUID.randomUUID();
+  private int port;
+
+  TestReplica(TestServer primary) throws Exception {
+    this.primary = primary;
+    primary.runProgram("pg_basebackup", "-D", directory, "-U", "admin", "-N", "-c", "fast");
+    Files.createFile(primary.directory.resolve(directory, "standby.signal"));
+  }
+
+  void promote(int newPort) throws InterruptedException {
+    primary.runProgram(
+        "pg_ctl", "start", "-D", directory, "-l", "replica.log", "-o", "-F -p " + newPort);
+    port = newPort;
+    primary.runProgram("pg_ctl", "promote", "-D", directory);
+  }
+
+  SqlSession connect(String database, String user) {
+    return new SqlSession(
+        new DatabaseUrl("127.0.0.1", port, database, user, Map.of()),
+        "test",
+        Duration.ofMinutes(1));
+  }
+
+  @Override
+  public void close() {
+    try {
+      if (port != 0) {
+        primary.runProgram("pg_ctl", "stop", "-D", directory, "-m", "immediate");
+      }
+    } catch (InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}
