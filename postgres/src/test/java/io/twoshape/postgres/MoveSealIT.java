@@ -2,6 +2,7 @@ package io.twoshape.postgres;
 
 import static io.twoshape.postgres.MoveFixture.CUTOVER;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
@@ -18,6 +19,10 @@ final class MoveSealIT {
       "SELECT pg_replication_origin_create('loader'), pg_replication_origin_session_setup('loader'); ";
   private static final String DROP_ORIGIN =
       "SELECT pg_replication_origin_session_reset(), pg_replication_origin_drop('loader')";
+
+  /** The default search_path of role twoshape begins with the schema of that name. */
+  private static final String PARTITION =
+      "RESET search_path; CREATE TABLE events_1 PARTITION OF events FOR VALUES IN (1)";
 
   private final DrivenShard shard = new DrivenShard();
   @AutoClose private final MoveFixture move = new MoveFixture(shard);
@@ -51,6 +56,39 @@ final class MoveSealIT {
     shard.startNextTerm();
     move.assertSealDoesNotDrain();
     move.awaitBlocker("\"notes\" differs between the sites");
+  }
+
+  @Test
+  void partitionInTheDriversSchemaStopsTheCutoverUntilItIsMoved() {
+    shard.createTables("CREATE TABLE events (id int PRIMARY KEY) PARTITION BY LIST (id)");
+    move.prepareCutover();
+    move.runSql(Site.A, "twoshape", PARTITION);
+    move.runSql(Site.B, "twoshape", PARTITION);
+    move.runSql(Site.A, "app", "INSERT INTO events VALUES (1)");
+    move.assertSealIsRefused();
+    String remedy = "ALTER TABLE twoshape.events_1 SET SCHEMA public";
+    move.awaitBlocker(remedy);
+    move.runSql(Site.A, "twoshape", remedy);
+    move.runSql(Site.B, "twoshape", remedy);
+    shard.advanceTo(Phase.SITE_CUTOVER);
+    assertThat(shard.queryAsAdmin(Site.B, "TABLE events")).containsExactly("1");
+  }
+
+  @Test
+  void invalidIndexOfATableWithoutAKeyInvalidatesTheVerification() {
+    shard.createTables(
+        "CREATE TABLE events (id int); ALTER TABLE events REPLICA IDENTITY FULL; INSERT INTO events VALUES (1), (1)");
+    move.prepareCutover();
+    move.endTerm();
+    assertThatThrownBy(
+            () ->
+                move.runSql(
+                    Site.B, "twoshape", "CREATE UNIQUE INDEX CONCURRENTLY ids ON events (id)"))
+        .hasMessageContaining("could not create unique index");
+    assertThat(shard.queryAsAdmin(Site.B, "SELECT twoshape.list_unverified_tables()"))
+        .containsExactly("public.events");
+    shard.startNextTerm();
+    move.awaitBlocker("index public.ids is not valid");
   }
 
   @Test

@@ -101,11 +101,18 @@ record StreamEndpoint(SqlSession session, String slotName, String fence) {
     session.execute(fence + "SELECT twoshape.stop_replication(?)", slotName);
   }
 
-  /** Before version 18, LOCK needs a function or an explicit transaction. */
   void changeTriggers(boolean replicating) {
+    runScripts(Sql.loadScript("table-triggers"), replicating);
+  }
+
+  /**
+   * Runs each script that {@code query} returns in a transaction of its own. Before version 18,
+   * LOCK needs a function or an explicit transaction.
+   */
+  void runScripts(String query, Object... parameters) {
     session
-        .queryTexts(Sql.loadScript("table-triggers"), replicating)
-        .forEach(change -> session.execute(fence + "SELECT twoshape.run_script(?)", change));
+        .queryTexts(query, parameters)
+        .forEach(script -> session.execute(fence + "SELECT twoshape.run_script(?)", script));
   }
 
   private void changePublication(String command, Collection<String> tables) {

@@ -3,6 +3,7 @@ package io.twoshape.postgres.replication;
 import com.google.common.collect.Sets;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ShardStatus.Replication.State;
+import io.twoshape.core.driver.WorkOrder;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.postgres.catalog.DriverSchema;
 import io.twoshape.postgres.sql.DatabaseException;
@@ -85,7 +86,7 @@ public final class StreamSetup extends Reconciler {
     if (standby != null
         && !standby.copyId().isEmpty()
         && standby.copyId().equals(control.copyId())) {
-      observeStream(epoch);
+      observeStream(epoch, orders.work());
       return INTERVAL;
     }
     stream = new StreamState(State.COPYING, 0, 0);
@@ -106,6 +107,7 @@ public final class StreamSetup extends Reconciler {
               + MoveChecks.NOT_EMPTY);
     }
     if (isConverted.getAsBoolean() && !orders.work().paused()) {
+      new CopyThrottle(getStandby(epoch)).setRate(orders.work());
       startCopy(epoch, control.scriptEpoch());
     }
     return Duration.ofMillis(200);
@@ -146,15 +148,16 @@ public final class StreamSetup extends Reconciler {
               + """
               SELECT twoshape.pin_settings(), twoshape.run_script(?);
               UPDATE twoshape.control SET copy_id = ?, script_epoch = ?;
-              SELECT twoshape.drop_constraints(ARRAY(SELECT twoshape.list_unvalidated_constraints()))
-              """,
+              SELECT twoshape.drop_constraints(ARRAY(SELECT twoshape.list_unvalidated_constraints()));
+              """
+              + CopyThrottle.ADD_ALL_TRIGGERS,
           schema + formatSubscription(source, true),
           copyId,
           scriptEpoch);
     }
   }
 
-  private void observeStream(Epoch epoch) {
+  private void observeStream(Epoch epoch, WorkOrder work) {
     Optional<Long> retained = getPrimary(epoch).findRetainedBytes();
     boolean reversed = !getPrimary(epoch).listSubscribedTables().isEmpty();
     Optional<String> failure =
@@ -176,20 +179,23 @@ public final class StreamSetup extends Reconciler {
     }
     getPrimary(epoch).matchSynchronousCommit();
     getStandby(epoch).matchSynchronousCommit();
+    CopyThrottle throttle = new CopyThrottle(getStandby(epoch));
     long retainedBytes = retained.orElseThrow();
     if (standby.queryBoolean(
         "SELECT EXISTS (SELECT FROM pg_subscription_rel WHERE srsubstate <> 'r')")) {
+      throttle.setRate(work);
       long copiedBytes =
           standby.queryLong(
               "SELECT sum(pg_table_size(oid)) FROM twoshape.user_relations WHERE relkind = 'r'");
       stream = new StreamState(State.COPYING, copiedBytes, retainedBytes);
       return;
     }
+    throttle.dropTriggers();
     extendReverseStream(epoch, reversed);
     stream = new StreamState(State.STREAMING, 0, retainedBytes);
     getPrimary(epoch).changeTriggers(true);
     getStandby(epoch).changeTriggers(true);
-    copyNewTables(epoch);
+    copyNewTables(epoch, work);
   }
 
   /** Prepares the tables that have been copied for a cutover and its rollback. */
@@ -240,7 +246,7 @@ public final class StreamSetup extends Reconciler {
   }
 
   /** Starts the copy of each table that has since been created at both sites. */
-  private void copyNewTables(Epoch epoch) {
+  private void copyNewTables(Epoch epoch, WorkOrder work) {
     StreamEndpoint standby = getStandby(epoch);
     Set<String> tables =
         Sets.difference(standby.listTables(), standby.listSubscribedTables()).stream()
@@ -249,6 +255,9 @@ public final class StreamSetup extends Reconciler {
     if (!tables.isEmpty()) {
       StreamEndpoint primary = getPrimary(epoch);
       primary.publishTables(Sets.difference(tables, primary.listPublishedTables()));
+      CopyThrottle throttle = new CopyThrottle(standby);
+      throttle.setRate(work);
+      throttle.addTriggers(tables);
       getStandby(epoch).refreshSubscription(true);
     }
   }

@@ -134,7 +134,7 @@ BEGIN
       UNION ALL SELECT xmin FROM pg_db_role_setting UNION ALL SELECT xmin FROM pg_replication_origin WHERE roname !~ '^pg_'
       UNION ALL (SELECT xmin FROM pg_largeobject_metadata LIMIT 1))
     SELECT sum(hashtextextended(text COLLATE "C", 0)) FROM (
-      SELECT id::text FROM versions
+      SELECT id::text FROM versions UNION ALL SELECT relname::text FROM pg_class WHERE relnamespace = to_regnamespace('twoshape')
       UNION ALL SELECT ROW(oid, relname, relnamespace, relowner, relacl, reloptions, reloftype, relpersistence, relrowsecurity, relforcerowsecurity, relreplident)::text FROM relations
       UNION ALL SELECT pg_sequence::text FROM pg_sequence WHERE seqrelid IN (SELECT oid FROM relations)
       UNION ALL SELECT pg_roles::text FROM pg_roles UNION ALL SELECT pg_user_mappings::text FROM pg_user_mappings

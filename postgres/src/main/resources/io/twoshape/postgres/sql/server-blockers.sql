@@ -26,3 +26,15 @@ FROM pg_database, aclexplode(datacl) WHERE datname = current_database() AND priv
 UNION ALL
 SELECT format('a write under the replication origin %L would not be replicated; stop its users, and run pg_replication_origin_drop(%1$L)', roname)
 FROM pg_replication_origin WHERE roname !~ '^pg_'
+UNION ALL
+SELECT format('index %s is not valid, and replication would miss rows of table %s, which has no primary key; let its build finish, or drop it', indexrelid::regclass, name)
+FROM user_relations JOIN pg_index ON indrelid = oid
+WHERE relkind = 'r' AND NOT indisvalid AND oid NOT IN (SELECT indrelid FROM pg_index WHERE indisprimary)
+UNION ALL
+-- An unqualified CREATE of role twoshape puts it there.
+SELECT format('%s is in the driver''s schema, which is not replicated; run ALTER TABLE %1$s SET SCHEMA public', oid::regclass)
+FROM pg_class WHERE relnamespace = to_regnamespace('twoshape') AND relkind NOT IN ('i', 'I', 'c') AND relname NOT IN (
+  'control', 'copy_delay', 'epochs', 'fence', 'heartbeats', 'origin_version', 'progress', 'queue', 'source_writes', 'target_writes', 'timeline',
+  'truncations', 'user_relations', 'verified_tables')
+  -- A table takes its sequences along.
+  AND NOT (relkind = 'S' AND EXISTS (SELECT FROM pg_depend WHERE classid = pg_class.tableoid AND objid = oid AND deptype IN ('a', 'i')))

@@ -43,6 +43,9 @@ BEGIN
       (SELECT sum(hashtext(xmin::text)) FROM pg_replication_origin WHERE roname !~ '^pg_'), (SELECT last_value FROM twoshape.origin_version),
       (SELECT array_agg(DISTINCT srsubid) FROM pg_subscription_rel),
       (SELECT sum(hashtext(pg_trigger.xmin::text)) FROM pg_trigger WHERE tgrelid = user_relations.oid AND NOT tgisinternal AND tgname !~ 'twoshape_'),
+      -- The standby skips a change whose row it does not find. It searches by the key or, without one, by any index.
+      (SELECT sum(hashtext(pg_index.xmin::text)) FROM pg_index
+       WHERE indrelid = user_relations.oid AND (indisprimary OR indisreplident OR NOT EXISTS (SELECT FROM pg_index WHERE indrelid = user_relations.oid AND indisprimary))),
       -- Each site computes its generated columns.
       CASE WHEN bool_or(attgenerated = 's') THEN (
         SELECT sum(hashtext(pg_proc.xmin::text)) FROM pg_proc WHERE pg_proc.oid >= 16384 AND pronamespace::regnamespace::text !~ '^(pg_|twoshape)') END,
@@ -136,6 +139,33 @@ END $$;
 CREATE OR REPLACE TRIGGER apply_truncation BEFORE INSERT OR DELETE ON twoshape.truncations
 FOR EACH ROW EXECUTE FUNCTION twoshape.apply_truncation();
 ALTER TABLE twoshape.truncations ENABLE REPLICA TRIGGER apply_truncation;
+
+-- Sleeps once the copied rows' delays add up to 20 ms. The tables that are being copied share the rate, and the stream never waits.
+CREATE OR REPLACE FUNCTION twoshape.delay_copy(table_id oid) RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+  row_nanos bigint := pg_sequence_last_value('twoshape.copy_delay');
+  pending_nanos bigint := coalesce(nullif(current_setting('twoshape.pending_nanos', true), '')::bigint, 0) + row_nanos;
+  deadline timestamptz;
+BEGIN
+  IF pending_nanos >= 2e7 THEN
+    SELECT clock_timestamp() + make_interval(secs => pending_nanos / 1e9 * count(*)) INTO deadline
+    FROM pg_subscription_rel WHERE srsubstate = 'd' HAVING bool_or(srrelid = table_id);
+    WHILE clock_timestamp() < deadline AND pg_sequence_last_value('twoshape.copy_delay') = row_nanos LOOP
+      PERFORM pg_sleep_until(least(deadline, clock_timestamp() + '100 ms'));
+    END LOOP;
+    pending_nanos := 0;
+  END IF;
+  PERFORM set_config('twoshape.pending_nanos', pending_nanos::text, false);
+  RETURN false;
+END $$;
+
+-- The condition is always false, so no event is queued. Unlike a BEFORE trigger, it lets COPY insert in batches.
+CREATE OR REPLACE FUNCTION twoshape.add_copy_throttle(table_id regclass) RETURNS void LANGUAGE sql AS $$
+  SELECT twoshape.run_script(format(
+    'CREATE OR REPLACE TRIGGER twoshape_throttle AFTER INSERT ON %s FOR EACH ROW
+     WHEN (pg_sequence_last_value(''twoshape.copy_delay'') > 0 AND twoshape.delay_copy(%L)) EXECUTE FUNCTION twoshape.check_fence();
+     ALTER TABLE %1$s ENABLE REPLICA TRIGGER twoshape_throttle', table_id, table_id::oid))
+$$;
 
 CREATE OR REPLACE FUNCTION twoshape.set_role_default(setting text, value text) RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
