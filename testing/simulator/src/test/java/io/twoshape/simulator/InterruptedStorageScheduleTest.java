@@ -13,7 +13,6 @@ import io.twoshape.simruntime.SimWorld;
 import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.SimCluster;
 import io.twoshape.simulator.cluster.SimNode;
-import io.twoshape.simulator.workload.AppClient;
 import io.twoshape.simulator.workload.Shipments;
 import java.time.Duration;
 import java.util.EnumSet;
@@ -28,7 +27,6 @@ class InterruptedStorageScheduleTest {
   private final SimWorld world = new SimWorld(1);
   private final Harness harness = new Harness(world, ScriptedCluster.SETTINGS);
   private final SimCluster cluster = harness.cluster;
-  private final AppClient client = harness.startClient(Site.A);
   private final List<SimNode> storesAtA = cluster.getNodes(NodeInfo.Role.STORE, Site.A);
 
   @Test
