@@ -6,8 +6,8 @@
 
 **Cause:** The source must commit the seal before it drains, and every attempt had the same 500 ms.
 
-**Fix:** `DrainTimeouts` counts successive seals that the source had not committed after half the timeout. For a rollback, or with `--allow-saturated`, the timeout doubles with each: at once if the site is saturated, and otherwise after three. A command that ends early names its aborted attempts and the last reason.
+**Fix:** `DrainTimeouts` counts successive seals that the source had not committed after half the timeout. For a rollback, or with `--allow-saturated`, the timeout is then longer: at once if the site is saturated, and otherwise after three. A command that ends early names its aborted attempts and the last reason.
 
 **Tests:** `RollbackExitTest.rollbackLeavesASiteThatNeedsLongerThanTheDrainTimeoutToSeal` and `timeoutNamesTheAbortedAttempts`.
 
-**Cost:** such an attempt can pause writes for up to 16 s. A slow target or a cut link lengthens nothing.
+**Cost:** such an attempt can pause writes for 1.5 s. The first version [allowed 16 s](slow-disk-rollback-pause.md). A slow target or a cut link lengthens nothing.

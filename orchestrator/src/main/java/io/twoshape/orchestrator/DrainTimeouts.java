@@ -1,5 +1,6 @@
 package io.twoshape.orchestrator;
 
+import com.google.common.collect.Comparators;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.log.Goal;
 import java.time.Duration;
@@ -9,7 +10,8 @@ import java.time.Duration;
  * slower than the configured timeout could never be left.
  */
 final class DrainTimeouts {
-  private static final int DOUBLING_COUNT_MAX = 5;
+  /** Leaves time for the decision, or one election, within the 2 s bound on refused writes. */
+  private static final Duration EXTENDED_TIMEOUT = Duration.ofMillis(1500);
 
   /** An election delays a seal too, but rarely more often than this in succession. */
   private static final int TOLERATED_SLOW_SEAL_COUNT = 2;
@@ -35,21 +37,25 @@ final class DrainTimeouts {
             () ->
                 slowSealCount =
                     epochs.isActive() || !context.getEpoch().sealed() ? 0 : slowSealCount + 1);
-    return timeout.multipliedBy(1L << Math.clamp(countDoublings(), 0, DOUBLING_COUNT_MAX));
+    return isSourceSlow() ? Comparators.max(timeout, EXTENDED_TIMEOUT) : timeout;
   }
 
-  private int countDoublings() {
+  /** Returns the remedy for a seal that has timed out, or an empty string. */
+  String describeRemedy() {
+    return isSourceSlow() && !epochs.isActive()
+        ? "; the source is too slow to commit the seal: repair its disks or, to accept a longer write pause, raise drain_timeout_ms"
+        : "";
+  }
+
+  private boolean isSourceSlow() {
     Goal goal = context.state().getGoal();
     if (goal == null
         || !(goal.command() instanceof Command.PhaseChange change)
         || !(change instanceof Command.Rollback || change.allowSaturated())) {
-      return 0;
+      return false;
     }
     // A site without requests reports no overload, however slow its disks are.
-    return Math.min(
-        goal.abortCount(),
-        mirrorGate.isSourceOverloaded()
-            ? slowSealCount
-            : slowSealCount - TOLERATED_SLOW_SEAL_COUNT);
+    return goal.abortCount() > 0
+        && slowSealCount > (mirrorGate.isSourceOverloaded() ? 0 : TOLERATED_SLOW_SEAL_COUNT);
   }
 }

@@ -6,6 +6,7 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.FailedRows;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandRequest;
 import java.time.Duration;
@@ -45,21 +46,53 @@ class RollbackExitTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void rollbackLeavesASiteThatNeedsLongerThanTheDrainTimeoutToSeal(boolean hasRequests) {
-    cluster.migrateTo(Phase.SITE_CUTOVER);
-    store.saturatedSites = Set.of(Site.B);
-    store.requestDelay = Duration.ofMillis(hasRequests ? 1200 : 0);
-    Map<Long, Long> arrivalNanosByEpoch = new HashMap<>();
-    store.getShard(Site.B, 1).stallsAt =
-        epoch -> {
-          long nowNanos = cluster.world.nanoTime();
-          return nowNanos - arrivalNanosByEpoch.computeIfAbsent(epoch.number(), _ -> nowNanos)
-              < Duration.ofMillis(1200).toNanos();
-        };
+    slowDownSource(1200, hasRequests);
 
     CommandRequest request = cluster.startCommand(ROLLBACK);
     cluster.runForSeconds(30);
 
     cluster.assertDone(request);
+  }
+
+  @Test
+  void noSealOfARollbackFromSlowDisksLastsTwoSeconds() {
+    slowDownSource(3000, true);
+    CommandRequest request = cluster.startRequest(createRequest(ROLLBACK, 60_000));
+
+    for (int attempt = 0; attempt < 5; attempt++) {
+      cluster.waitUntil(() -> cluster.getEpoch().sealed());
+      long startNanos = cluster.world.nanoTime();
+      cluster.waitUntil(() -> !cluster.getEpoch().sealed());
+      assertThat(Duration.ofNanos(cluster.world.nanoTime() - startNanos))
+          .isLessThan(Duration.ofMillis(1600));
+    }
+
+    cluster.runForSeconds(30);
+    cluster.assertRefused(request, "raise drain_timeout_ms");
+  }
+
+  @Test
+  @ExpectedFailure("the primary site")
+  void rollbackLeavesASiteThatNeedsOverTwoSecondsToSeal() {
+    slowDownSource(3000, true);
+
+    cluster.startCommand(ROLLBACK);
+    cluster.runForSeconds(60);
+
+    assertThat(cluster.getEpoch().primarySite()).as("the primary site").isEqualTo(Site.A);
+  }
+
+  private void slowDownSource(long commitMillis, boolean hasRequests) {
+    cluster.migrateTo(Phase.SITE_CUTOVER);
+    store.saturatedSites = Set.of(Site.B);
+    store.requestDelay = Duration.ofMillis(hasRequests ? commitMillis : 0);
+    Map<Long, Long> arrivalNanosByEpoch = new HashMap<>();
+    store.getShard(Site.B, 1).stallsAt =
+        epoch -> {
+          long nowNanos = cluster.world.nanoTime();
+          return nowNanos - arrivalNanosByEpoch.computeIfAbsent(epoch.number(), _ -> nowNanos)
+              < Duration.ofMillis(commitMillis).toNanos();
+        };
   }
 
   @Test
