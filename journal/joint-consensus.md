@@ -14,4 +14,4 @@ Leadership then passes, and the third drops the old voters but still names them,
 **Cost:** log segments, archive files and checkpoint metadata have format 3. A snapshot that was half received in the old format would have restarted its import but kept its cursor, because
 the state machine compares the metadata's bytes. `SnapshotReceiver` now passes the stored bytes back.
 
-**Remains:** the joint configuration needs both sites. No protocol can move a quorum between disjoint sets without a moment at which one site cannot tell whether the other has taken over.
+**Remains:** the joint configuration needs both sites. No protocol can move a quorum between disjoint sets without a moment at which one site cannot tell whether the other has taken over. If a site is lost then, the operator can [recover the log](control-log-recovery.md).

@@ -5,6 +5,7 @@ import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.DatabaseDriver;
 import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.NodeDirectory;
@@ -19,11 +20,13 @@ import io.twoshape.raft.GroupStatus;
 import io.twoshape.raft.Membership;
 import io.twoshape.raft.RaftGroup;
 import io.twoshape.raft.RaftHost;
+import io.twoshape.raft.log.LogPosition;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +39,8 @@ public final class ControlNode {
   /** The Raft group of the control log, above every shard number. */
   public static final int GROUP_ID = ClusterMembership.SHARD_COUNT_MAX;
 
+  private static final Duration OBSOLETE_CHECK_INTERVAL = Duration.ofMillis(500);
+
   /**
    * What a new cluster starts with. The control log overrides it once it has an entry.
    *
@@ -43,6 +48,9 @@ public final class ControlNode {
    */
   public record BootstrapConfig(
       ClusterMembership membership, List<Table> tables, boolean bootstrap) {}
+
+  /** The last entry of a replica, which may be uncommitted, and the epoch after it. */
+  public record LogEnd(LogPosition position, EpochSummary epoch) {}
 
   private record RunningInspection(Command command, List<Consumer<PlanInspection>> actions) {}
 
@@ -52,10 +60,13 @@ public final class ControlNode {
   private final NodeDirectory directory;
   private final DatabaseDriver driver;
   private final GoalDeadline goalDeadline;
-  private final ControlLog log;
-  private final RaftGroup group;
+  private final Disk disk;
+  private final RaftHost raft;
 
   private final Queue<Runnable> commandsBehindInspection = new ArrayDeque<>();
+  private ControlLog log;
+  private RaftGroup group;
+  private boolean recoveryForced;
   private @Nullable Orchestrator orchestrator;
   private @Nullable RunningInspection runningInspection;
   private long publishedEpoch;
@@ -73,6 +84,8 @@ public final class ControlNode {
     this.bootstrapConfig = bootstrapConfig;
     this.settings = settings;
     this.loop = loop;
+    this.disk = disk;
+    this.raft = raft;
     this.directory = directory;
     this.driver = driver;
     goalDeadline = new GoalDeadline(loop);
@@ -84,6 +97,7 @@ public final class ControlNode {
             initial.getServingNodeIds(NodeInfo.Role.CONTROL, Site.A),
             initial.getServingNodeIds(NodeInfo.Role.CONTROL, Site.B));
     group = raft.openGroup(GROUP_ID, log, bootstrapConfig.bootstrap() ? bootstrapMembers : null);
+    loop.schedule(OBSOLETE_CHECK_INTERVAL, this::reopenIfObsolete);
   }
 
   /**
@@ -137,6 +151,51 @@ public final class ControlNode {
 
   public GroupStatus getGroupStatus() {
     return group.getStatus();
+  }
+
+  public void readLogEnd(Consumer<LogEnd> onRead) {
+    group.readUnappliedCommands(
+        commands ->
+            onRead.accept(
+                new LogEnd(group.getLastPosition(), log.computeEpochAfter(commands).summarize())));
+  }
+
+  /**
+   * Continues the control log from this replica alone, after the permanent loss of the other site
+   * (journal/control-log-recovery.md). Returns the reason for a refusal, if any.
+   */
+  public Optional<String> forceRecovery(LogPosition expectedEnd) {
+    if (getLeaderId() != NodeInfo.NO_NODE) {
+      return Optional.of("node " + getLeaderId() + " leads the control log");
+    }
+    if (group.isObsolete()
+        || expectedEnd.index() == 0
+        || !expectedEnd.equals(group.getLastPosition())) {
+      return Optional.of("this node has no control log that ends at " + expectedEnd);
+    }
+
+    recoveryForced = true;
+    group.forceSoleVoter();
+    return Optional.empty();
+  }
+
+  /** Replaces a replica whose log has been superseded by an empty one, which the leader fills. */
+  private void reopenIfObsolete() {
+    if (!group.isObsolete()) {
+      loop.schedule(OBSOLETE_CHECK_INTERVAL, this::reopenIfObsolete);
+      return;
+    }
+
+    raft.deleteGroup(
+        GROUP_ID,
+        () ->
+            log.deleteCheckpoint(
+                () -> {
+                  log = new ControlLog(getMembership(), loop, disk, new LogListener());
+                  publishState();
+                  group = raft.openGroup(GROUP_ID, log, null);
+                  reopenIfObsolete();
+                }));
   }
 
   /**
@@ -229,7 +288,8 @@ public final class ControlNode {
                   driver.getShards(),
                   goalDeadline),
               bootstrapConfig.tables());
-      orchestrator.startTerm(term);
+      orchestrator.startTerm(term, recoveryForced);
+      recoveryForced = false;
     }
 
     @Override

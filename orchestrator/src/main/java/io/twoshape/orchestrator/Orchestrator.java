@@ -99,11 +99,15 @@ final class Orchestrator {
     nextMembershipNanos = context.loop().nanoTime() + MEMBERSHIP_INTERVAL.toNanos();
   }
 
-  void startTerm(long term) {
+  /** {@code afterRecovery} means that the log may lack the last entries of a lost site. */
+  void startTerm(long term, boolean afterRecovery) {
     context.goalDeadline().startTerm();
     context.shards().startTerm(term, this::onStatus);
     context.driver().getClusterManager().ifPresent(ClusterManager::startTerm);
     seals.abortInheritedSeal();
+    if (afterRecovery) {
+      seals.repeatPossibleSeal();
+    }
     usage.restoreUsage();
     onStateChanged();
     tickTimer = context.loop().schedule(VOTER_MOVE_TICK_INTERVAL, this::onTick);

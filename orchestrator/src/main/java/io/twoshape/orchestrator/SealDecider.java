@@ -4,6 +4,7 @@ import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Transition;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.orchestrator.api.CutoverTimeline;
+import io.twoshape.orchestrator.api.DecisionSite;
 import io.twoshape.orchestrator.api.HistoryEntry;
 import io.twoshape.orchestrator.api.Status;
 import io.twoshape.orchestrator.log.Change;
@@ -50,6 +51,24 @@ final class SealDecider {
     }
   }
 
+  /**
+   * A lost target may have sealed the shards with an entry that never reached this site's control
+   * nodes. The same seal is logged here, so that its abort reopens them.
+   */
+  void repeatPossibleSeal() {
+    Goal goal = context.state().getGoal();
+    if (goal != null
+        && !context.getEpoch().sealed()
+        && context.getDecisionSite() == DecisionSite.TARGET) {
+      Step seal = new StepPlanner(context.state()).planSteps(goal.command()).getFirst();
+      tracer.startTimeline(CutoverTimeline.Event.SEAL_INHERITED);
+      proposer.accept(
+          List.of(
+              new Change.EpochChange(seal.to(), false),
+              context.createEvent(goal.operator(), seal.getDescription(), seal.to())));
+    }
+  }
+
   void onStateChanged() {
     Epoch epoch = context.getEpoch();
     if (epoch.number() == observedEpoch) {
@@ -67,7 +86,11 @@ final class SealDecider {
                   timeout,
                   () ->
                       proposeAbort(
-                          "after " + timeout.toMillis() + " ms, " + epochs.describeDrain()));
+                          "after "
+                              + timeout.toMillis()
+                              + " ms, "
+                              + epochs.describeDrain()
+                              + drainTimeouts.describeRemedy()));
     }
   }
 

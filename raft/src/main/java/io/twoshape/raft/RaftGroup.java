@@ -1,5 +1,6 @@
 package io.twoshape.raft;
 
+import io.twoshape.raft.log.LogPosition;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -97,6 +98,18 @@ public interface RaftGroup {
    * started.
    */
   boolean bootstrap(long incarnation, Membership members);
+
+  /**
+   * Begins a new incarnation that keeps this replica's log, with this node as its only voter and
+   * the other members as learners. Entries that this log lacks are lost, so the caller must know
+   * that the current voters can never form a quorum again.
+   */
+  void forceSoleVoter();
+
+  LogPosition getLastPosition();
+
+  /** Reads the commands after the applied index, committed or not. */
+  void readUnappliedCommands(Consumer<List<byte[]>> onRead);
 
   default long getIncarnation() {
     return Incarnations.computeIncarnation(getTerm());

@@ -2,6 +2,7 @@ package io.twoshape.cli.operator;
 
 import io.twoshape.cli.DirectoryOption;
 import io.twoshape.cli.Installation;
+import io.twoshape.core.cluster.Site;
 import io.twoshape.orchestrator.api.Status;
 import io.twoshape.server.Json;
 import io.twoshape.server.config.ClusterConfig;
@@ -9,6 +10,7 @@ import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.ClusterInitializer;
 import io.twoshape.server.config.TopologyFile;
 import io.twoshape.server.launcher.LocalCluster;
+import io.twoshape.server.operator.ControlRecovery;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -73,6 +75,27 @@ public final class ClusterCommand {
     printAddresses(cluster.getDirectory().getConfig());
     System.err.println(
         keepTokens ? "Give apps the new seeds.txt." : "Give apps the new seeds.txt and app.token.");
+  }
+
+  @Command(
+      name = "recover-control",
+      description =
+          "Restart the control log at the primary site, after the other site was lost permanently while it held control votes.")
+  void recoverControl(
+      @Option(names = "--lost-site", required = true, paramLabel = "SITE", description = "a or b.")
+          Site lostSite,
+      @Option(
+              names = {"-y", "--yes"},
+              description = "Skip the confirmation.")
+          boolean yes) {
+    ControlRecovery recovery =
+        new ControlRecovery(ClusterDirectory.open(directory.getPath()), lostSite);
+    recovery.checkPreconditions();
+    Confirmation.confirmRecovery(lostSite, yes);
+    recovery.recoverLog();
+    System.out.printf(
+        "The control log runs at site %s. Next, run 'twoshape migrate detach', or replace the machines of site %s.%n",
+        lostSite.getOther(), lostSite);
   }
 
   private void printAddresses(ClusterConfig config) {

@@ -2,6 +2,7 @@ package io.twoshape.cli.operator;
 
 import io.twoshape.cli.CommandException;
 import io.twoshape.cli.Terminal;
+import io.twoshape.core.cluster.Site;
 import io.twoshape.orchestrator.api.GatedStep;
 import io.twoshape.orchestrator.api.Status;
 import java.io.Console;
@@ -50,6 +51,14 @@ final class Confirmation {
         "Detach ends this migration's site move. Site %s stays primary in every phase, and neither a cutover nor a rollback can switch to site %s."
             .formatted(status.primarySite(), status.primarySite().getOther()),
         "detach",
+        confirmed);
+  }
+
+  static void confirmRecovery(Site lostSite, boolean confirmed) {
+    requireAnswer(
+        "Recovery cannot be undone. Every node and database of site %s must be stopped, and must never start again on its present disk. If the site is only cut off, both sites can accept writes, and its writes are lost."
+            .formatted(lostSite),
+        "recovery",
         confirmed);
   }
 

@@ -7,12 +7,14 @@ import io.twoshape.cli.Installation;
 import io.twoshape.cli.support.AcknowledgedRows;
 import io.twoshape.cli.support.HttpCaller;
 import io.twoshape.cli.support.TestCluster;
+import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.Status;
 import io.twoshape.rpc.emulation.LinkConditions;
 import io.twoshape.server.Json;
+import io.twoshape.server.config.ClusterConfig;
 import io.twoshape.server.config.NodeEntry;
 import io.twoshape.server.operator.OperatorClient;
 import java.io.OutputStream;
@@ -144,6 +146,37 @@ class NodeFailureIT {
     cluster.runCommand(0, "node trust-disk --id " + storeIds.get(1));
     rows.insertRows(20);
     rows.assertReadable("v1");
+  }
+
+  @Test
+  void controlLogIsRecoveredAfterTheLossOfAStandbyThatHoldsTheVoters() {
+    cluster.runCommand(
+        0, "migrate start " + Installation.resolvePath("examples/split-address.yaml"));
+    cluster.runCommand(0, "migrate advance --to site-cutover --allow-saturated");
+    ClusterConfig config = cluster.getDirectory().getConfig();
+    List<Integer> survivorIds =
+        config.selectNodes(NodeInfo.Role.CONTROL).stream()
+            .filter(node -> node.site() == Site.A)
+            .map(NodeEntry::id)
+            .toList();
+    // Without a control quorum at site a, the voters stay at site b after the rollback.
+    survivorIds.subList(0, 2).forEach(cluster.nodes()::killNode);
+    cluster.runCommand(0, "migrate rollback --allow-saturated");
+    String recover = "cluster recover-control --lost-site b";
+    assertThat(cluster.runCommand(1, recover).errors()).contains("of site b still run");
+
+    config.nodes().stream()
+        .filter(node -> node.site() == Site.B)
+        .forEach(node -> cluster.nodes().killNode(node.id()));
+    assertThat(cluster.runCommand(1, recover).errors()).contains("only 1 of the 3 control nodes");
+    survivorIds.subList(0, 2).forEach(cluster.nodes()::startNode);
+    survivorIds.forEach(cluster.nodes()::awaitListening);
+    assertThat(cluster.runCommand(1, recover).errors()).contains("pass --yes");
+    cluster.runCommand(0, recover + " --yes");
+
+    assertThat(cluster.runCommand(1, recover).errors()).contains("needs no recovery");
+    cluster.runCommand(0, "migrate detach --yes");
+    cluster.runCommand(0, "migrate rollback --to baseline --force");
   }
 
   @Test

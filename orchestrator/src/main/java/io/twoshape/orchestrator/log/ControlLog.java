@@ -4,6 +4,7 @@ import io.twoshape.core.cluster.ClusterMembership;
 import io.twoshape.core.codec.Codec;
 import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.codec.MalformedDataException;
+import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.runtime.ChunkSink;
 import io.twoshape.core.runtime.ChunkSource;
 import io.twoshape.core.runtime.Disk;
@@ -86,6 +87,29 @@ public final class ControlLog implements StateMachine {
     return state;
   }
 
+  /** Returns the epoch that applying {@code commands} would give. It changes nothing. */
+  public Epoch computeEpochAfter(List<byte[]> commands) {
+    ControlState copy = new ControlState(state.getMembership());
+    state.exportChanges().forEach(copy::applyChange);
+    commands.forEach(command -> applyEntry(copy, command));
+    return copy.getEpoch();
+  }
+
+  /** Call it once the group is closed. */
+  public void deleteCheckpoint(Runnable onDeleted) {
+    Disk disk = checkpointFile.disk();
+    loop.offload(
+        EventLoop.Pool.STORAGE,
+        () -> {
+          if (disk.exists(CHECKPOINT_FILE)) {
+            disk.delete(CHECKPOINT_FILE);
+            disk.syncDirectory();
+          }
+          return onDeleted;
+        },
+        Runnable::run);
+  }
+
   @Override
   public byte @Nullable [] loadRaftMetadata() {
     return initialMetadata;
@@ -93,10 +117,7 @@ public final class ControlLog implements StateMachine {
 
   @Override
   public void apply(long index, byte[] command) {
-    Entry entry = ENTRY_CODEC.decode(command);
-    if (isCurrentEpoch(entry.expectedEpoch())) {
-      entry.changes().forEach(state::applyChange);
-    }
+    applyEntry(state, command);
     listener.onApplied();
   }
 
@@ -170,8 +191,15 @@ public final class ControlLog implements StateMachine {
     };
   }
 
+  private static void applyEntry(ControlState state, byte[] command) {
+    Entry entry = ENTRY_CODEC.decode(command);
+    if (isCurrentEpoch(state, entry.expectedEpoch())) {
+      entry.changes().forEach(state::applyChange);
+    }
+  }
+
   /** The compare-and-set that lets exactly one of a seal's handover and abort win. */
-  private boolean isCurrentEpoch(long expectedEpoch) {
+  private static boolean isCurrentEpoch(ControlState state, long expectedEpoch) {
     return expectedEpoch == state.getEpoch().number();
   }
 

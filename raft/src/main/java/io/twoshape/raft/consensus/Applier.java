@@ -7,7 +7,10 @@ import io.twoshape.raft.log.EntryBatch;
 import io.twoshape.raft.log.GroupLog;
 import io.twoshape.raft.log.LogSummary;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
+import java.util.function.Consumer;
 
 /** Feeds committed entries and snapshots to the state machine, and takes its checkpoints. */
 final class Applier {
@@ -69,6 +72,32 @@ final class Applier {
   void resumeApplying() {
     if (canApplyNext() && !reading) {
       applyCommitted();
+    }
+  }
+
+  void readUnappliedCommands(Consumer<List<byte[]>> onRead) {
+    readCommands(appliedIndex + 1, new ArrayList<>(), onRead);
+  }
+
+  private void readCommands(long firstIndex, List<Entry> entries, Consumer<List<byte[]>> onRead) {
+    long index = firstIndex + entries.size();
+    if (index > log.getLastIndex()) {
+      onRead.accept(
+          entries.stream().map(Entry::command).filter(command -> command.length > 0).toList());
+    } else if (log.isCached(index)) {
+      entries.addAll(log.getCachedEntries(index, Long.MAX_VALUE));
+      readCommands(firstIndex, entries, onRead);
+    } else {
+      log.readEntries(
+          index,
+          EntryBatch.BYTES_TARGET,
+          batch -> {
+            if (entries.addAll(batch)) {
+              readCommands(firstIndex, entries, onRead);
+            } else {
+              readUnappliedCommands(onRead);
+            }
+          });
     }
   }
 

@@ -17,6 +17,7 @@ import io.twoshape.raft.log.NodeLog;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +50,7 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
   private final CheckpointTimer checkpointTimer;
   private Role role;
   private boolean obsolete;
+  private boolean forcingVoter;
   private boolean closed;
   private @Nullable MembershipGoal goal;
 
@@ -88,6 +90,44 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
             Incarnations.computeFirstTerm(incarnation),
             new Configuration(members, 0, 0, List.of(), List.of())));
     return true;
+  }
+
+  @Override
+  public void forceSoleVoter() {
+    if (isSuspended()) {
+      return;
+    }
+
+    Configuration previous = log.getLastConfiguration();
+    List<Integer> learnerIds =
+        Stream.concat(previous.getVoters().stream(), previous.membership().learners().stream())
+            .filter(id -> id != node.nodeId)
+            .toList();
+    Membership members = new Membership(List.of(node.nodeId), learnerIds);
+    long term = Incarnations.computeFirstTerm(getIncarnation() + 1);
+    transitionToFollower(getTerm(), 0);
+    log.storeEntry(
+        log.getLastIndex() + 1,
+        Entry.createChange(
+            term, new Configuration(members, 0, previous.targetVersion(), learnerIds, List.of())));
+
+    // A peer that hears of the term deletes its log, so the entry must be durable first.
+    forcingVoter = true;
+    log.runWhenDurable(
+        () -> {
+          forcingVoter = false;
+          transitionToFollower(term, 0);
+        });
+  }
+
+  @Override
+  public LogPosition getLastPosition() {
+    return log.getLastPosition();
+  }
+
+  @Override
+  public void readUnappliedCommands(Consumer<List<byte[]>> onRead) {
+    applier.readUnappliedCommands(onRead);
   }
 
   @Override
@@ -231,7 +271,7 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
   }
 
   public void onTick(boolean heartbeatDue) {
-    if (obsolete) {
+    if (isSuspended()) {
       return;
     }
     elections.onTick();
@@ -256,7 +296,7 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
           default -> 0;
         };
     observeIncarnation(Incarnations.computeIncarnation(senderTerm));
-    if (!obsolete) {
+    if (!isSuspended()) {
       dispatcher.dispatchMessage(senderId, message);
     }
   }
@@ -264,7 +304,7 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
   /** Returns null to refuse the offered snapshot. */
   public FileTransfer.@Nullable Acceptance acceptSnapshot(int senderId, SnapshotHeader header) {
     observeIncarnation(Incarnations.computeIncarnation(header.term()));
-    if (obsolete) {
+    if (isSuspended()) {
       return null;
     }
     if (header.term() > getTerm()) {
@@ -338,6 +378,10 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
     Leader leader = new Leader(this);
     role = leader;
     leader.start();
+  }
+
+  private boolean isSuspended() {
+    return obsolete || forcingVoter;
   }
 
   private void startTerm(long term, int votedFor) {

@@ -11,6 +11,7 @@ import io.twoshape.orchestrator.ControlNode;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandRequest;
 import io.twoshape.orchestrator.api.CommandResult;
+import io.twoshape.raft.log.LogPosition;
 import io.twoshape.server.config.NodeEntry;
 import io.twoshape.server.http.HttpExchange;
 import io.twoshape.server.http.HttpRoutes;
@@ -63,6 +64,28 @@ public final class OperatorApi {
           Command.Goal goal = exchange.readJson(Command.Goal.class);
           loop.execute(() -> control.previewCommand(goal, result -> sendResult(exchange, result)));
         });
+
+    routes.add(
+        HttpMethod.GET,
+        ControlRecovery.PATH,
+        Peer.Role.OPERATOR,
+        exchange -> loop.execute(() -> control.readLogEnd(exchange::sendJson)));
+    routes.add(
+        HttpMethod.POST,
+        ControlRecovery.PATH,
+        Peer.Role.OPERATOR,
+        exchange -> {
+          LogPosition expected = exchange.readJson(LogPosition.class);
+          loop.execute(() -> forceRecovery(exchange, expected));
+        });
+  }
+
+  private void forceRecovery(HttpExchange exchange, LogPosition expected) {
+    control
+        .forceRecovery(expected)
+        .ifPresentOrElse(
+            reason -> exchange.sendError(ErrorCode.BAD_REQUEST, reason),
+            () -> exchange.sendJson(expected));
   }
 
   private void addLeaderQuery(HttpRoutes routes, String path, Supplier<@Nullable Object> query) {

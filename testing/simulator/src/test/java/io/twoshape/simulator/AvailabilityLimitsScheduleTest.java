@@ -7,9 +7,7 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.expectedfailure.ExpectedFailure;
-import io.twoshape.orchestrator.api.DecisionSite;
 import io.twoshape.protocol.Result;
-import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.workload.Submission;
 import java.time.Duration;
@@ -66,25 +64,6 @@ class AvailabilityLimitsScheduleTest extends ScriptedCluster {
   }
 
   @Test
-  @ExpectedFailure("the control leader")
-  void controlLogSurvivesTheLossOfATargetThatDecides() {
-    decideAt = DecisionSite.TARGET;
-    sealSource();
-
-    assertControlSurvivesLossOf(Site.B);
-  }
-
-  @Test
-  @ExpectedFailure("the control leader")
-  void controlLogSurvivesTheLossOfTheOldSiteWhileBothSitesVote() {
-    SimNode leader = waitForLeader(Group.CONTROL);
-    submitAdvance(Phase.SITE_CUTOVER);
-    waitUntil(() -> leader.findStatus(Group.CONTROL).membership().voters().size() == 6);
-
-    assertControlSurvivesLossOf(Site.A);
-  }
-
-  @Test
   @ExpectedFailure("being verified again")
   void nodeThatRestartsFasterThanAVerificationBlocksNoCutover() {
     SimNode node = getStoreNodes(Site.A).getLast();
@@ -118,12 +97,6 @@ class AvailabilityLimitsScheduleTest extends ScriptedCluster {
   private void sealSource() {
     submitAdvance(Phase.SITE_CUTOVER);
     waitUntil(() -> getShardEpoch(Site.A, 0).sealed());
-  }
-
-  private void assertControlSurvivesLossOf(Site site) {
-    cluster.getNodes(site).forEach(SimNode::losePower);
-    runMillis(10_000);
-    assertThat(cluster.findLeader(Group.CONTROL)).as("the control leader").isNotNull();
   }
 
   private void assertWriteIsAcknowledged() {

@@ -52,13 +52,14 @@ public record ShardContext(
 
   /**
    * Returns whether the replica is the primary by its own state, and lacks the seal of a cutover
-   * that has been decided.
+   * that has been decided, or holds a handover that a recovery of the control log has dropped.
    */
   public boolean hasMissedCutover() {
     Epoch latest = epochs.getAnnouncedEpoch();
     return latest.primarySite() != getSite()
         && isPrimaryIn(state.getCommittedEpoch())
-        && latest.primarySince() > state.getCommittedEpoch().number() + 1;
+        && latest.number() >= state.getCommittedEpoch().number()
+        && latest.primarySince() != state.getCommittedEpoch().number() + 1;
   }
 
   /**

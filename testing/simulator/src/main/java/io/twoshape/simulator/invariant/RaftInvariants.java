@@ -97,8 +97,9 @@ public final class RaftInvariants implements ReplicaObserver {
   }
 
   private GroupHistory getHistory(Group group, long term) {
-    return getIncarnations(group)
-        .computeIfAbsent(Incarnations.computeIncarnation(term), _ -> new GroupHistory());
+    // A recovered control log continues its entries, whereas a recreated shard starts anew.
+    long incarnation = group.equals(Group.CONTROL) ? 0 : Incarnations.computeIncarnation(term);
+    return getIncarnations(group).computeIfAbsent(incarnation, _ -> new GroupHistory());
   }
 
   private NavigableMap<Long, GroupHistory> getIncarnations(Group group) {

@@ -1,0 +1,152 @@
+package io.twoshape.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.orchestrator.ControlNode;
+import io.twoshape.orchestrator.api.Command;
+import io.twoshape.orchestrator.api.DecisionSite;
+import io.twoshape.raft.log.LogPosition;
+import io.twoshape.simulator.cluster.Group;
+import io.twoshape.simulator.cluster.SimNode;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The operator recovers a control log whose votes were lost with the standby site. */
+class ControlRecoveryScheduleTest extends ScriptedCluster {
+  @BeforeEach
+  void reachReadFlip() {
+    advanceTo(Phase.READ_FLIP);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sealedSourceReopensAfterTheLossOfATargetThatDecides(boolean controlNodesMissSeal) {
+    decideAt = DecisionSite.TARGET;
+    submitAdvance(Phase.SITE_CUTOVER);
+    Runnable forgetLostEntries = () -> {};
+    if (controlNodesMissSeal) {
+      SimNode voter = listControlNodes(Site.B).getFirst();
+      waitUntil(() -> listVoterIds(voter).equals(listControlIds(Site.B)));
+      network.partition(listControlIds(Site.A), listControlIds(Site.B));
+      forgetLostEntries = harness.raft.saveHistories(List.of(Group.CONTROL));
+    }
+    waitUntil(() -> getShardEpoch(Site.A, 0).sealed());
+    loseSite(Site.B);
+    forgetLostEntries.run();
+    assertThat(readLogEnd(findLongestLog(Site.A)).epoch().sealed())
+        .isNotEqualTo(controlNodesMissSeal);
+
+    assertThat(forceRecovery(findLongestLog(Site.A))).isEmpty();
+
+    assertMigrationContinuesAt(Site.A);
+    cluster.getNodes(Site.B).forEach(SimNode::reprovision);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newPrimaryContinuesAfterTheLossOfTheOldSiteWhileBothVote(boolean survivorsRestart) {
+    loseOldSiteWhileBothVote();
+    if (survivorsRestart) {
+      restartControlNodes(Site.B);
+    }
+    assertThat(readLogEnd(findLongestLog(Site.B)).epoch().primarySite()).isEqualTo(Site.B);
+
+    assertThat(forceRecovery(findLongestLog(Site.B))).isEmpty();
+
+    assertMigrationContinuesAt(Site.B);
+    cluster.getNodes(Site.A).forEach(cluster::restartNode);
+    runMillis(3000);
+    assertThat(listControlNodes(Site.A))
+        .allMatch(node -> node.findControl().getEpoch().equals(getEpoch()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300, 700})
+  void powerLossDuringTheRecoveryLosesNoEntry(int delayMillis) {
+    loseOldSiteWhileBothVote();
+    assertThat(forceRecovery(findLongestLog(Site.B))).isEmpty();
+    runMillis(delayMillis);
+
+    restartControlNodes(Site.B);
+    if (cluster.findLeader(Group.CONTROL) == null) {
+      assertThat(forceRecovery(findLongestLog(Site.B))).isEmpty();
+    }
+
+    assertMigrationContinuesAt(Site.B);
+  }
+
+  @Test
+  void recoveryIsRefusedWhileTheLogHasALeader() {
+    assertThat(forceRecovery(findLongestLog(Site.B)).orElseThrow())
+        .contains("leads the control log");
+  }
+
+  private void loseOldSiteWhileBothVote() {
+    SimNode leader = waitForLeader(Group.CONTROL);
+    submitAdvance(Phase.SITE_CUTOVER);
+    waitUntil(() -> listVoterIds(leader).size() == 6);
+    loseSite(Site.A);
+  }
+
+  private void loseSite(Site site) {
+    cluster.getNodes(site).forEach(SimNode::losePower);
+    runMillis(2000);
+    assertThat(cluster.findLeader(Group.CONTROL)).isNull();
+  }
+
+  private void restartControlNodes(Site site) {
+    listControlNodes(site).forEach(SimNode::losePower);
+    listControlNodes(site).forEach(cluster::restartNode);
+    runMillis(2000);
+  }
+
+  private void assertMigrationContinuesAt(Site site) {
+    writeRow(createPut(findKey(0), "status", "new"));
+    harness.runCommand(new Command.Detach(true));
+    rollBackTo(Phase.DUAL_SHAPE);
+
+    assertThat(getEpoch().primarySite()).isEqualTo(site);
+    SimNode leader = waitForLeader(Group.CONTROL);
+    waitUntil(() -> listVoterIds(leader).containsAll(listControlIds(site)));
+  }
+
+  private Optional<String> forceRecovery(SimNode node) {
+    LogPosition end = readLogEnd(node).position();
+    return harness.awaitCallback(
+        onResult ->
+            node.getProcess()
+                .getLoop()
+                .execute(() -> onResult.accept(node.findControl().forceRecovery(end))));
+  }
+
+  private SimNode findLongestLog(Site site) {
+    return Collections.max(
+        listControlNodes(site), Comparator.comparing(node -> readLogEnd(node).position()));
+  }
+
+  private ControlNode.LogEnd readLogEnd(SimNode node) {
+    return harness.awaitCallback(
+        onRead -> node.getProcess().getLoop().execute(() -> node.findControl().readLogEnd(onRead)));
+  }
+
+  private static List<Integer> listVoterIds(SimNode node) {
+    return node.findStatus(Group.CONTROL).membership().voters();
+  }
+
+  private List<SimNode> listControlNodes(Site site) {
+    return cluster.getNodes(NodeInfo.Role.CONTROL, site);
+  }
+
+  private List<Integer> listControlIds(Site site) {
+    return listControlNodes(site).stream().map(SimNode::getId).toList();
+  }
+}
