@@ -239,7 +239,13 @@ final class SiteMoveIT {
                         Site.B,
                         "SELECT 1 FROM pg_replication_slots WHERE active AND database = current_database()")
                     .isEmpty());
-        var _ = shard.queryAsAdmin(Site.B, "SET session_replication_role = replica; " + damage);
+        var _ =
+            shard.queryAsAdmin(
+                Site.B,
+                "ALTER TABLE "
+                    + (damage.contains("orders") ? "orders" : "events")
+                    + " DISABLE TRIGGER ALL; "
+                    + damage);
         assertThat(shard.verifyRows().mismatch()).contains(expectedMismatch);
       } finally {
         writing.set(false);

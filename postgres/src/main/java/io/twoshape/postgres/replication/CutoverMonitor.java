@@ -77,7 +77,7 @@ public final class CutoverMonitor extends Reconciler {
     List<String> versions = new ArrayList<>(hashes);
     versions.addAll(queryBothSites(primary, "SELECT pg_conf_load_time()"));
     if (!versions.equals(comparedVersions)) {
-      differences = checks.listDifferences();
+      differences = checks.listDifferences(epoch.phase() == Phase.SITE_CUTOVER);
     }
     comparedVersions = List.of();
     List<String> blockers =

@@ -96,8 +96,12 @@ public record MoveChecks(Shard shard, Site source, Function<Site, SqlSession> se
   }
 
   /** Compares the schemas and the servers' defaults, which is too slow to repeat each second. */
-  List<String> listDifferences() throws InterruptedException {
+  List<String> listDifferences(boolean rollback) throws InterruptedException {
     List<String> differences = new ArrayList<>(listDefaultDifferences());
+    // DDL may have added what the start would have refused.
+    if (!rollback) {
+      differences.addAll(queryBlockers(source, "copy-blockers"));
+    }
     for (String name :
         CatalogComparison.listDifferences(
             CatalogComparison.readObjects(sessions.apply(source)),

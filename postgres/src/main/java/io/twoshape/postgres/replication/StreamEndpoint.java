@@ -62,7 +62,11 @@ record StreamEndpoint(SqlSession session, String slotName, String fence) {
       return;
     }
     changePublication(
-        "DROP PUBLICATION IF EXISTS twoshape; CREATE PUBLICATION twoshape FOR", tables);
+        """
+        DROP PUBLICATION IF EXISTS twoshape, twoshape_heartbeats;
+        CREATE PUBLICATION twoshape_heartbeats FOR TABLE twoshape.heartbeats; CREATE PUBLICATION twoshape FOR
+        """,
+        tables);
     session.execute(
         "SELECT pg_create_logical_replication_slot(?, 'pgoutput', failover => true)", slotName);
   }
@@ -77,7 +81,9 @@ record StreamEndpoint(SqlSession session, String slotName, String fence) {
   void refreshSubscription(boolean copiesRows) {
     session.execute(fence);
     session.execute(
-        "ALTER SUBSCRIPTION twoshape REFRESH PUBLICATION WITH (copy_data = " + copiesRows + ")");
+        "ALTER SUBSCRIPTION twoshape SET PUBLICATION twoshape WITH (copy_data = "
+            + copiesRows
+            + ")");
   }
 
   /** Otherwise the other site's slot would advance past what a synchronous replica has. */
@@ -95,6 +101,14 @@ record StreamEndpoint(SqlSession session, String slotName, String fence) {
                         + "ALTER SUBSCRIPTION twoshape SET (synchronous_commit = "
                         + Sql.quoteText(mode)
                         + ")"));
+  }
+
+  /** The next seal undoes this. A copy that release 0.2.0 made lacks the publication. */
+  void receiveOnlyHeartbeats(StreamEndpoint publisher) {
+    if (publisher.session.queryBoolean(
+        "SELECT EXISTS (SELECT FROM pg_publication WHERE pubname = 'twoshape_heartbeats')")) {
+      session.execute(fence + "SELECT twoshape.select_publication('twoshape_heartbeats')");
+    }
   }
 
   void stopReplication() {

@@ -50,6 +50,7 @@ public final class StreamSetup extends Reconciler {
 
   private final BooleanSupplier isConverted;
   private final Map<Site, String> connections = new EnumMap<>(Site.class);
+  private final TruncationRepair truncationRepair = new TruncationRepair();
   private volatile StreamState stream = new StreamState(State.CONNECTING, 0, 0);
 
   /** A copy starts once {@code isConverted}, so that the standby receives each row once. */
@@ -188,10 +189,14 @@ public final class StreamSetup extends Reconciler {
           standby.queryLong(
               "SELECT sum(pg_table_size(oid)) FROM twoshape.user_relations WHERE relkind = 'r'");
       stream = new StreamState(State.COPYING, copiedBytes, retainedBytes);
+      truncationRepair.suspendForeignKeys(getPrimary(epoch), getStandby(epoch));
       return;
     }
     throttle.dropTriggers();
+    TruncationRepair.restoreForeignKeys(
+        standby, () -> term.createSession(epoch.primarySite().getOther(), Duration.ZERO));
     extendReverseStream(epoch, reversed);
+    getPrimary(epoch).receiveOnlyHeartbeats(getStandby(epoch));
     stream = new StreamState(State.STREAMING, 0, retainedBytes);
     getPrimary(epoch).changeTriggers(true);
     getStandby(epoch).changeTriggers(true);

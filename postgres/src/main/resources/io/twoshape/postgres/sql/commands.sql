@@ -11,7 +11,10 @@ $$;
 
 CREATE OR REPLACE FUNCTION twoshape.check_fence() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
-  IF NOT (SELECT is_open FROM twoshape.fence) THEN
+  -- A subscription's worker has no query.
+  IF current_setting('session_replication_role') = 'replica' AND current_query() IS NULL THEN
+    RETURN NULL;
+  ELSIF NOT (SELECT is_open FROM twoshape.fence) THEN
     RAISE 'this database is not the primary site' USING ERRCODE = 'read_only_sql_transaction';
   ELSIF (SELECT id FROM twoshape.timeline) <> twoshape.get_timeline() THEN
     RAISE 'this server has been promoted, and the control leader has not confirmed that it is the primary site' USING ERRCODE = 'read_only_sql_transaction';
@@ -136,7 +139,7 @@ BEGIN
   -- Each table that is being copied has a slot of its own.
   PERFORM twoshape.drop_slot(slot_name) FROM pg_replication_slots, twoshape.control
   WHERE database = current_database() AND (slot_name = stream_name OR slot_name ~ '^pg_\d+_sync_' AND copy_id IS NOT NULL);
-  DROP PUBLICATION IF EXISTS twoshape;
+  DROP PUBLICATION IF EXISTS twoshape, twoshape_heartbeats;
   PERFORM twoshape.set_role_default(unnest(pinned_settings), 'DEFAULT') FROM twoshape.control;
   UPDATE twoshape.control SET copy_id = NULL, pinned_settings = NULL;
 END $$;

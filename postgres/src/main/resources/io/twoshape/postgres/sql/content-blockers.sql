@@ -9,7 +9,9 @@ FROM user_relations JOIN pg_class USING (oid) LEFT JOIN pg_index ON indrelid = o
   (pg_class.relkind = 'r' AND indimmediate AND relreplident <> 'f' AND pg_get_replica_identity_index(oid) IS NULL,
    'table %s has no replica identity; run ALTER TABLE %1$s REPLICA IDENTITY DEFAULT'),
   (relforcerowsecurity, 'table %s hides rows from its owner; run ALTER TABLE %1$s NO FORCE ROW LEVEL SECURITY'),
-  (NOT pg_has_role(pg_class.relowner, 'USAGE'), 'role %3$I does not own %1$s; run GRANT %2$s TO %3$I')
+  (NOT pg_has_role(pg_class.relowner, 'USAGE'), 'role %3$I does not own %1$s; run GRANT %2$s TO %3$I, or give it another owner'),
+  (pg_has_role(pg_class.relowner, 'USAGE') AND NOT pg_has_role(pg_class.relowner, 'SET'),
+   'a subscription writes %s as its owner; run GRANT %s TO %I WITH SET TRUE')
 ) AS checks (applies, blocker)
 WHERE applies AND pg_class.relkind IN ('r', 'p', 'm', 'S')
 UNION ALL

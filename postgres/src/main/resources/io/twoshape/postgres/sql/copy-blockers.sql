@@ -41,7 +41,20 @@ UNION ALL
 SELECT format('constraint %I of domain %s is not validated, and the standby would refuse a row that violates it; run ALTER DOMAIN %2$s VALIDATE CONSTRAINT %1$I', conname, contypid::regtype)
 FROM pg_constraint WHERE contypid <> 0 AND NOT convalidated
 UNION ALL
-SELECT format('publication %I would not move; drop it, and create it again after the move', pubname) FROM pg_publication WHERE pubname <> 'twoshape'
+SELECT format('publication %I would not move; drop it, and create it again after the move', pubname) FROM pg_publication WHERE pubname NOT IN ('twoshape', 'twoshape_heartbeats')
 UNION ALL
 SELECT format('table %s is partitioned by the hash of an enum, which differs between servers; partition it by another key', partrelid::regclass)
 FROM pg_partitioned_table WHERE partstrat = 'h' AND EXISTS (SELECT FROM pg_opclass WHERE oid = ANY (partclass) AND opcintype = 'anyenum'::regtype)
+UNION ALL
+-- Without its schema, an operator of such a type silently becomes that of a built-in type.
+SELECT DISTINCT format('function %s uses type %s, whose operators are not found in replication, where search_path is empty; run ALTER FUNCTION %1$s SET search_path = %3$s',
+                       row_functions.oid::regprocedure, base.oid::regtype, base.typnamespace::regnamespace)
+FROM row_functions JOIN pg_proc USING (oid, prosrc), pg_cast JOIN pg_type AS base ON base.oid = castsource JOIN pg_type AS used ON base.oid IN (used.oid, used.typbasetype, used.typelem)
+WHERE castsource >= 16384 AND casttarget < 16384 AND castcontext = 'i' AND prosqlbody IS NULL AND (used.oid = ANY (proargtypes) OR strpos(lower(prosrc), used.typname) > 0)
+UNION ALL
+-- Each site computes such a column, and IMMUTABLE is often declared for a cast that depends on the time zone.
+SELECT DISTINCT format('function %s computes a generated column, which replication would do in another time zone than the client''s; run ALTER FUNCTION %1$s SET TimeZone = ''UTC'', or another zone', pg_proc.oid::regprocedure)
+FROM pg_attribute JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+  JOIN pg_depend ON classid = pg_attrdef.tableoid AND objid = pg_attrdef.oid JOIN pg_proc ON refclassid = pg_proc.tableoid AND refobjid = pg_proc.oid
+  JOIN pg_language ON pg_language.oid = prolang AND lanname NOT IN ('c', 'internal')
+WHERE attgenerated = 's' AND coalesce(proconfig::text, '') !~* 'timezone=' AND CASE WHEN prokind = 'f' THEN pg_get_functiondef(pg_proc.oid) ~* 'timestamptz|with time zone|to_timestamp' END

@@ -185,11 +185,14 @@ BEGIN
 END $$;
 
 CREATE OR REPLACE PROCEDURE twoshape.seal_database(command_term bigint, seal_epoch bigint) LANGUAGE plpgsql AS $$
+DECLARE
+  worker_pid int;
 BEGIN
-  PERFORM twoshape.check_command(command_term, seal_epoch), twoshape.set_serving(false);
+  PERFORM twoshape.check_command(command_term, seal_epoch), twoshape.set_serving(false), twoshape.select_publication('twoshape');
   -- Only the last commit must be durable.
   SET LOCAL synchronous_commit = off;
   COMMIT;
+  worker_pid := twoshape.find_apply_worker();
 
   -- A router holds this lock until it has paused its clients. One that is late only costs them errors.
   WHILE NOT pg_try_advisory_xact_lock(hashtext('twoshape'), 0) AND clock_timestamp() < now() + '200 ms' LOOP
@@ -208,6 +211,8 @@ BEGIN
     COMMIT;
     PERFORM twoshape.await_replicas(), twoshape.check_command(command_term, seal_epoch);
   END IF;
+  -- A worker restarts by itself for the new publication. One that has not would skip the other site's writes.
+  PERFORM pg_terminate_backend(worker_pid) WHERE worker_pid = twoshape.find_apply_worker();
   -- This reveals a gap that no heartbeat has followed yet.
   UPDATE twoshape.heartbeats SET number = number + 1 FROM twoshape.control WHERE identity LIKE '% at site ' || site || ' of %';
   INSERT INTO twoshape.epochs (number, sequences, connect_roles, catalog_hash)

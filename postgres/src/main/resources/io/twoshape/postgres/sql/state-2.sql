@@ -29,3 +29,6 @@ CREATE TABLE twoshape.timeline (is_singleton boolean PRIMARY KEY DEFAULT true, i
 
 -- The nanoseconds that the copy waits for each row. Unlike a row, a running copy sees it change at any isolation level.
 CREATE SEQUENCE twoshape.copy_delay MINVALUE 0;
+
+-- Not replicated. The foreign keys that the standby lacks until its copy is complete.
+CREATE TABLE twoshape.suspended_constraints (id oid PRIMARY KEY, script text NOT NULL);

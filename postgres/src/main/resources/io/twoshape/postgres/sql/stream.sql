@@ -39,16 +39,20 @@ BEGIN
     -- Without a control leader there are no heartbeats, so any restart may hide a restore.
     SELECT concat_ws(' ', (SELECT copy_id FROM twoshape.control), extract(epoch FROM pg_postmaster_start_time()),
       name, pg_publication.xmin, pg_publication_rel.oid, coalesce(invalidation_count, 0),
-      -- The stream skips what another origin or subscription writes, and a trigger can be made to fire at both sites.
+      -- The stream skips what another origin or subscription writes, a trigger can be made to fire at both sites, and the fence can be disabled.
       (SELECT sum(hashtext(xmin::text)) FROM pg_replication_origin WHERE roname !~ '^pg_'), (SELECT last_value FROM twoshape.origin_version),
       (SELECT array_agg(DISTINCT srsubid) FROM pg_subscription_rel),
-      (SELECT sum(hashtext(pg_trigger.xmin::text)) FROM pg_trigger WHERE tgrelid = user_relations.oid AND NOT tgisinternal AND tgname !~ 'twoshape_'),
+      (SELECT sum(hashtext(pg_trigger.xmin::text)) FROM pg_trigger WHERE tgrelid = user_relations.oid AND NOT tgisinternal AND (tgname !~ 'twoshape_' OR tgname = 'twoshape_fence')),
       -- The standby skips a change whose row it does not find. It searches by the key or, without one, by any index.
       (SELECT sum(hashtext(pg_index.xmin::text)) FROM pg_index
        WHERE indrelid = user_relations.oid AND (indisprimary OR indisreplident OR NOT EXISTS (SELECT FROM pg_index WHERE indrelid = user_relations.oid AND indisprimary))),
       -- Each site computes its generated columns.
       CASE WHEN bool_or(attgenerated = 's') THEN (
         SELECT sum(hashtext(pg_proc.xmin::text)) FROM pg_proc WHERE pg_proc.oid >= 16384 AND pronamespace::regnamespace::text !~ '^(pg_|twoshape)') END,
+      CASE WHEN bool_or(attgenerated = 's') THEN (
+        SELECT sum(hashtext(id::text)) FROM (SELECT xmin FROM pg_ts_config_map UNION ALL SELECT xmin FROM pg_ts_dict) AS versions (id)) END,
+      -- The stream names an enum's value by its label.
+      CASE WHEN max(atttypid) >= 16384 THEN (SELECT sum(hashtext(pg_enum.xmin::text)) FROM pg_enum) END,
       -- DDL that writes values also writes the column's definition. TRUNCATE and VACUUM FULL do not.
       sum(hashtextextended(attnum || ' ' || pg_attribute.xmin, 0)),
       CASE WHEN max(atttypid) >= 16384 THEN (
@@ -112,6 +116,55 @@ BEGIN
   EXECUTE coalesce(removal, '');
   RETURN coalesce(creation, '');
 END $$;
+
+-- The standby leaves a table that it has not copied out of a TRUNCATE, which a foreign key then refuses.
+CREATE OR REPLACE FUNCTION twoshape.suspend_foreign_keys(truncated_tables text[]) RETURNS void LANGUAGE plpgsql SET lock_timeout = '500ms' AS $$
+DECLARE
+  id oid;
+BEGIN
+  FOR id IN SELECT oid FROM pg_constraint WHERE conparentid = 0 AND confrelid IN (SELECT to_regclass(unnest(truncated_tables))) LOOP
+    BEGIN
+      INSERT INTO twoshape.suspended_constraints VALUES (id, twoshape.drop_constraints(ARRAY[id]));
+    EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
+      -- A copy has the table. The stream's next error repeats this.
+    END;
+  END LOOP;
+END $$;
+
+-- Adds one constraint again, and returns whether there was one. The catalog gate names one that no longer fits.
+CREATE OR REPLACE FUNCTION twoshape.restore_constraint() RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+  creation text;
+BEGIN
+  DELETE FROM twoshape.suspended_constraints WHERE id = (SELECT min(id) FROM twoshape.suspended_constraints) RETURNING script INTO creation;
+  BEGIN
+    EXECUTE coalesce(creation, '');
+  EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR foreign_key_violation THEN
+  END;
+  RETURN creation IS NOT NULL;
+END $$;
+
+-- The first lock blocks no client, and cancels autovacuum. Clients queue behind that of the statement.
+CREATE OR REPLACE FUNCTION twoshape.change_table(table_id regclass, statement text) RETURNS void LANGUAGE plpgsql SET lock_timeout = '2s' AS $$
+BEGIN
+  EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', table_id);
+  PERFORM set_config('lock_timeout', lock_timeout_ms::text, true) FROM twoshape.control;
+  EXECUTE statement;
+EXCEPTION WHEN lock_not_available THEN
+  RAISE 'the move''s triggers need the lock of table %, whose oldest holder is %; wait for it or, if transactions always overlap, raise twoshape.control.lock_timeout_ms', table_id, (
+    SELECT holder FROM twoshape.list_lock_holders(coalesce(pg_partition_root(table_id), table_id)) ORDER BY start_time LIMIT 1)
+  USING ERRCODE = 'lock_not_available';
+END $$;
+
+-- An open database receives only heartbeats, so that no write that evades the standby's fence can reach it.
+CREATE OR REPLACE FUNCTION twoshape.select_publication(publication text) RETURNS void LANGUAGE sql AS $$
+  SELECT twoshape.run_script(format('ALTER SUBSCRIPTION twoshape SET PUBLICATION %I WITH (refresh = false)', publication))
+  FROM pg_subscription WHERE subname = 'twoshape' AND oid IN (SELECT srsubid FROM pg_subscription_rel) AND subpublications <> ARRAY[publication]
+$$;
+
+CREATE OR REPLACE FUNCTION twoshape.find_apply_worker() RETURNS int LANGUAGE sql AS $$
+  SELECT pid FROM pg_stat_subscription WHERE subname = 'twoshape' AND subid IN (SELECT srsubid FROM pg_subscription_rel) AND relid IS NULL
+$$;
 
 -- A TRUNCATE reaches the standby without its partitioned tables, whose foreign keys would refuse it.
 -- So the standby drops them before it, and adds them to the empty table after it, in the same transaction.

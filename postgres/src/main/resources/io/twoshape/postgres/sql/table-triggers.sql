@@ -1,7 +1,7 @@
 -- The statements that give each table the triggers of a move, or with a false parameter remove them.
 -- Each takes one table's lock, because taking all at once deadlocks under load.
-SELECT format('SET LOCAL lock_timeout = ''2s''; LOCK ONLY %1$s IN SHARE UPDATE EXCLUSIVE MODE; SET LOCAL lock_timeout = ''50ms''; '
-              || CASE WHEN tgname IS NULL THEN 'CREATE TRIGGER %2$s ' || definition ELSE 'DROP TRIGGER %2$s ON %1$s' END, name, trigger_name)
+SELECT format('SELECT twoshape.change_table(%s, %L)', tables.oid,
+              format(CASE WHEN tgname IS NULL THEN 'CREATE TRIGGER %2$s ' || definition ELSE 'DROP TRIGGER %2$s ON %1$s' END, name, trigger_name))
 FROM twoshape.user_relations AS tables CROSS JOIN LATERAL (
   SELECT relkind = 'p' AND EXISTS (SELECT FROM pg_constraint WHERE conrelid = tables.oid AND contype = 'f' AND conparentid = 0),
     relkind = 'r' AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = tables.oid AND indisprimary) AND EXISTS (
@@ -9,7 +9,7 @@ FROM twoshape.user_relations AS tables CROSS JOIN LATERAL (
       WHERE attrelid = tables.oid AND attnum > 0 AND (NOT collisdeterministic OR typtype <> 'e' AND NOT (typname IN ('numeric', 'bpchar') AND atttypmod >= 0)
         AND atttypid <> ALL ('{bool, int2, int4, int8, text, varchar, bytea, uuid, date, time, timestamp, timestamptz}'::regtype[])))
 ) AS properties (has_partitioned_key, has_inexact_equality) CROSS JOIN LATERAL (VALUES
-  ('twoshape_fence', true, 'BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %1$s EXECUTE FUNCTION twoshape.check_fence()'),
+  ('twoshape_fence', true, 'BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %1$s EXECUTE FUNCTION twoshape.check_fence(); ALTER TABLE ONLY %1$s ENABLE ALWAYS TRIGGER %2$s'),
   ('twoshape_before_truncate', has_partitioned_key, 'BEFORE TRUNCATE ON %1$s EXECUTE FUNCTION twoshape.announce_truncation()'),
   ('twoshape_after_truncate', has_partitioned_key, 'AFTER TRUNCATE ON %1$s EXECUTE FUNCTION twoshape.announce_truncation()'),
   ('twoshape_ambiguity', has_inexact_equality,
@@ -17,6 +17,8 @@ FROM twoshape.user_relations AS tables CROSS JOIN LATERAL (
 ) AS triggers (trigger_name, applies, definition) LEFT JOIN pg_trigger ON tgrelid = tables.oid AND tgname = trigger_name
 WHERE relkind IN ('r', 'p') AND (tgname IS NULL) = (applies AND ?) AND pg_has_role(relowner, 'USAGE')
 UNION ALL
--- ENABLE TRIGGER ALL changes its mode.
-SELECT format('SET LOCAL lock_timeout = ''50ms''; ALTER TABLE %s ENABLE REPLICA TRIGGER %I', tgrelid::regclass, tgname)
-FROM pg_trigger WHERE tgname = 'twoshape_ambiguity' AND tgenabled = 'O'
+-- DISABLE TRIGGER USER and ENABLE TRIGGER USER change their modes.
+SELECT format('SELECT twoshape.change_table(%s, %L)', tgrelid, format('ALTER TABLE ONLY %s ENABLE %s TRIGGER %I', name, mode, tgname))
+FROM twoshape.user_relations AS tables JOIN pg_trigger ON tgrelid = tables.oid
+  JOIN (VALUES ('twoshape_fence', 'ALWAYS'), ('twoshape_ambiguity', 'REPLICA')) AS modes (tgname, mode) USING (tgname)
+WHERE tgenabled::text <> left(mode, 1) AND pg_has_role(relowner, 'USAGE') AND (SELECT copy_id IS NOT NULL FROM twoshape.control)

@@ -1,0 +1,47 @@
+package io.twoshape.postgres.replication;
+
+import io.twoshape.postgres.sql.SqlSession;
+import java.util.function.Supplier;
+
+/** Lets the stream pass a TRUNCATE of which the standby has copied only some tables. */
+final class TruncationRepair {
+  /**
+   * A file and a publication's entry take their numbers from one counter, which may wrap around.
+   */
+  private static final String TRUNCATED_TABLES =
+      """
+      SELECT coalesce(relid, prrelid::regclass) FROM pg_publication_rel AS entry JOIN pg_class ON pg_class.oid = prrelid
+        LEFT JOIN pg_partition_ancestors(prrelid) ON true
+      WHERE relfilenode <> prrelid AND (relfilenode::bigint - entry.oid::bigint) & 2147483648 = 0
+      """;
+
+  private long lastErrorCount;
+
+  /** Adding a key again scans its table, so none is dropped unless the stream has failed. */
+  void suspendForeignKeys(StreamEndpoint primary, StreamEndpoint standby) {
+    long errorCount =
+        standby
+            .session()
+            .queryLong(
+                "SELECT sum(apply_error_count + sync_error_count) FROM pg_stat_subscription_stats WHERE subid IN (SELECT srsubid FROM pg_subscription_rel)");
+    if (errorCount > lastErrorCount) {
+      standby
+          .session()
+          .execute(
+              "SELECT twoshape.suspend_foreign_keys(?); " + standby.fence(),
+              primary.session().queryTexts(TRUNCATED_TABLES));
+    }
+    lastErrorCount = errorCount;
+  }
+
+  /** {@code connector} returns a session at the standby that has no statement timeout. */
+  static void restoreForeignKeys(SqlSession standby, Supplier<SqlSession> connector) {
+    if (standby.queryBoolean("SELECT EXISTS (SELECT FROM twoshape.suspended_constraints)")) {
+      try (SqlSession session = connector.get()) {
+        while (session.queryBoolean("SELECT twoshape.restore_constraint()")) {
+          // Each transaction locks the tables of one key.
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package io.twoshape.postgres;
+
+import static io.twoshape.postgres.MoveFixture.NOTES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.postgres.replication.HeartbeatWriter;
+import io.twoshape.postgres.sql.PostgresPrograms;
+import io.twoshape.postgres.sql.SqlSession;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Statements that have another effect at the standby than at the primary. */
+final class MoveStandbyIT {
+  private final DrivenShard shard = new DrivenShard();
+  @AutoClose private final MoveFixture move = new MoveFixture(shard);
+
+  MoveStandbyIT() throws Exception {}
+
+  @Test
+  void writeWithoutTriggersAtTheStandbyReachesNoClient() throws InterruptedException {
+    shard.createTables(NOTES + "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
+    move.prepareCutover();
+    move.runDdl(
+        "ALTER TABLE t DISABLE TRIGGER USER; DELETE FROM t; ALTER TABLE t ENABLE TRIGGER USER",
+        Site.B);
+    try (SqlSession standby = shard.connect(Site.B, "twoshape", "public");
+        SqlSession primary = shard.connect(Site.A, "twoshape", "public")) {
+      HeartbeatWriter.awaitReplication(Site.B, standby, primary, Duration.ofMinutes(1));
+      assertThat(primary.queryTexts("TABLE t")).containsExactly("1");
+    }
+    move.assertSealIsRefused();
+    move.awaitBlocker("\"t\" differs between the sites");
+
+    awaitRows("SELECT tgenabled FROM pg_trigger WHERE tgrelid = 't'::regclass", "A");
+    assertThatThrownBy(
+            () ->
+                move.runSql(Site.B, "admin", "SET session_replication_role = replica; TRUNCATE t"))
+        .hasMessageContaining("not the primary");
+  }
+
+  @Test
+  void truncationOfACopiedAndAnUncopiedTableKeepsTheirForeignKey() {
+    shard.createTables(
+        NOTES
+            + """
+            CREATE FUNCTION is_allowed() RETURNS boolean RETURN current_query() IS NOT NULL;
+            CREATE TABLE batches (id int PRIMARY KEY); CREATE TABLE items (id int PRIMARY KEY REFERENCES batches CHECK (is_allowed()));
+            INSERT INTO batches VALUES (1); INSERT INTO items VALUES (1)
+            """);
+    shard.startMigration(MoveFixture.PLAN);
+    awaitRows("SELECT srrelid::regclass FROM pg_subscription_rel WHERE srsubstate <> 'r'", "items");
+    move.runSql(
+        Site.A,
+        "app",
+        "TRUNCATE batches CASCADE; INSERT INTO batches VALUES (2); INSERT INTO items VALUES (2)");
+    move.runDdl(
+        "CREATE OR REPLACE FUNCTION is_allowed() RETURNS boolean RETURN true", Site.values());
+    shard.advanceTo(Phase.SITE_CUTOVER);
+    assertThat(shard.queryAsAdmin(Site.B, "TABLE items")).containsExactly("2");
+    assertThatThrownBy(() -> move.runSql(Site.B, "app", "INSERT INTO items VALUES (1)"))
+        .hasMessageContaining("foreign key");
+  }
+
+  @Test
+  void renamedEnumLabelAndTextSearchMappingInvalidateTheVerification() {
+    shard.createTables(
+        NOTES
+            + """
+            CREATE TYPE service AS ENUM ('express'); CREATE TABLE parcels (id int PRIMARY KEY, service service);
+            CREATE TEXT SEARCH CONFIGURATION search (COPY = english);
+            CREATE TABLE texts (body text PRIMARY KEY, words tsvector GENERATED ALWAYS AS (to_tsvector('search', body)) STORED)
+            """);
+    move.prepareCutover();
+    move.endTerm();
+    move.runDdl(
+        "ALTER TYPE service RENAME VALUE 'express' TO 'legacy'; ALTER TEXT SEARCH CONFIGURATION search DROP MAPPING FOR word",
+        Site.B);
+    assertThat(shard.queryAsAdmin(Site.B, "SELECT twoshape.list_unverified_tables()"))
+        .containsExactly("public.parcels", "public.texts");
+  }
+
+  @Test
+  void functionsThatDependOnTheSessionAreRefusedUntilTheyArePinned() {
+    shard.createTables(
+        NOTES
+            + """
+            CREATE EXTENSION citext;
+            CREATE FUNCTION is_express(service citext) RETURNS boolean IMMUTABLE LANGUAGE sql AS $$ SELECT service = 'express' $$;
+            CREATE FUNCTION get_day(instant timestamptz) RETURNS date IMMUTABLE RETURN instant::date;
+            CREATE TABLE parcels (id int PRIMARY KEY, service citext, sent timestamptz,
+              is_express boolean GENERATED ALWAYS AS (is_express(service)) STORED, day date GENERATED ALWAYS AS (get_day(sent)) STORED)
+            """);
+    List<String> remedies =
+        List.of(
+            "ALTER FUNCTION public.is_express(public.citext) SET search_path = public",
+            "ALTER FUNCTION public.get_day(timestamp with time zone) SET TimeZone = 'UTC'");
+    assertThat(shard.inspectPlan(MoveFixture.PLAN).blockers())
+        .hasSize(2)
+        .asString()
+        .contains(remedies);
+    move.runDdl(String.join(";", remedies), Site.A);
+    move.prepareCutover();
+    move.runDdl("ALTER FUNCTION get_day RESET ALL", Site.values());
+    shard.waitUntil(() -> shard.describeBlockers().contains(remedies.getLast()));
+  }
+
+  @Test
+  void triggersOfABusyTableWaitForTheOperatorsLockTimeout() {
+    shard.createTables(NOTES + "CREATE TABLE t (id int PRIMARY KEY)");
+    SqlSession app = shard.connect(Site.A, "app", "public");
+    long pid = app.queryLong("BEGIN; INSERT INTO t VALUES (1); SELECT pg_backend_pid()");
+    shard.startMigration(MoveFixture.PLAN);
+    move.awaitProblem("table public.t, whose oldest holder is process " + pid);
+    move.runSql(Site.A, "twoshape", "UPDATE twoshape.control SET lock_timeout_ms = 2000");
+    shard.waitUntil(
+        () ->
+            !shard
+                .queryAsAdmin(
+                    Site.A,
+                    "SELECT pid FROM pg_locks WHERE relation = 't'::regclass AND waitstart < clock_timestamp() - interval '300 ms'")
+                .isEmpty());
+    app.execute("COMMIT");
+    shard.waitUntil(() -> shard.listProblems().isEmpty());
+  }
+
+  @Test
+  void ownerWhoseRoleTheDriverCannotSetIsRefused() {
+    shard.createTables(NOTES + "CREATE TABLE t (id int PRIMARY KEY)");
+    move.runSql(
+        Site.A,
+        "admin",
+        "CREATE ROLE owner_$DATABASE; GRANT owner_$DATABASE TO twoshape WITH SET FALSE; ALTER TABLE t OWNER TO owner_$DATABASE");
+    assertThat(shard.inspectPlan(MoveFixture.PLAN).blockers())
+        .asString()
+        .contains("TO twoshape WITH SET TRUE");
+  }
+
+  @Test
+  void ownerCanStillDumpTheDatabase() throws InterruptedException {
+    shard.createTables(NOTES);
+    shard.setPaused(true);
+    shard.startMigration(MoveFixture.PLAN);
+    assertThat(
+            PostgresPrograms.runClient(
+                shard.getServer(Site.A).createUrl(move.getDatabase(Site.A), "owner"),
+                "",
+                Duration.ofMinutes(1),
+                "pg_dump"))
+        .contains("COPY twoshape.control");
+  }
+
+  private void awaitRows(String standbyQuery, String expected) {
+    shard.waitUntil(() -> shard.queryAsAdmin(Site.B, standbyQuery).equals(List.of(expected)));
+  }
+}
