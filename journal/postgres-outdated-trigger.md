@@ -10,4 +10,4 @@
 
 **Test:** `ConversionIT.triggerAndViewFollowTheOwnersDdl`.
 
-**Costs and alternatives:** The first fix dropped the view to rename a column, which lost its defaults or failed on a dependent. It now renames in place. Writes can still fail for half a second after a key is renamed.
+**Costs and alternatives:** The first fix dropped the view to rename a column, which lost its defaults or failed on a dependent. It now renames in place. A [renamed key](postgres-key-rename.md) needed more.

@@ -12,5 +12,5 @@
 
 **Costs and alternatives:** One more connection per shard. The gate is a prediction, so transactions that began in the last 2 s can still leave an epoch pending.
 
-A start has no such gate. The remedy is a column of `twoshape.control`, which the first start creates, so a refused start could never proceed.
-The rollback that closes the new shape still waits up to 2 s: replacing the view needs a moment without any transaction on it, and a rollback must not wait for an operator. Both have an expected failure in `TableLockIT`.
+A start gets the same probe from the plan's check, for up to 3 s, and is refused (`startIsRefusedWhileTheLockIsUnavailable`). The first start creates `twoshape.control`, so the timeout's first value comes from the comment of a schema.
+A custom setting would need a superuser, and the role's own `lock_timeout` may be meant for the application.

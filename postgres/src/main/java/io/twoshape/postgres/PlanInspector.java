@@ -18,6 +18,7 @@ import io.twoshape.postgres.replication.MoveChecks;
 import io.twoshape.postgres.shape.PartialTransforms;
 import io.twoshape.postgres.shape.PlanTrial;
 import io.twoshape.postgres.shape.ShapeLayout;
+import io.twoshape.postgres.shape.TableLock;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
@@ -119,6 +120,10 @@ final class PlanInspector {
           changesShape && blockers.isEmpty()
               ? trial.translateSample(sampleRowCount)
               : PlanTrial.Sample.NONE;
+      if (changesShape && blockers.isEmpty() && !Transitions.isMigrating(epoch)) {
+        TableLock.findStartBlocker(session, trial.layout().stored())
+            .ifPresent(text -> blockers.add(shard.locateMessage(site, text)));
+      }
       if (plan.targetSite() == site.getOther() && !epoch.replicating()) {
         try {
           blockers.addAll(new MoveChecks(shard, site, getSession).listCopyBlockers(shards));

@@ -9,7 +9,6 @@ import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
 import io.twoshape.core.epoch.Transitions;
 import io.twoshape.postgres.shape.ShapeScripts;
-import io.twoshape.postgres.shape.TableLock;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +36,7 @@ final class PhaseChangeIT extends ShapeFixture {
         Transitions.applyTransition(
             Transitions.applyTransition(shard.getEpoch(), new Transition.Advance(false)), rollback);
     SqlSession driver = shard.connect(Site.A, "twoshape", "pg_catalog");
-    ShapeScripts.Script early = ShapeScripts.planEpoch(driver, rolledBack, new TableLock());
+    ShapeScripts.Script early = ShapeScripts.planEpoch(driver, rolledBack);
     shard.advanceTo(Phase.DUAL_SHAPE);
     assertThatThrownBy(
             () ->
@@ -67,7 +66,7 @@ final class PhaseChangeIT extends ShapeFixture {
   }
 
   @Test
-  void amongOverlappingTransactionsARollbackGetsItsLockAndAnAdvanceNeedsALongerTimeout()
+  void amongOverlappingTransactionsARollbackCompletesAndAnAdvanceNeedsALongerTimeout()
       throws Exception {
     AtomicBoolean running = new AtomicBoolean(true);
     List<Future<?>> clients = new ArrayList<>();
@@ -88,11 +87,12 @@ final class PhaseChangeIT extends ShapeFixture {
                   }));
         }
         shard.rollBackTo(Phase.EXPAND);
-        assertRefused(newApp, NEW_SHAPE_WRITE, "cannot update view");
+        assertRefused(newApp, NEW_SHAPE_WRITE, "permission denied for view");
         shard.commitTransition(new Transition.Advance(false));
         awaitProblem("raise twoshape.control.lock_timeout_ms");
         executeAsAdmin("UPDATE twoshape.control SET lock_timeout_ms = 1000");
         shard.awaitEpoch(Site.A);
+        newApp.execute(NEW_SHAPE_WRITE);
       } finally {
         running.set(false);
       }

@@ -68,16 +68,6 @@ final class ShapeKnownIssuesIT extends ShapeFixture {
   }
 
   @Test
-  @ExpectedFailure("has no field \"id\"")
-  void writeRightAfterARenameOfTheKeySucceeds() {
-    migrateTo(Phase.EXPAND, ADDRESS_TABLE, readAddressPlan());
-    assertThat(
-            owner.queryLong(
-                "ALTER TABLE t RENAME id TO shipment_id; INSERT INTO t VALUES (2) RETURNING shipment_id"))
-        .isEqualTo(2);
-  }
-
-  @Test
   @ExpectedFailure("the city in the writing transaction")
   void oldShapeWriteIsSplitAtomically() {
     migrateTo(Phase.DUAL_SHAPE, ADDRESS_TABLE, readAddressPlan());

@@ -1,17 +1,11 @@
 package io.twoshape.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twoshape.core.cluster.Site;
-import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
-import io.twoshape.core.epoch.Transitions;
-import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.plan.Plan;
-import io.twoshape.postgres.shape.ShapeScripts;
-import io.twoshape.postgres.shape.TableLock;
 import io.twoshape.postgres.sql.SqlSession;
 import org.junit.jupiter.api.Test;
 
@@ -39,50 +33,6 @@ final class TableLockIT extends ShapeFixture {
   }
 
   @Test
-  void rollbackKeepsTheShortTimeoutBehindAnOldTransaction() {
-    migrateTo(Phase.DUAL_SHAPE, WEIGHT_TABLE, GRAMS_PLAN);
-    oldApp.execute("BEGIN; SELECT pg_sleep(3.1) FROM t");
-    // With the long timeout, the statement's timeout would expire first.
-    assertRefused(
-        shard.connect(Site.A, "twoshape", "public"),
-        "SET statement_timeout = '20s'; SELECT twoshape.lock_table('t', 't_v2.t', 60000)",
-        "lock timeout on table");
-  }
-
-  @Test
-  @ExpectedFailure("the rollback's lock_timeout")
-  void repeatedRollbackKeepsTheShortTimeout() {
-    migrateTo(Phase.DUAL_SHAPE, WEIGHT_TABLE, GRAMS_PLAN);
-    stopDriver();
-    SqlSession driver = shard.connect(Site.A, "twoshape", "pg_catalog");
-    Epoch rolledBack =
-        Transitions.applyTransition(shard.getEpoch(), new Transition.Rollback(false, false));
-    TableLock lock = new TableLock();
-    Runnable attempt =
-        () ->
-            assertThat(
-                    driver.queryTexts(
-                        ShapeScripts.planEpoch(driver, rolledBack, lock).preparation()
-                            + "SHOW lock_timeout"))
-                .as("the rollback's lock_timeout")
-                .containsExactly("50ms");
-    oldApp.execute("BEGIN; TABLE t");
-    assertThatThrownBy(() -> lock.runTransaction(attempt))
-        .hasMessageContaining("lock timeout on table");
-    // Outlasts the backoff between two long waits.
-    oldApp.execute("COMMIT; SELECT pg_sleep(0.5)");
-    lock.runTransaction(attempt);
-  }
-
-  @Test
-  @ExpectedFailure("the blockers of a start")
-  void startIsRefusedWhileTheLockIsUnavailable() {
-    shard.createTables(WEIGHT_TABLE);
-    oldApp.execute("BEGIN; TABLE t");
-    assertThat(describePlanBlockers(GRAMS_PLAN)).as("the blockers of a start").contains("lock");
-  }
-
-  @Test
   void gateSeesTheLockModeOfAConcurrentIndexBuild() {
     migrateTo(Phase.EXPAND, WEIGHT_TABLE, GRAMS_PLAN);
     owner.execute("BEGIN; LOCK t IN SHARE UPDATE EXCLUSIVE MODE");
@@ -99,6 +49,50 @@ final class TableLockIT extends ShapeFixture {
     } finally {
       oldApp.execute("ROLLBACK PREPARED 'lock_holder'");
     }
+  }
+
+  @Test
+  void rollbackClosesTheNewShapeWithoutTheLock() {
+    migrateTo(Phase.DUAL_SHAPE, WEIGHT_TABLE, GRAMS_PLAN);
+    SqlSession superuser = shard.connect(Site.A, "admin", "public");
+    newApp.execute("PREPARE read_grams AS SELECT grams FROM t WHERE id = 1; EXECUTE read_grams");
+    owner.execute("BEGIN; TABLE t");
+    newApp.execute("BEGIN; INSERT INTO t (id, grams) VALUES (2, 1750)");
+    long processId = newApp.queryLong("SELECT pg_backend_pid()");
+
+    shard.commitTransition(new Transition.Rollback(false, false));
+    awaitProblem("still uses the new shape: process " + processId);
+    assertThat(shard.getStatus(Site.A).epoch()).isLessThan(shard.getEpoch().number());
+    newApp.execute("COMMIT");
+    shard.awaitEpoch(Site.A);
+    assertRefused(newApp, "DELETE FROM t", "permission denied");
+    assertRefused(superuser, "DELETE FROM t_v2.t", "read-only");
+    superuser.execute("UPDATE t SET weight = ? WHERE id = 1", Long.MAX_VALUE);
+    assertRefused(newApp, "EXECUTE read_grams", "cannot translate");
+
+    shard.rollBackTo(Phase.BASELINE);
+    assertRefused(superuser, "DELETE FROM t_v2.t", "read-only");
+    assertThat(newApp.queryLong("SELECT grams FROM t WHERE id + 0 = 2")).isEqualTo(1750);
+
+    owner.execute("COMMIT; DELETE FROM t WHERE id = 1");
+    shard.waitUntil(() -> newApp.queryBoolean("SELECT pg_relation_is_updatable('t', false) = 0"));
+    shard.startMigration(GRAMS_PLAN);
+    shard.advanceTo(Phase.DUAL_SHAPE);
+    assertThat(newApp.queryLong("UPDATE t SET grams = grams + 1 RETURNING grams")).isEqualTo(1751);
+  }
+
+  @Test
+  void startIsRefusedWhileTheLockIsUnavailable() {
+    shard.createTables(WEIGHT_TABLE);
+    long processId = oldApp.queryLong("BEGIN; SELECT pg_backend_pid() FROM t");
+    String blockers = describePlanBlockers(GRAMS_PLAN);
+    assertThat(blockers).as("the blockers of a start").contains("lock", "process " + processId);
+
+    oldApp.execute("COMMIT");
+    owner.execute(blockers.substring(blockers.indexOf("CREATE SCHEMA")));
+    shard.startMigration(GRAMS_PLAN);
+    assertThat(shard.queryAsAdmin(Site.A, "SELECT lock_timeout_ms FROM twoshape.control"))
+        .containsExactly("500");
   }
 
   private void assertFirstProbeClosesTheGate() {

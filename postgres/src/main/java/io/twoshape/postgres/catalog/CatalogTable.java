@@ -1,5 +1,6 @@
 package io.twoshape.postgres.catalog;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import io.twoshape.plan.input.Suggestions;
 import io.twoshape.postgres.sql.DatabaseException;
@@ -8,19 +9,22 @@ import io.twoshape.postgres.sql.SqlSession;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * A table as the catalog describes it.
  *
  * @param columns in their stored order
  * @param key the primary key; empty if there is none, or its order is not a built-in one
+ * @param recordedKeyNames the names that the key's columns had at expand; empty if unknown
  */
 public record CatalogTable(
     String schema,
     String name,
     boolean partitioned,
     List<CatalogColumn> columns,
-    List<CatalogColumn> key) {
+    List<CatalogColumn> key,
+    List<String> recordedKeyNames) {
   private static final String TABLES =
       Sql.withUserRelations("SELECT name FROM user_relations WHERE relkind IN ('r', 'p') AND ");
 
@@ -71,8 +75,49 @@ public record CatalogTable(
             functionSchema + ".translate_row",
             functionSchema + ".count_write")
         .stream()
-        .map(name -> readTable(session, name))
+        .map(name -> readTable(session, name).readRecordedKeyNames(session, functionSchema))
         .findFirst();
+  }
+
+  private CatalogTable readRecordedKeyNames(SqlSession session, String functionSchema) {
+    Map<String, String> recordedNamesByName =
+        ImmutableMap.copyOf(
+            session.queryRows(
+                """
+                SELECT attname, proargnames[1] FROM pg_depend JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
+                JOIN pg_proc ON classid = 'pg_proc'::regclass AND objid = oid
+                WHERE refclassid = 'pg_class'::regclass AND refobjid = ?::regclass AND pronamespace = to_regnamespace(?) AND starts_with(proname, 'get_key_')
+                """,
+                row -> Map.entry(row.getString(1), row.getString(2)),
+                quoteName(),
+                functionSchema));
+    List<String> names = listKeyNames();
+    return recordedNamesByName.keySet().equals(Set.copyOf(names))
+        ? new CatalogTable(
+            schema,
+            name,
+            partitioned,
+            columns,
+            key,
+            names.stream().map(recordedNamesByName::get).toList())
+        : this;
+  }
+
+  /**
+   * For a result of {@link #findByTriggers}, returns whether its triggers know another key, or
+   * none.
+   */
+  public boolean hasUnrecordedKey() {
+    return recordedKeyNames.size() != key.size();
+  }
+
+  /** Returns the names of the key's columns in twoshape.queue, which a rename does not change. */
+  public List<String> listQueueKeyNames() {
+    return hasUnrecordedKey() ? listKeyNames() : recordedKeyNames;
+  }
+
+  private List<String> listKeyNames() {
+    return key.stream().map(CatalogColumn::name).toList();
   }
 
   /** Returns a literal of type regclass. */
@@ -101,19 +146,49 @@ public record CatalogTable(
 
   /** Returns the key of the row {@code alias} as jsonb, whose text no session setting changes. */
   public String formatJsonKey(String alias) {
+    return formatJsonObject(listKeyNames(), alias);
+  }
+
+  /** As {@link #formatJsonKey}, with {@link #listQueueKeyNames}. */
+  public String formatQueueKey(String alias) {
+    return formatJsonObject(listQueueKeyNames(), alias);
+  }
+
+  /**
+   * Returns the condition that a queue entry has this key's columns. A cached layout may predate a
+   * new key.
+   */
+  public String formatEntryFilter() {
+    return "jsonb_exists_all(queue.key, ARRAY["
+        + Sql.formatList(listQueueKeyNames(), Sql::quoteText)
+        + "]::text[])";
+  }
+
+  private String formatJsonObject(List<String> names, String alias) {
     return "jsonb_build_object("
         + Sql.formatList(
-            key, column -> Sql.quoteText(column.name()) + ", " + alias + "." + column.quoteName())
+            key,
+            column ->
+                Sql.quoteText(names.get(key.indexOf(column)))
+                    + ", "
+                    + alias
+                    + "."
+                    + column.quoteName())
         + ")";
   }
 
-  /** Returns the condition that row t has the key {@code json}, from {@link #formatJsonKey}. */
+  /** Returns the condition that row t has the key {@code json}, from {@link #formatQueueKey}. */
   public String formatKeyMatch(String json) {
     return "(%s) = (SELECT * FROM jsonb_to_record(%s) AS parsed (%s))"
         .formatted(
             CatalogColumn.formatReferences("t", key),
             json,
-            Sql.formatList(key, column -> column.quoteName() + " " + column.type()));
+            Sql.formatList(
+                key,
+                column ->
+                    Sql.quoteName(listQueueKeyNames().get(key.indexOf(column)))
+                        + " "
+                        + column.type()));
   }
 
   public static CatalogTable readTable(SqlSession session, String qualifiedName) {
@@ -145,7 +220,8 @@ public record CatalogTable(
                     row.getString(2),
                     row.getBoolean(3),
                     columns,
-                    SqlSession.readTexts(row, 4).stream().map(columnsByName::get).toList()),
+                    SqlSession.readTexts(row, 4).stream().map(columnsByName::get).toList(),
+                    List.of()),
             qualifiedName)
         .getFirst();
   }

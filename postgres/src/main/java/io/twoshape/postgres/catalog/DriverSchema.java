@@ -12,6 +12,18 @@ import java.util.Optional;
 public final class DriverSchema {
   private static final int FORMAT_VERSION = 2;
 
+  /** Before the first start there is no control row, and a custom setting needs a superuser. */
+  public static final String LOCK_TIMEOUT_EXAMPLE =
+      "CREATE SCHEMA IF NOT EXISTS twoshape_settings; COMMENT ON SCHEMA twoshape_settings IS 'lock_timeout_ms = 500'";
+
+  private static final String INITIAL_LOCK_TIMEOUT =
+      """
+      SELECT twoshape.raise_if_present('the comment of schema twoshape_settings must be ''lock_timeout_ms = N'', with N from 1 to 2000')
+      WHERE obj_description(to_regnamespace('twoshape_settings'), 'pg_namespace') !~ '^lock_timeout_ms *= *([1-9][0-9]{0,2}|1[0-9]{3}|2000)$';
+      UPDATE twoshape.control SET lock_timeout_ms = split_part(setting, '=', 2)::int
+      FROM obj_description(to_regnamespace('twoshape_settings'), 'pg_namespace') AS setting WHERE setting IS NOT NULL;
+      """;
+
   /** The replicated tables. */
   public static final List<String> PUBLISHED_TABLES =
       List.of(
@@ -45,6 +57,7 @@ public final class DriverSchema {
         formatUpgrade(),
         "INSERT INTO twoshape.control VALUES (%s, %s, %s, %s, %s);"
             .formatted(FORMAT_VERSION, Sql.quoteText(identity), term, epoch, primary),
+        INITIAL_LOCK_TIMEOUT,
         primary
             ? "INSERT INTO twoshape.heartbeats VALUES ('a'), ('b'); INSERT INTO twoshape.progress DEFAULT VALUES;"
             : "");

@@ -5,7 +5,6 @@ import io.twoshape.postgres.catalog.CatalogColumn;
 import io.twoshape.postgres.shape.ShapeScripts.Script;
 import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -105,8 +104,7 @@ record ContractScript(SqlSession session, ShapeLayout layout) {
             """,
             row ->
                 new Script(
-                    TableLock.formatLock(row.getString(1), row.getString(1), Duration.ZERO),
-                    row.getString(2)),
+                    TableLock.formatLock(row.getString(1), row.getString(1)), row.getString(2)),
             formatNotNullPrefix(table))
         .stream()
         .reduce(Script.EMPTY, Script::append);

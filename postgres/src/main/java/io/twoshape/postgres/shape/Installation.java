@@ -13,9 +13,12 @@ import java.util.Optional;
 /**
  * Describes a table's triggers and view. It is stored as the comment of their functions' schema.
  *
- * @param tableHash of the definitions that they were generated from; empty in format 1
+ * @param tableHash of the definitions that they were generated from; empty in format 1, and
+ *     "fenced" behind a {@link ViewFence}
  */
 record Installation(long attempt, TriggerFunction.Mode mode, String viewSchema, String tableHash) {
+  private static final String FENCED = "fenced";
+
   static Installation createExpected(ShapeLayout layout) {
     return new Installation(
         layout.migration().attempt(),
@@ -40,6 +43,14 @@ record Installation(long attempt, TriggerFunction.Mode mode, String viewSchema, 
 
   boolean isTargetWritable() {
     return mode != TriggerFunction.Mode.RECORD_FAILURES;
+  }
+
+  boolean isFenced() {
+    return tableHash.equals(FENCED);
+  }
+
+  Installation withFence() {
+    return new Installation(attempt, mode, viewSchema, FENCED);
   }
 
   String formatComment() {

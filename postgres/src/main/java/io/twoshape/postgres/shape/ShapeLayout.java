@@ -91,6 +91,7 @@ public record ShapeLayout(Table table, Migration migration, Plan plan, CatalogTa
    */
   public static Optional<ShapeLayout> findInstalled(SqlSession session, Table table) {
     return findByTriggers(session, table)
+        .filter(layout -> !layout.stored().hasUnrecordedKey())
         .filter(
             layout ->
                 Installation.findInstalled(session, table)

@@ -19,12 +19,32 @@ public record ShapeRepairs(SqlSession session, ShapeLayout layout) {
    * The view is gone after DROP COLUMN ... CASCADE, and its name then leads to the source shape.
    */
   public String planReinstallation(long lossFenceId) {
+    // A fence can stay, so it is no reason to make clients queue behind requests that time out.
+    if (Installation.findInstalled(session, layout.table())
+            .filter(Installation::isFenced)
+            .isPresent()
+        && TableLock.findHolder(session, layout.stored()).isPresent()) {
+      return "";
+    }
     return layout.isInstalled(session)
             && new WriterMarks(layout).isIntact()
             && session.queryBoolean("SELECT to_regclass(?) IS NOT NULL", layout.quoteViewName())
         ? ""
         : TableLock.formatLock(layout)
             + new ShapeScripts(session, layout).formatInstallation(lossFenceId);
+  }
+
+  /** After the primary key has got other columns, only a scan finds the queued rows again. */
+  public String planKeyReplacement() {
+    return layout.stored().hasUnrecordedKey()
+            && Installation.findInstalled(session, layout.table())
+                .filter(installed -> !installed.tableHash().isEmpty())
+                .isPresent()
+        ? "DELETE FROM twoshape.queue WHERE NOT "
+            + layout.stored().formatEntryFilter()
+            + "; "
+            + RESTART_SCAN
+        : "";
   }
 
   /** ENABLE TRIGGER leaves a trigger that the driver's own updates do not fire. */
@@ -87,7 +107,7 @@ public record ShapeRepairs(SqlSession session, ShapeLayout layout) {
         """
         .formatted(
             layout.migration().attempt(),
-            layout.stored().formatJsonKey("t"),
+            layout.stored().formatQueueKey("t"),
             partition,
             QUEUED_ROW_COUNT_MAX,
             layout.listTranslations().stream().anyMatch(Translation::isDeferred)

@@ -47,7 +47,7 @@ public final class ShapeScripts {
   }
 
   /** Returns what the database lacks for {@code epoch}, whichever epoch it has now. */
-  public static Script planEpoch(SqlSession session, Epoch epoch, TableLock lock) {
+  public static Script planEpoch(SqlSession session, Epoch epoch) {
     // An earlier epoch's statement that timed out may still commit, after the catalog has been
     // read.
     Script check =
@@ -57,7 +57,7 @@ public final class ShapeScripts {
             "");
     return check.append(
         epoch.tables().stream()
-            .map(table -> planTable(session, table, lock))
+            .map(table -> planTable(session, table))
             .reduce(Script.EMPTY, Script::append));
   }
 
@@ -80,7 +80,7 @@ public final class ShapeScripts {
             .formatCreation();
   }
 
-  private static Script planTable(SqlSession session, Table table, TableLock lock) {
+  private static Script planTable(SqlSession session, Table table) {
     Migration migration = table.migration();
     if (migration == null) {
       return ContractScript.planNotNullColumns(session, table);
@@ -91,7 +91,7 @@ public final class ShapeScripts {
       return Script.EMPTY;
     }
     if (table.isRolledBack() || migration.stage() == Migration.Stage.DISCARDED) {
-      return planAbandonment(session, table, installed.orElseThrow(), lock);
+      return planAbandonment(session, table, installed.orElseThrow());
     }
     ShapeLayout layout = ShapeLayout.read(session, table);
     ConversionChecks checks = new ConversionChecks(layout);
@@ -109,46 +109,51 @@ public final class ShapeScripts {
               + new ContractScript(session, layout).formatChanges());
     }
     Installation expected = Installation.createExpected(layout);
+    if (installed.equals(Optional.of(expected))
+        || installed.equals(Optional.of(expected.withFence()))) {
+      return Script.EMPTY;
+    }
     boolean writable = installed.filter(Installation::isTargetWritable).isPresent();
-    boolean opens = !writable && expected.isTargetWritable();
-    boolean closes = writable && !expected.isTargetWritable();
-    return installed.equals(Optional.of(expected))
-        ? Script.EMPTY
-        : new Script(
-            (closes ? lock.formatRollbackLock(layout) : TableLock.formatLock(layout))
-                + (opens ? checks.formatDualShapeCheck() : ""),
-            new ShapeScripts(session, layout).formatInstallation(0));
+    if (writable && !expected.isTargetWritable()) {
+      return new ShapeScripts(session, layout).planClosing(installed.orElseThrow());
+    }
+    return new Script(
+        TableLock.formatLock(layout)
+            + (!writable && expected.isTargetWritable() ? checks.formatDualShapeCheck() : ""),
+        new ShapeScripts(session, layout).formatInstallation(0));
+  }
+
+  private Script planClosing(Installation installed) {
+    return installed.isFenced()
+        ? new Script("", ViewFence.formatClosing(layout))
+        : new Script(TableLock.formatLock(layout), formatInstallation(0));
   }
 
   /**
    * Plans a rollback to baseline or a discard. Neither a dropped table nor a plan that cannot be
    * installed may block them.
    */
-  private static Script planAbandonment(
-      SqlSession session, Table table, Installation installed, TableLock lock) {
+  private static Script planAbandonment(SqlSession session, Table table, Installation installed) {
     Optional<ShapeScripts> scripts =
         table.isRolledBack() && !installed.isTargetWritable()
             ? Optional.empty()
             : ShapeLayout.findByTriggers(session, table)
                 .map(layout -> new ShapeScripts(session, layout));
+    if (table.isRolledBack()) {
+      return scripts
+          .map(each -> each.planClosing(installed))
+          .orElse(new Script("", TableTriggers.formatStoppedCounter(table, installed)))
+          .append(
+              new Script(
+                  "",
+                  "UPDATE twoshape.control SET ended_attempt = greatest(ended_attempt, %s);"
+                      .formatted(Objects.requireNonNull(table.migration()).attempt())));
+    }
     return new Script(
-        scripts
-            .map(
-                each ->
-                    installed.isTargetWritable()
-                        ? lock.formatRollbackLock(each.layout)
-                        : TableLock.formatLock(each.layout))
-            .orElse(""),
-        table.isRolledBack()
-            ? scripts
-                    .map(each -> each.formatInstallation(0))
-                    .orElse(TableTriggers.formatStoppedCounter(table, installed.viewSchema()))
-                + "UPDATE twoshape.control SET ended_attempt = greatest(ended_attempt, %s);"
-                    .formatted(Objects.requireNonNull(table.migration()).attempt())
-            : ShapeView.formatRetirement(
-                    installed.viewSchema(), ShapeLayout.getUnqualifiedName(table))
-                + formatRemoval(ShapeLayout.formatFunctionSchema(table))
-                + scripts.map(ShapeScripts::formatDiscard).orElse(""));
+        scripts.map(each -> TableLock.formatLock(each.layout)).orElse(""),
+        ShapeView.formatRetirement(installed.viewSchema(), ShapeLayout.getUnqualifiedName(table))
+            + formatRemoval(ShapeLayout.formatFunctionSchema(table))
+            + scripts.map(ShapeScripts::formatDiscard).orElse(""));
   }
 
   /** Dropping the functions drops the triggers. */
@@ -225,6 +230,8 @@ public final class ShapeScripts {
                     .append(functions.formatDerivationFunctions(table)));
     // Whoever creates a partition must be able to run the functions of its triggers.
     return script
+        + new TriggerKeys(layout).formatFunctions()
+        + ViewFence.formatFlag(layout, false)
         + new TriggerFunction(layout, TriggerFunction.selectMode(layout, lossFenceId))
             .formatCreation()
         + triggers.formatTranslationTrigger()

@@ -39,7 +39,7 @@ record ShapeView(SqlSession session, ShapeLayout layout) {
         + """
         GRANT USAGE ON SCHEMA %1$s TO PUBLIC; GRANT CREATE ON SCHEMA %1$s TO CURRENT_USER;
         DO %2$s;
-        GRANT SELECT, INSERT, UPDATE, DELETE ON %3$s TO PUBLIC;
+        GRANT SELECT, INSERT, UPDATE, DELETE ON %3$s TO PUBLIC, CURRENT_USER;
         SELECT twoshape.revoke_schema_privileges(%4$s, 'CREATE');
         """
             .formatted(
@@ -114,11 +114,14 @@ record ShapeView(SqlSession session, ShapeLayout layout) {
                                 target.quoteName(),
                                 layout.createFunctions(translation).formatDerivation(target, "t"),
                                 target.type())));
-      } else if (layout.stored().partitioned()) {
-        // The rows of an attached table have passed no trigger.
-        conditions.add(
-            "(%1$s <> %2$s OR twoshape.refuse_unconverted_row(%1$s))"
-                .formatted(origin, Translation.TABLE_INSERT_ORIGIN));
+      } else {
+        conditions.add(ViewFence.formatRowCondition(layout, origin));
+        if (layout.stored().partitioned()) {
+          // The rows of an attached table have passed no trigger.
+          conditions.add(
+              "(%1$s <> %2$s OR twoshape.refuse_unconverted_row(%1$s))"
+                  .formatted(origin, Translation.TABLE_INSERT_ORIGIN));
+        }
       }
     }
     boolean restricted =

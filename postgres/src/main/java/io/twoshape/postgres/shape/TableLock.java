@@ -1,59 +1,71 @@
 package io.twoshape.postgres.shape;
 
-import io.twoshape.postgres.sql.DatabaseException;
+import io.twoshape.postgres.catalog.CatalogTable;
+import io.twoshape.postgres.catalog.DriverSchema;
 import io.twoshape.postgres.sql.Sql;
+import io.twoshape.postgres.sql.SqlSession;
 import java.time.Duration;
+import java.util.Optional;
 
 /**
  * The exclusive lock on a migrating table. Clients queue behind the request, so it waits only for
- * twoshape.control.lock_timeout_ms. An instance lengthens that wait for a rollback, which
- * overlapping transactions would otherwise keep from closing the target shape.
+ * twoshape.control.lock_timeout_ms.
  */
 public final class TableLock {
-  private static final Duration TIMEOUT_MIN = Duration.ofMillis(50);
-  private static final Duration TIMEOUT_MAX = Duration.ofSeconds(2);
-  private static final int GROWTH_FACTOR = 3;
+  /** A start retries, so one successful probe in this time suffices. */
+  private static final Duration START_PROBE_DURATION = Duration.ofSeconds(3);
 
-  /** Behind one very long transaction, long waits take at most a tenth of the time. */
-  private static final int BACKOFF_FACTOR = 9;
+  private TableLock() {}
 
-  private static final String LOCK_NOT_AVAILABLE = "55P03";
-
-  private Duration timeout = TIMEOUT_MIN;
-  private Duration longTimeout = TIMEOUT_MIN;
-  private long longWaitNanos = System.nanoTime();
-
-  /**
-   * Runs one try of {@code transaction}, which builds its statements with {@link
-   * #formatRollbackLock}.
-   */
-  public void runTransaction(Runnable transaction) {
-    boolean longWait = System.nanoTime() - longWaitNanos >= 0;
-    timeout = longWait ? longTimeout : TIMEOUT_MIN;
-    try {
-      transaction.run();
-      longTimeout = TIMEOUT_MIN;
-      longWaitNanos = System.nanoTime();
-    } catch (DatabaseException e) {
-      if (longWait && e.getSqlState().equals(LOCK_NOT_AVAILABLE)) {
-        longWaitNanos = System.nanoTime() + BACKOFF_FACTOR * timeout.toNanos();
-        longTimeout =
-            Duration.ofMillis(Math.min(GROWTH_FACTOR * timeout.toMillis(), TIMEOUT_MAX.toMillis()));
-      }
-      throw e;
-    }
+  /** Returns a holder that would make a request time out now. No client waits for this probe. */
+  public static Optional<String> findHolder(SqlSession session, CatalogTable table) {
+    return Optional.ofNullable(
+        session
+            .queryTexts("SELECT twoshape.probe_table_lock(to_regclass(?))", table.quoteName())
+            .getFirst());
   }
 
-  String formatRollbackLock(ShapeLayout layout) {
-    return formatLock(layout.stored().quoteName(), layout.quoteViewName(), timeout);
+  /** Returns the message for a result of {@link #findHolder}, with the remedy. */
+  public static String describeContention(CatalogTable table, String holder) {
+    return "transactions hold the lock of table %s for too long, such as %s; wait for it or, if they always overlap, raise twoshape.control.lock_timeout_ms"
+        .formatted(table.quoteName(), holder);
+  }
+
+  /** Returns why a start would stay pending. */
+  public static Optional<String> findStartBlocker(SqlSession session, CatalogTable table) {
+    if (!session.queryBoolean(
+        "SELECT EXISTS (SELECT FROM pg_locks WHERE coalesce(pg_partition_root(relation), relation) = ?::regclass)",
+        table.quoteName())) {
+      return Optional.empty();
+    }
+    boolean created = DriverSchema.isCreated(session);
+    return session.callAndRollBack(
+        () -> {
+          if (!created) {
+            session.execute(DriverSchema.formatCreation("", 0, 0, true));
+          }
+          long startNanos = System.nanoTime();
+          Optional<String> holder;
+          do {
+            holder = findHolder(session, table);
+          } while (holder.isPresent()
+              && System.nanoTime() - startNanos < START_PROBE_DURATION.toNanos());
+          return holder.map(
+              name ->
+                  describeContention(table, name)
+                      + (created
+                          ? ""
+                          : ", whose first value you set with "
+                              + DriverSchema.LOCK_TIMEOUT_EXAMPLE));
+        });
   }
 
   static String formatLock(ShapeLayout layout) {
-    return formatLock(layout.stored().quoteName(), layout.quoteViewName(), Duration.ZERO);
+    return formatLock(layout.stored().quoteName(), layout.quoteViewName());
   }
 
-  static String formatLock(String table, String view, Duration longTimeout) {
-    return "SELECT twoshape.lock_table(%s, %s, %s);\n"
-        .formatted(Sql.quoteText(table), Sql.quoteText(view), longTimeout.toMillis());
+  static String formatLock(String table, String view) {
+    return "SELECT twoshape.lock_table(%s, %s);\n"
+        .formatted(Sql.quoteText(table), Sql.quoteText(view));
   }
 }

@@ -31,34 +31,29 @@ record TriggerFunction(ShapeLayout layout, Mode mode) {
     return lossFenceId == 0 ? Mode.REFUSE_FAILURES : Mode.REFUSE_LOSS;
   }
 
-  /**
-   * Returns the condition that an insert is the second half of an update that moves its row to
-   * another partition.
-   */
-  private static String formatMovedRow(ShapeLayout layout) {
-    return layout.stored().partitioned()
-        ? "(coalesce(current_setting('twoshape.moved_row', true), '') <> '' AND current_setting('twoshape.moved_row', true) = %s)"
-            .formatted(formatRowHash(layout))
-        : "false";
-  }
-
-  /** A function that names the key fails after a rename, until it is generated again. */
-  private String formatKeyChange() {
-    return mode == Mode.REFUSE_LOSS
-            || layout.stored().partitioned()
-            || layout.listTranslations().stream().anyMatch(Translation::isDeferred)
-        ? TranslationFunctions.formatDifference(layout.stored().key(), "NEW", "OLD")
-        : "false";
+  /** An insert is moved if it is the second half of an update that changes its row's partition. */
+  private String formatKeyStatements() {
+    boolean partitioned = layout.stored().partitioned();
+    if (mode != Mode.REFUSE_LOSS
+        && !partitioned
+        && layout.listTranslations().stream().noneMatch(Translation::isDeferred)) {
+      return "";
+    }
+    return new TriggerKeys(layout).formatAssignments()
+        + "key_changed := TG_OP = 'UPDATE' AND record_image_ne(new_key, old_key);\n"
+        + (partitioned
+            ? "is_moved := TG_OP = 'INSERT' AND coalesce(current_setting('twoshape.moved_row', true), '') <> '' AND current_setting('twoshape.moved_row', true) = %s;\n"
+                .formatted(formatRowHash(layout))
+            : "");
   }
 
   private static String formatRowHash(ShapeLayout layout) {
-    List<CatalogColumn> columns = new ArrayList<>(layout.stored().key());
-    columns.addAll(layout.listReplacedColumns());
+    List<CatalogColumn> columns = new ArrayList<>(layout.listReplacedColumns());
     for (Translation translation : layout.listTranslations()) {
       columns.addAll(translation.targets());
       columns.add(translation.origin());
     }
-    return "hashtextextended(ROW(%s)::text COLLATE \"C\", 0)::text"
+    return "hashtextextended((new_key::text || ROW(%s)::text) COLLATE \"C\", 0)::text"
         .formatted(CatalogColumn.formatReferences("NEW", columns));
   }
 
@@ -75,12 +70,14 @@ record TriggerFunction(ShapeLayout layout, Mode mode) {
             DECLARE
               source_changed boolean;
               target_changed boolean;
-              key_changed boolean := TG_OP = 'UPDATE' AND %s;
-              is_moved boolean := TG_OP = 'INSERT' AND %s;
+              key_changed boolean := false;
+              is_moved boolean := false;
+              new_key record;
+              old_key record;
               carried_fields text[];
             BEGIN
             """
-                .formatted(formatKeyChange(), formatMovedRow(layout)));
+                + formatKeyStatements());
     layout
         .listTranslations()
         .forEach(
@@ -224,7 +221,7 @@ record TriggerFunction(ShapeLayout layout, Mode mode) {
             translation.origin().quoteName(),
             translation.targets().getLast().quoteName(),
             formatEnqueue("NULL", "written_fields"),
-            layout.stored().formatJsonKey("OLD"));
+            new TriggerKeys(layout).formatQueueKey("old_key"));
   }
 
   /** A new key could move a lossy row behind the scan that counts them. */
@@ -286,7 +283,9 @@ record TriggerFunction(ShapeLayout layout, Mode mode) {
             functions.formatAssignments(Direction.UP, "NEW", "NEW"),
             translation.isDeferred() ? formatRefinementRequest(translation) : "",
             mode == Mode.RECORD_FAILURES
-                ? "EXCEPTION WHEN OTHERS THEN PERFORM "
+                ? "EXCEPTION WHEN OTHERS THEN "
+                    + new TriggerKeys(layout).formatAssignments()
+                    + "PERFORM "
                     + formatEnqueue(Sql.quoteText(reason) + " || SQLSTATE", "NULL")
                     + ";"
                 : "");
@@ -296,7 +295,7 @@ record TriggerFunction(ShapeLayout layout, Mode mode) {
     return "twoshape.enqueue_row(%s, %s, %s, %s)"
         .formatted(
             layout.migration().attempt(),
-            layout.stored().formatJsonKey("NEW"),
+            new TriggerKeys(layout).formatQueueKey("new_key"),
             failure,
             writtenFields);
   }

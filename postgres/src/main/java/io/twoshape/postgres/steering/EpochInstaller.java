@@ -6,7 +6,7 @@ import io.twoshape.core.epoch.Phase;
 import io.twoshape.postgres.catalog.DriverSchema;
 import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.shape.ShapeScripts;
-import io.twoshape.postgres.shape.TableLock;
+import io.twoshape.postgres.shape.ViewFence;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.postgres.term.Orders;
@@ -30,7 +30,7 @@ public final class EpochInstaller extends Reconciler {
   public record Report(long epoch, long refreshId, Duration roundTrip, long nanos) {}
 
   private final Site site;
-  private final TableLock tableLock = new TableLock();
+  private final ViewFence viewFence;
   private volatile @Nullable Report report;
   private boolean termStarted;
   private boolean retired;
@@ -39,6 +39,7 @@ public final class EpochInstaller extends Reconciler {
   public EpochInstaller(ShardTerm term, Site site) {
     super(term, Duration.ofSeconds(5));
     this.site = site;
+    viewFence = new ViewFence(term);
   }
 
   /** Returns empty unless the database has answered recently. */
@@ -69,7 +70,7 @@ public final class EpochInstaller extends Reconciler {
       return POLL_INTERVAL;
     }
     if (primary) {
-      tableLock.runTransaction(() -> steerPrimary(epoch, inCutover));
+      viewFence.installEpoch(getSession(site), epoch, () -> steerPrimary(epoch, inCutover));
     } else if (!getSession(site)
         .queryBoolean("SELECT twoshape.confirm_epoch(?, ?)", term.term(), epoch.number())) {
       return epoch.sealed() ? Duration.ofMillis(1) : POLL_INTERVAL;
@@ -148,7 +149,7 @@ public final class EpochInstaller extends Reconciler {
       return;
     }
     ShapeScripts.Script script =
-        inCutover ? ShapeScripts.Script.EMPTY : ShapeScripts.planEpoch(session, epoch, tableLock);
+        inCutover ? ShapeScripts.Script.EMPTY : ShapeScripts.planEpoch(session, epoch);
     session.execute(
         "SELECT twoshape.install_epoch(?, ?, ?, ?, ?)",
         term.term(),

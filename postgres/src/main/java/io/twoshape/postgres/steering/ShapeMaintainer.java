@@ -98,7 +98,10 @@ public final class ShapeMaintainer extends Reconciler {
     String triggerModes = repairs.planTriggerModes();
     runScript.accept(
         triggerModes + (converts && !triggerModes.isEmpty() ? ShapeRepairs.RESTART_SCAN : ""));
-    runScript.accept(repairs.planReinstallation(converts ? lossFenceId : 0));
+    String reinstallation = repairs.planReinstallation(converts ? lossFenceId : 0);
+    runScript.accept(
+        reinstallation
+            + (converts && !reinstallation.isEmpty() ? repairs.planKeyReplacement() : ""));
     runScript.accept(repairs.planDetachedPartitions());
     if (converts) {
       reportBypass(repairs.findBypass(), runScript);

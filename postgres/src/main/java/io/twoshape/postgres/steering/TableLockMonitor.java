@@ -5,6 +5,7 @@ import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.schema.Table;
 import io.twoshape.postgres.catalog.DriverSchema;
 import io.twoshape.postgres.shape.ShapeLayout;
+import io.twoshape.postgres.shape.TableLock;
 import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.postgres.term.Orders;
 import io.twoshape.postgres.term.Reconciler;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,15 +62,9 @@ public final class TableLockMonitor extends Reconciler {
     SqlSession session = getSession(site);
     Map<Integer, Contention> contentions = new HashMap<>();
     for (ShapeLayout layout : ShapeLayout.listInstalled(session, epoch)) {
-      String table = layout.stored().quoteName();
-      String holder =
-          session
-              .queryTexts("SELECT coalesce(twoshape.probe_table_lock(to_regclass(?)), '')", table)
-              .getFirst();
-      if (!holder.isEmpty()) {
-        String message =
-            "transactions hold the lock of table %s for too long, such as %s; wait for it or, if they always overlap, raise twoshape.control.lock_timeout_ms"
-                .formatted(table, holder);
+      Optional<String> holder = TableLock.findHolder(session, layout.stored());
+      if (holder.isPresent()) {
+        String message = TableLock.describeContention(layout.stored(), holder.get());
         contentions.put(
             layout.table().id(),
             new Contention(

@@ -53,7 +53,7 @@ public final class ProblemRows {
     return " WHEN %s AND %s IN (SELECT queue.key FROM twoshape.queue WHERE starts_with(queue.failure, %s)) THEN 'a constraint of the table rejects any update of this row'"
         .formatted(
             layout.formatUnconvertedCondition(),
-            layout.stored().formatJsonKey("t"),
+            layout.stored().formatQueueKey("t"),
             Sql.quoteText(RowConverter.UPDATE_FAILURE));
   }
 

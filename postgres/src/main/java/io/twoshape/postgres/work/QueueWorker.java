@@ -130,7 +130,9 @@ public final class QueueWorker extends Reconciler {
     String obsolete =
         "FROM twoshape.queue WHERE attempt < "
             + current.migration().attempt()
-            + " OR failure IS NOT NULL AND NOT "
+            + " OR failure IS NOT NULL AND "
+            + current.stored().formatEntryFilter()
+            + " AND NOT "
             + unconverted;
     if (session.queryBoolean("SELECT EXISTS (SELECT " + obsolete + ")")) {
       session.execute(

@@ -83,13 +83,14 @@ final class RowConverter {
             """
             %s FROM (
               SELECT key, array_agg(DISTINCT id) AS ids, jsonb_object_agg(name, value ORDER BY value -> 0) FILTER (WHERE name IS NOT NULL) AS written_fields
-              FROM (SELECT * FROM twoshape.queue WHERE attempt = %s AND failure IS NULL LIMIT %s) AS entries
+              FROM (SELECT * FROM twoshape.queue WHERE attempt = %s AND failure IS NULL AND %s LIMIT %s) AS entries
               LEFT JOIN jsonb_each(written_fields) AS translation (name, value) ON true GROUP BY key) AS queue
             LEFT JOIN LATERAL (SELECT xmin, * FROM %s WHERE %s OFFSET 0) AS t ON true
             """
                 .formatted(
                     formatSelectList("queue.written_fields", "queue.ids"),
                     layout.migration().attempt(),
+                    layout.stored().formatEntryFilter(),
                     QUEUE_BATCH_SIZE,
                     layout.stored().formatSource(),
                     layout.stored().formatKeyMatch("queue.key")),
@@ -100,7 +101,7 @@ final class RowConverter {
 
   private String formatSelectList(String writtenFields, String entryIds) {
     return "SELECT %s, t.xmin, %s, %s::text[]"
-            .formatted(layout.stored().formatJsonKey("t"), writtenFields, entryIds)
+            .formatted(layout.stored().formatQueueKey("t"), writtenFields, entryIds)
         + deferred.stream()
             .map(
                 translation ->

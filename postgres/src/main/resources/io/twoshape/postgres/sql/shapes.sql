@@ -46,17 +46,11 @@ BEGIN
 END $$;
 
 -- The first lock blocks no client, and cancels autovacuum after deadlock_timeout. Clients queue behind the second.
-CREATE OR REPLACE FUNCTION twoshape.lock_table(table_id regclass, view_name text, long_timeout_ms int) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-  timeout_ms int := (SELECT lock_timeout_ms FROM twoshape.control);
+CREATE OR REPLACE FUNCTION twoshape.lock_table(table_id regclass, view_name text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   SET LOCAL lock_timeout = '2s';
   EXECUTE format('LOCK %s IN SHARE UPDATE EXCLUSIVE MODE', table_id);
-  -- A long wait behind a long transaction, such as that of pg_dump, would stall them in vain.
-  IF NOT EXISTS (SELECT FROM twoshape.list_lock_holders(table_id) WHERE start_time < clock_timestamp() - interval '3 s') THEN
-    timeout_ms := greatest(timeout_ms, long_timeout_ms);
-  END IF;
-  PERFORM set_config('lock_timeout', timeout_ms::text, true);
+  PERFORM set_config('lock_timeout', lock_timeout_ms::text, true) FROM twoshape.control;
   -- Clients also lock the view before its table.
   EXECUTE 'LOCK ' || concat_ws(', ', to_regclass(view_name), table_id);
 EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
@@ -103,6 +97,12 @@ BEGIN
   RAISE 'a row of an attached partition is not converted yet; retry, or see ''migrate rows --failed''' USING ERRCODE = 'object_not_in_prerequisite_state';
 END $$;
 
+-- Its cost makes the planner test a query's own conditions first.
+CREATE OR REPLACE FUNCTION twoshape.refuse_failed_row(origin bigint) RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE COST 100 AS $$
+BEGIN
+  RAISE 'the plan cannot translate a row; see ''migrate rows --failed''' USING ERRCODE = 'data_exception';
+END $$;
+
 CREATE OR REPLACE FUNCTION twoshape.refuse_retired_shape(shape text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RAISE 'shape % of this table does not exist any more', shape USING ERRCODE = 'undefined_table';
@@ -134,6 +134,13 @@ CREATE OR REPLACE FUNCTION twoshape.rename_view_columns(view_id regclass, names 
   SELECT twoshape.run_script(string_agg(format('ALTER VIEW %s RENAME %I TO twoshape_renamed_%s;', view_id, attname, attnum), '')
                           || string_agg(format('ALTER VIEW %s RENAME twoshape_renamed_%s TO %I;', view_id, attnum, names[attnum]), ''))
   FROM pg_attribute WHERE attrelid = view_id AND attname <> names[attnum] HAVING count(*) > 0
+$$;
+
+-- Includes the owner, and takes no lock that a client's would conflict with.
+CREATE OR REPLACE FUNCTION twoshape.revoke_writes(view_id regclass) RETURNS void LANGUAGE sql AS $$
+  SELECT twoshape.run_script(format('REVOKE INSERT, UPDATE, DELETE ON %s FROM %s CASCADE', view_id,
+    concat_ws(', ', 'PUBLIC', relowner::regrole, (SELECT string_agg(grantee::regrole::text, ', ') FROM aclexplode(relacl) WHERE grantee <> 0))))
+  FROM pg_class WHERE oid = view_id
 $$;
 
 -- Includes the owner. A shape's schema is first in the search_path, so a table that is created there would hide another.

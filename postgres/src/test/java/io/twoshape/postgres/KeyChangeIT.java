@@ -1,0 +1,42 @@
+package io.twoshape.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.epoch.Phase;
+import org.junit.jupiter.api.Test;
+
+/** The owner changes the primary key, by which the queue names rows, during a migration. */
+final class KeyChangeIT extends ShapeFixture {
+  KeyChangeIT() throws Exception {}
+
+  @Test
+  void writesBeforeAndRightAfterARenameOfTheKeyAreRefined() {
+    migrateTo(Phase.DUAL_SHAPE, PARTITIONED_TABLE, readAddressPlan());
+    stopDriver();
+    owner.execute(
+        "INSERT INTO t VALUES (2, 0, '2 Oak Ave, Salem, OR 97301'), (3, 0, '3 Oak Ave, Denver, CO 80202')");
+    owner.execute(
+        """
+        ALTER TABLE t RENAME id TO shipment_id; UPDATE t SET shipment_id = 103 WHERE shipment_id = 3;
+        INSERT INTO t VALUES (4, 0, '4 Oak Ave, Austin, TX 78701')
+        """);
+    shard.startNextTerm();
+    shard.advanceTo(Phase.CONTRACT);
+    assertThat(newApp.queryTexts("SELECT city FROM t ORDER BY shipment_id"))
+        .containsExactly("Boston", "Salem", "Austin", "Denver");
+  }
+
+  @Test
+  void failedRowHoldsBackDualShapeAfterTheKeyIsRenamedOrReplaced() {
+    migrateTo(
+        Phase.EXPAND,
+        WEIGHT_TABLE + "; UPDATE t SET note = 'a', weight = " + Long.MAX_VALUE,
+        GRAMS_PLAN);
+    shard.waitUntil(() -> shard.describeBlockers().contains("cannot translate"));
+    owner.execute("ALTER TABLE t RENAME id TO shipment_id");
+    shard.startNextTerm();
+    shard.waitUntil(() -> shard.describeBlockers().contains("cannot translate"));
+    owner.execute("ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (note)");
+    shard.waitUntil(() -> shard.describeBlockers().contains("{\"note\": \"a\"}"));
+  }
+}
