@@ -24,8 +24,7 @@ These were compared by reasoning; only the last was built.
 A node with history never answers, so there is no refusal to lose. The marker stays until the node has seen an election, so a node may
 restart while it waits. It is still required: if every host boots without its data volume, nothing bootstraps.
 
-A node that crashes between its permit and its first fsync rejoins as an empty disk. If most of a primary group do, that group never
-starts and the empty cluster must be created again. 0.1.0 had the same window.
+A node that crashes between its permit and its first fsync rejoined as an empty disk, as in 0.1.0, until the bootstrap got a [second phase](power-loss-before-first-fsync.md).
 
 ## Can the tests fail?
 

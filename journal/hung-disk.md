@@ -15,7 +15,7 @@ waited for it without end, and the status showed it as live. Simulator seeds who
 | **After an fsync of 3 s, the node stops answering polls, transfers and, once it leads nothing, the control leader** | Chosen. The code for stopped nodes does the rest, and the node resumes when its disk does. |
 
 Polls, transfers and reads from disk cause a small log write every 200 ms, because an idle log would show nothing.
-A hang that spares the log, as with rows on another device, is not detected.
+A hang that spares the log, as with rows on another device, has [its own probe](hung-row-device.md).
 
 ## What the first 1,200 single-fault seeds found
 

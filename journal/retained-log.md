@@ -63,5 +63,4 @@ That run predates [pacing](catch-up-pacing.md).
 ## Limits
 
 - After the first purge, each restart costs a checkpoint per shard and a paced overwrite of the log. If a reader lags then, status reports a waiting erasure even if no purged value is left.
-- A membership change does not wait for a fetch, and a rebuilt leader fetches for the standby only. Either can cost a transfer.
 - Archiving expects the last 384 MiB of log in the page cache. Otherwise each group reads them from disk.

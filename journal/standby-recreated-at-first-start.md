@@ -9,4 +9,5 @@ before the last such report arrives. That leader recreated the standby 500 ms la
 
 **Test.** `BootstrapScheduleTest`.
 
-**Still open.** If the standby's permits themselves are late (3 s in the test, an expected failure), its groups are empty for that long, and are recreated with the same warning. Nothing is lost.
+**Second cause.** If the standby's permits themselves were late, its groups were empty for that long, and were recreated with the same warning.
+No primary now elects a leader before [every founder has its first entries](power-loss-before-first-fsync.md). The test is `longPermitDelayRecreatesNoStandby`.

@@ -23,4 +23,12 @@ sealed interface BootstrapMessage {
 
   @Tag(3)
   record Permit(long nonce) implements BootstrapMessage {}
+
+  /** The sender has synced the first entry of each of its groups. */
+  @Tag(4)
+  record Prepared() implements BootstrapMessage {}
+
+  /** Every founder has been prepared. */
+  @Tag(5)
+  record StartElections() implements BootstrapMessage {}
 }

@@ -42,6 +42,7 @@ public final class MultiRaft implements RaftHost {
   private final Map<Integer, Replica> replicas = new LinkedHashMap<>();
   private final Set<Integer> deletedGroupIds = new HashSet<>();
   private Consumer<Runnable> bootstrapScheduler = Runnable::run;
+  private Runnable bootstrapStarter = () -> {};
   private long uncommittedBytes;
   private boolean diskProbeScheduled;
 
@@ -85,13 +86,15 @@ public final class MultiRaft implements RaftHost {
    */
   public void guardBootstrap(List<Integer> bootstrapNodeIds, Runnable onHistory) {
     BootstrapGuard guard =
-        new BootstrapGuard(nodeId, bootstrapNodeIds, loop, network, this::hasHistory, onHistory);
+        new BootstrapGuard(nodeId, bootstrapNodeIds, loop, network, node.getLog(), onHistory);
     bootstrapScheduler = guard::runWhenPermitted;
+    node.setElectionCondition(guard::allowsElections);
+    bootstrapStarter = guard::startReports;
   }
 
-  private boolean hasHistory() {
-    return getStoredGroupIds().stream()
-        .anyMatch(groupId -> node.getLog().getGroupLog(groupId).getHardState().getTerm() > 0);
+  @Override
+  public void startBootstrap() {
+    bootstrapStarter.run();
   }
 
   @Override
@@ -169,6 +172,11 @@ public final class MultiRaft implements RaftHost {
   @Override
   public boolean isDiskHung() {
     return node.isDiskHung();
+  }
+
+  @Override
+  public void setStateDiskHung(boolean hung) {
+    node.setStateDiskHung(hung);
   }
 
   @Override

@@ -19,6 +19,9 @@ public interface RaftHost {
    */
   RaftGroup openGroup(int groupId, StateMachine stateMachine, @Nullable Membership bootstrap);
 
+  /** Follows {@link MultiRaft#guardBootstrap}, once every founding group is open. */
+  void startBootstrap();
+
   /**
    * Asks the leader among {@code nodeIds} whether a committed membership excludes this node, and
    * calls back only if so.
@@ -32,10 +35,15 @@ public interface RaftHost {
   boolean isOverloaded();
 
   /**
-   * Returns whether an fsync of the log has taken seconds. The owner then stops answering those who
-   * would wait for its disk.
+   * Returns whether an fsync has taken seconds. The owner then stops answering those who would wait
+   * for its disk.
    */
   boolean isDiskHung();
+
+  /**
+   * Reports a hang of the state machines' disk, during which healthy peers take over leadership.
+   */
+  void setStateDiskHung(boolean hung);
 
   /** Returns {@link RaftSettings#trustDisk}. */
   boolean isDiskTrusted();

@@ -59,7 +59,10 @@ class SelfRepairIT {
           assertThat(getHealth(cluster.getStatus(), nodeId).replicaCount()).isZero();
           Awaitility.await()
               .atMost(TestCluster.TIMEOUT)
-              .untilAsserted(() -> assertThat(resolveData("rows")).isEmptyDirectory());
+              .untilAsserted(
+                  () ->
+                      assertThat(resolveData("rows"))
+                          .isDirectoryNotContaining(file -> !file.endsWith("disk-probe")));
 
           String undo = "node drain --id " + nodeId + " --undo";
           assertThat(cluster.runCommand(0, undo).output()).startsWith(undo);

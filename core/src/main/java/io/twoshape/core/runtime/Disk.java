@@ -124,6 +124,14 @@ public interface Disk {
     return Space.UNLIMITED;
   }
 
+  /** Returns once the device has completed a write. It overwrites one byte of an unused file. */
+  default void writeProbe() {
+    try (File file = open("disk-probe")) {
+      file.write(0, new byte[1], 0, 1);
+      file.sync();
+    }
+  }
+
   /** Replaces a small file atomically and durably. */
   default void replaceFile(String name, byte[] content) {
     String temporaryName = name + TEMPORARY_SUFFIX;

@@ -33,7 +33,9 @@ public interface EventLoop {
     /** Reading, compressing and storing a shard's copy for the other site. */
     SITE_COPY,
     /** Backfill, verification and purge. */
-    BACKGROUND
+    BACKGROUND,
+    /** The writes that detect a hung disk, which must not queue behind other work. */
+    DISK_PROBE
   }
 
   /** Returns monotonic time. No safety argument may depend on it. */

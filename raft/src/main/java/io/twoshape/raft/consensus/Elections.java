@@ -84,6 +84,7 @@ final class Elections {
    */
   boolean canCampaign() {
     return !node.isSyncStalled()
+        && node.allowsElections()
         && replica.recovery.supportsCandidate(log.getLastPosition())
         && log.getLastConfiguration().getPossibleVoters().contains(node.nodeId);
   }

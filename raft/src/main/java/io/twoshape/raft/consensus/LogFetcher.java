@@ -14,9 +14,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches the entries from before a replica's snapshot that its state machine still needs, one file
- * at a time. It goes backward from the log's base, so the log never has a gap, and a restart loses
- * at most one file. Any member can answer: logs that share an entry share all earlier ones.
+ * Fetches the entries from before a replica's snapshot that its state machine or a lagging member
+ * still needs, one file at a time. It goes backward from the log's base, so the log never has a
+ * gap, and a restart loses at most one file. Any member can answer: logs that share an entry share
+ * all earlier ones.
  */
 public final class LogFetcher {
   /** Bounds the entries in memory. */
@@ -135,7 +136,7 @@ public final class LogFetcher {
 
     void sendRequest() {
       LogPosition base = batches.isEmpty() ? last : batches.getFirst().base();
-      long afterIndex = retained.getStateMachineIndex();
+      long afterIndex = retained.getFetchIndex();
       if (peerIds.isEmpty()
           || base.index() <= afterIndex
           || base.term() != last.term()

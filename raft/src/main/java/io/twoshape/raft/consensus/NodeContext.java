@@ -15,6 +15,7 @@ import io.twoshape.raft.log.PacedTask;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 
 /** What a node's replicas share, and the flush that batches their messages. */
 public final class NodeContext {
@@ -35,6 +36,8 @@ public final class NodeContext {
   private final Queue<Runnable> tasksBeforeFlush = new ArrayDeque<>();
   private long heartbeatNanos;
   private long syncWaitTicks;
+  private boolean stateDiskHung;
+  private BooleanSupplier electionsAllowed = () -> true;
   private boolean flushing;
   private int outboundSnapshotCount;
 
@@ -84,7 +87,7 @@ public final class NodeContext {
    */
   public boolean startTick() {
     stalls.onTick();
-    responsiveness.onTick();
+    responsiveness.onTick(stateDiskHung);
     if (syncWaitTicks++ == 0) {
       log.runWhenDurable(() -> syncWaitTicks = 0);
     }
@@ -101,7 +104,20 @@ public final class NodeContext {
   }
 
   public boolean isDiskHung() {
-    return syncWaitTicks > timing.getHungDiskTicks();
+    return stateDiskHung || syncWaitTicks > timing.getHungDiskTicks();
+  }
+
+  public void setStateDiskHung(boolean hung) {
+    stateDiskHung = hung;
+  }
+
+  /** No replica campaigns while {@code condition} is false. */
+  public void setElectionCondition(BooleanSupplier condition) {
+    electionsAllowed = condition;
+  }
+
+  boolean allowsElections() {
+    return electionsAllowed.getAsBoolean();
   }
 
   /** Answers for a group that is not open: a wiped node may be a voter without knowing it. */

@@ -84,7 +84,7 @@ final class Reconfigurer {
     List<Integer> successorIds =
         goal.listSuccessors(current.getVoters(), node.nodeId).stream()
             .filter(id -> !rebalancing || !isLessResponsive(id))
-            .filter(id -> !rebalancing || id == node.nodeId || !leader.getFollower(id).isFetching())
+            .filter(id -> id == node.nodeId || !leader.getFollower(id).isFetching())
             .toList();
     int stableTicks =
         rebalancing ? node.timing.getRebalanceTicks(replica.groupId) : node.timing.electionTicks();

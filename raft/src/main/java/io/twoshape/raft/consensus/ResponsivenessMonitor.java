@@ -70,7 +70,7 @@ final class ResponsivenessMonitor {
     history.receivedNanos = nowNanos;
   }
 
-  void onTick() {
+  void onTick(boolean stateDiskHung) {
     long nowNanos = loop.nanoTime();
     double lateShare = Double.POSITIVE_INFINITY;
     for (PeerHistory history : historiesByPeer.values()) {
@@ -79,7 +79,7 @@ final class ResponsivenessMonitor {
         lateShare = Math.min(lateShare, history.lateShare);
       }
     }
-    boolean slow = Double.isFinite(lateShare) && lateShare > SLOW_SHARE;
+    boolean slow = stateDiskHung || (Double.isFinite(lateShare) && lateShare > SLOW_SHARE);
     degradedTicks = slow ? DEGRADED_TICKS : Math.max(0, degradedTicks - 1);
     transferDelayTicks = Math.max(0, transferDelayTicks - 1);
     if (degradedTicks > 0) {

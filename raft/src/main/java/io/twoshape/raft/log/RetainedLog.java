@@ -31,6 +31,7 @@ public final class RetainedLog implements CommittedLog {
   private long activeFollowerIndex = Long.MAX_VALUE;
   private boolean readerActive;
   private boolean fetchable = true;
+  private boolean startsAtSnapshot;
 
   RetainedLog(int groupId, GroupLog log, ArchiveStore store) {
     this.groupId = groupId;
@@ -78,9 +79,17 @@ public final class RetainedLog implements CommittedLog {
     return !fetchable && index <= getBaseIndex();
   }
 
-  /** Returns whether the state machine needs earlier entries, which a peer may have. */
+  /** Returns whether a reader needs earlier entries, which a peer may have. */
   public boolean needsFetch() {
-    return fetchable && stateMachineIndex < getBaseIndex();
+    return fetchable && getFetchIndex() < getBaseIndex();
+  }
+
+  /**
+   * Returns the index after which missing entries are fetched. Only a snapshot skips entries that a
+   * lagging member needs: any other log has dropped just the released ones.
+   */
+  public long getFetchIndex() {
+    return startsAtSnapshot ? getNeededIndex() : stateMachineIndex;
   }
 
   /** Gives up the entries before the base, until the next snapshot or restart. */
@@ -258,6 +267,7 @@ public final class RetainedLog implements CommittedLog {
   /** Reacts to a log that starts anew, as after a snapshot. */
   void onLogReset() {
     fetchable = true;
+    startsAtSnapshot = log.getBaseIndex() > 0;
     discardDetachedFiles();
   }
 

@@ -78,6 +78,11 @@ public final class LsmStores implements SortedStores {
   }
 
   @Override
+  public void probeDisk() {
+    directory.disk.writeProbe();
+  }
+
+  @Override
   public boolean isOverloaded() {
     return shared.flushes().isOverloaded();
   }

@@ -30,6 +30,9 @@ public interface SortedStores {
    */
   boolean hasDeletedData(String namePrefix);
 
+  /** Completes a small write to the device of the stores. */
+  void probeDisk();
+
   /** Returns, without blocking, whether unflushed writes exceed their bound. */
   boolean isOverloaded();
 

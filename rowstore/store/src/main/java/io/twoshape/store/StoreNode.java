@@ -26,6 +26,7 @@ import io.twoshape.store.shard.MedianClock;
 import io.twoshape.store.shard.ShardContext;
 import io.twoshape.store.shard.StoreSettings;
 import io.twoshape.store.state.Catalog;
+import io.twoshape.store.storage.HungDiskMonitor;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
@@ -127,6 +128,10 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
       openReplicas(config.bootstrap);
     }
     loop.scheduleRepeating(TICK_INTERVAL, this::tick);
+    HungDiskMonitor diskMonitor =
+        new HungDiskMonitor(
+            loop, List.of(stores::probeDisk, disk::writeProbe), raft::setStateDiskHung);
+    loop.scheduleRepeating(HungDiskMonitor.TICK_INTERVAL, diskMonitor::onTick);
     loop.scheduleRepeating(REMOVAL_CHECK_INTERVAL, replicas::removeUnassigned);
   }
 

@@ -68,6 +68,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     pools.put(Pool.COMPACTION, createPool(name + "-compaction", COMPACTION_THREAD_COUNT));
     pools.put(Pool.SITE_COPY, createPool(name + "-copy", threadCount));
     pools.put(Pool.BACKGROUND, createPool(name + "-background", threadCount));
+    pools.put(Pool.DISK_PROBE, createPool(name + "-probe", 1));
     pools.forEach(
         (pool, executor) -> addThreadInitializer(executor, () -> onPoolThreadStart.accept(pool)));
   }

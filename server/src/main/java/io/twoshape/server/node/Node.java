@@ -65,6 +65,7 @@ public final class Node {
     DriverProvider provider = runtime.config().loadProvider();
     Node node = new Node(runtime, provider);
     runtime.loop().execute(runtime.transport()::startAccepting);
+    runtime.loop().execute(runtime.raft()::startBootstrap);
     node.startHttpServer();
     // A change since the first load could not be delivered over HTTP.
     runtime.links().loadConditions();

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
-import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simruntime.SimWorld;
 import io.twoshape.simulator.cluster.SimNode;
@@ -23,7 +22,6 @@ class BootstrapScheduleTest {
   }
 
   @Test
-  @ExpectedFailure("RecreateStandby")
   void longPermitDelayRecreatesNoStandby() {
     assertNoRecreation(Duration.ofSeconds(3));
   }

@@ -7,8 +7,9 @@ import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.runtime.EventLoop;
-import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.orchestrator.api.Command;
+import io.twoshape.simruntime.Envelope;
+import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simruntime.SimWorld;
 import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.SimCluster;
@@ -18,6 +19,8 @@ import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A hang or a power loss interrupts a backfill, a bootstrap or a purge. */
 class InterruptedStorageScheduleTest {
@@ -30,7 +33,6 @@ class InterruptedStorageScheduleTest {
   private final List<SimNode> storesAtA = cluster.getNodes(NodeInfo.Role.STORE, Site.A);
 
   @Test
-  @ExpectedFailure("PROGRESS.*backfilled")
   void migrationFinishesWhileTheRowDeviceOfOneNodeHangs() {
     advanceTo(Phase.DUAL_SHAPE);
 
@@ -41,11 +43,10 @@ class InterruptedStorageScheduleTest {
   }
 
   @Test
-  @ExpectedFailure("leader of the new shard")
   void newClusterStartsAfterAPowerLossBeforeItsFirstFsync() {
     List<SimNode> majority = storesAtA.subList(0, 2);
     majority.forEach(node -> node.getProcess().getLoop().holdPool(EventLoop.Pool.LOG));
-    world.runUntil(() -> cluster.findLeader(Group.CONTROL) != null, Duration.ofSeconds(10));
+    world.tryRunUntil(() -> cluster.findLeader(Group.CONTROL) != null, Duration.ofSeconds(10));
 
     majority.forEach(SimNode::losePower);
     majority.forEach(cluster::restartNode);
@@ -54,8 +55,86 @@ class InterruptedStorageScheduleTest {
     assertThat(cluster.findLeader(new Group(Site.A, 0))).as("leader of the new shard").isNotNull();
   }
 
+  /** The delays reach from the first permit to the first elections. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 5, 10, 16, 20, 32, 36, 40, 50, 80})
+  void newClusterStartsAfterEveryNodeLosesPower(int delayMillis) {
+    MessageFilter permits = world.getNetwork().hold(message -> hasType(message, "Permit"));
+    world.runUntil(() -> permits.getMatchCount() > 0, Duration.ofSeconds(10));
+    permits.release();
+    world.runFor(Duration.ofMillis(delayMillis));
+
+    cluster.getNodes().forEach(SimNode::losePower);
+    cluster.getNodes().forEach(cluster::restartNode);
+
+    harness.loadRows(List.of(createPut(KEY, "address", ADDRESS)));
+  }
+
   @Test
-  @ExpectedFailure("files with the purged column")
+  void newClusterStartsAfterItsFirstFounderHasStartedOnlyOneNode() {
+    SimNode informed = cluster.getNodes().getLast();
+    SimNode first = cluster.getNodes().getFirst();
+    MessageFilter starts =
+        world
+            .getNetwork()
+            .drop(
+                message ->
+                    message.from() == first.getId()
+                        && message.to() != informed.getId()
+                        && hasType(message, "StartElections"));
+    world.runUntil(() -> starts.getMatchCount() > 0, Duration.ofSeconds(10));
+    world.runFor(Duration.ofMillis(50));
+
+    first.losePower();
+    cluster.restartNode(first);
+
+    harness.loadRows(List.of(createPut(KEY, "address", ADDRESS)));
+  }
+
+  @Test
+  void nodeLeadsNoShardWhileItsRowDeviceHangs() {
+    advanceTo(Phase.DUAL_SHAPE);
+    Group group = new Group(Site.A, 0);
+    SimNode leader = cluster.findLeader(group);
+
+    leader.getProcess().getLoop().holdPool(EventLoop.Pool.DISK_PROBE);
+    runSeconds(6);
+    assertThat(cluster.findLeader(group)).isNotNull().isNotEqualTo(leader);
+
+    leader.resumeDisk();
+    runSeconds(1);
+    assertThat(leader.getRaftHost().isDiskHung()).isFalse();
+  }
+
+  @Test
+  void siteThatWasDetachedBeforeContractKeepsItsRowsUntilThePurge() {
+    advanceTo(Phase.SITE_CUTOVER);
+    harness.runCommand(new Command.Detach(true));
+    runSeconds(3);
+    assertThat(storesAtA.getFirst().findReplica(0).state().getRowCount()).isOne();
+
+    harness.finishMigrations(1);
+    runSeconds(10);
+
+    assertThat(storesAtA)
+        .allSatisfy(node -> assertThat(node.getDisk().listFilesContaining(ADDRESS)).isEmpty());
+    harness.finishMigrations(2);
+    harness.checkFinalState();
+  }
+
+  @Test
+  void siteThatWasDetachedAfterThePurgeKeepsItsRows() {
+    advanceTo(Phase.SITE_CUTOVER);
+    harness.runCommand(new Command.Advance(Phase.CONTRACT, true));
+
+    harness.runCommand(new Command.Detach());
+    runSeconds(5);
+
+    assertThat(storesAtA)
+        .allSatisfy(node -> assertThat(node.findReplica(0).state().getRowCount()).isOne());
+  }
+
+  @Test
   void siteThatWasDetachedDuringThePurgeErasesTheColumnWhenItReturns() {
     advanceTo(Phase.SITE_CUTOVER);
     runSeconds(10);
@@ -70,6 +149,11 @@ class InterruptedStorageScheduleTest {
     assertThat(storesAtA.getFirst().getDisk().listFilesContaining(ADDRESS))
         .as("files with the purged column")
         .isEmpty();
+  }
+
+  /** The bootstrap's message types are private to the raft package. */
+  private static boolean hasType(Envelope message, String typeName) {
+    return message.decodeMessage().getClass().getSimpleName().equals(typeName);
   }
 
   private void advanceTo(Phase phase) {

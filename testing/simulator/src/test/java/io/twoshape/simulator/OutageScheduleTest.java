@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
-import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.raft.consensus.FetchMessage;
 import io.twoshape.simruntime.MessageFilter;
@@ -90,7 +89,6 @@ class OutageScheduleTest extends ScriptedCluster {
   }
 
   @Test
-  @ExpectedFailure("snapshots after the return")
   void nodeThatWasDownWhileItsLeaderWasReplacedOnlyCatchesUp() {
     SimNode drained = waitForLeader(Site.A, 0);
     SimNode stopped = getStoreNodes(Site.A).getLast();

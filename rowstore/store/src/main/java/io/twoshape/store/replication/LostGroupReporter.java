@@ -1,5 +1,6 @@
 package io.twoshape.store.replication;
 
+import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.raft.Membership;
 import io.twoshape.store.shard.ShardContext;
@@ -10,7 +11,8 @@ import java.util.Map;
 
 /**
  * Asks the other site's {@link StandbyRecreator} to replace each local group that cannot recover by
- * itself. Only a primary answers, so a lost primary stays stopped.
+ * itself, or that holds a purged column after a detach. Only a primary answers, so a lost primary
+ * stays stopped.
  */
 public final class LostGroupReporter {
   public static final Duration CHECK_INTERVAL = Duration.ofMillis(200);
@@ -40,6 +42,7 @@ public final class LostGroupReporter {
   public void checkReplica(ShardContext shard, boolean leading) {
     if (shard.group().isGroupLost()
         || shard.group().awaitsReplacedVoter()
+        || isDetachedWithPurgedColumn(shard)
         || (leading && shard.hasMissedCutover())) {
       Request request =
           requestsByShard.computeIfAbsent(
@@ -52,6 +55,18 @@ public final class LostGroupReporter {
         && !shard.group().getStatus().recovering()) {
       requestsByShard.remove(shard.index());
     }
+  }
+
+  /** No stream brings the purge to a detached replica, and a later move copies the shard anew. */
+  private static boolean isDetachedWithPurgedColumn(ShardContext shard) {
+    Epoch latest = shard.epochs().getAnnouncedEpoch();
+    Epoch committed = shard.state().getCommittedEpoch();
+    return !latest.replicating()
+        && !shard.isPrimaryIn(latest)
+        && !shard.isPrimaryIn(committed)
+        && committed.number() > 0
+        && committed.number() < latest.number()
+        && latest.hasPurgedColumnSince(committed);
   }
 
   public void onPermit(ShardContext shard, StreamMessage.BootstrapPermit permit) {

@@ -85,8 +85,11 @@ public final class StandbyRecreator {
     long incarnation = shard.getRemoteIncarnation();
     List<Integer> voterIds = shard.getRemoteReplicas();
     LOG.warn(
-        "the standby of shard {} has lost its data; recreating it on nodes {} as incarnation {}",
+        "the standby of shard {} {}; recreating it on nodes {} as incarnation {}",
         shard.index(),
+        log.getProposedEpoch().replicating()
+            ? "has lost its data"
+            : "has lost its data, or has missed a purge since its detach",
         voterIds,
         incarnation);
     requestIds.forEach(

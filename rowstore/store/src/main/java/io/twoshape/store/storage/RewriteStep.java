@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * mask one.
  */
 final class RewriteStep {
-  /** Bounds the duration of a step over large rows. */
+  /** Bounds the duration and the patches of a step that reads or produces large rows. */
   private static final long STEP_BYTES_MAX = 16 << 20;
 
   /** Bounds the heap that a slow step holds outside the memtable budget. */
@@ -128,9 +128,10 @@ final class RewriteStep {
             || (lastPatchedKey != null && key.compareUnsigned(lastPatchedKey) > 0))) {
       return false;
     }
-    load.add(key, pass.rewriteRecord(key, record));
+    ByteSlice rewritten = pass.rewriteRecord(key, record);
+    load.add(key, rewritten);
     cursor.moveTo(key);
-    loadedBytes += record.getLength();
+    loadedBytes += Math.max(record.getLength(), rewritten.getLength());
     return true;
   }
 }

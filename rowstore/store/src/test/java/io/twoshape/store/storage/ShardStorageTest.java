@@ -146,6 +146,25 @@ final class ShardStorageTest {
   }
 
   @Test
+  void stepEndsOnceALargeDefaultHasProducedItsBytes() {
+    Table widened =
+        Plan.parse(
+                "plan.yaml",
+                "{name: p, table: t, from: v1, to: v2, operations: [{add_column: {column: b, type: text, default: %s}}]}"
+                    .formatted("x".repeat(128 << 10)))
+            .attach(V1, 2)
+            .withStage(Migration.Stage.DUAL);
+    IntStream.range(0, 200).forEach(index -> putRow(V1, "k" + index, "old"));
+    getTable().beginRewrite(++position, widened);
+
+    RewriteCounts counts =
+        awaitResult(
+            world, onDone -> getTable().runRewriteStep(1000, StepPatches.NONE, () -> {}, onDone));
+
+    assertThat(counts.scannedCount()).isEqualTo(128);
+  }
+
+  @Test
   void rowDeletedAfterACrashPastTheCheckpointStaysDeleted() {
     List.of("a", "b", "c", "d").forEach(key -> putRow(V1, key, "old"));
     getTable().beginRewrite(++position, DUAL);

@@ -26,6 +26,11 @@ record ObservedRaftHost(RaftHost host, SimNode node, List<ReplicaObserver> obser
   }
 
   @Override
+  public void startBootstrap() {
+    host.startBootstrap();
+  }
+
+  @Override
   public List<Integer> getStoredGroupIds() {
     return host.getStoredGroupIds();
   }
@@ -73,6 +78,11 @@ record ObservedRaftHost(RaftHost host, SimNode node, List<ReplicaObserver> obser
   @Override
   public boolean isDiskHung() {
     return host.isDiskHung();
+  }
+
+  @Override
+  public void setStateDiskHung(boolean hung) {
+    host.setStateDiskHung(hung);
   }
 
   @Override

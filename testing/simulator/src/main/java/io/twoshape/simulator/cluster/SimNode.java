@@ -81,6 +81,7 @@ public final class SimNode {
     if (isBootstrapNode()) {
       host.guardBootstrap(
           initialMap.nodes().stream().map(NodeInfo::id).toList(), () -> bootstrapMarker = false);
+      host.startBootstrap();
     }
     raft = new ObservedRaftHost(host, this, cluster.getObservers());
     if (info.role() == NodeInfo.Role.STORE) {

@@ -70,6 +70,11 @@ public final class SimStores implements SortedStores {
   }
 
   @Override
+  public void probeDisk() {
+    getEngine().probeDisk();
+  }
+
+  @Override
   public boolean isOverloaded() {
     return overloaded || getEngine().isOverloaded();
   }
