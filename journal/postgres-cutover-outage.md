@@ -13,3 +13,7 @@ In `MoveKnownIssuesIT`, `someSiteOpensIfTheTargetStopsAfterTheDrain` and `libpqW
 
 **Why the rest has no fix.** A target that has stopped looks like one that is cut off and open, so reopening the source could give two writable sites.
 libpq would skip a standby that accepted read-only sessions, but such a standby serves stale reads to every other client.
+libpq also moves on after a connection failure or `cannot connect now`, but only the whole server can answer so, never one database.
+
+**Why a new copy stays manual.** After a lost slot or a detach, the operator drops the standby's database, as status or `plan check` says. A slot is typically lost in a failover,
+and that copy may then be the only one of the commits that the failover lost. So the driver deletes none.

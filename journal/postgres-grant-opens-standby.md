@@ -11,4 +11,7 @@
 **Test.** `MoveStreamIT.targetIsClosedFromTheStartAndAfterANewGrant`.
 
 **Open.** The role can connect until the next check, and while no control leader runs (`MoveKnownIssuesIT.newGrantNeverOpensTheStandby`).
-`CONNECTION LIMIT 0` would also refuse the driver, and a login trigger needs a superuser.
+
+**Failed attempts,** on version 18. `CONNECTION LIMIT 0` refused the driver too. A missing library in the database's `local_preload_libraries`, with an exception for the driver's role, refused the granted role and superusers.
+But `pg_dumpall` and `vacuumdb --all` then failed on that whole server, and a connection option bypassed it. Losing a server's backups in every move is worse than this bug.
+A login trigger and `pg_hba.conf` need a superuser, and no event trigger fires for a grant on a database.

@@ -10,4 +10,4 @@
 
 **Test.** `MoveSealIT.invalidIndexOfATableWithoutAKeyInvalidatesTheVerification`.
 
-**Rejected.** The subscription's conflict counters. Only version 18 has them, they lag, and they name no table.
+**Rejected.** The subscription's conflict counters alone. Only version 18 has them, they lag, and they name no table.

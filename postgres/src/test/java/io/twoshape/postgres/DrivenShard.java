@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Maps;
+import com.google.common.io.Resources;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.DatabaseDriver;
 import io.twoshape.core.driver.ShardStatus;
@@ -15,9 +16,13 @@ import io.twoshape.core.epoch.Transition;
 import io.twoshape.core.epoch.Transitions;
 import io.twoshape.plan.Plan;
 import io.twoshape.postgres.sql.DatabaseUrl;
+import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.postgres.term.Shard;
 import io.twoshape.rpc.loop.NettyEventLoop;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +32,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.zip.GZIPInputStream;
 import org.awaitility.core.ConditionTimeoutException;
 
 /** One shard on two real servers, whose driver a test steers as the orchestrator would. */
@@ -87,6 +93,20 @@ final class DrivenShard implements AutoCloseable {
   List<String> queryAsAdmin(Site site, String sql) {
     try (SqlSession admin = connect(site, "admin", "public")) {
       return admin.queryTexts(sql);
+    }
+  }
+
+  /** Runs a resource that pg_dump wrote for another cluster, and makes the database this one's. */
+  void restoreDump(Site site, String resourceName) throws IOException {
+    try (InputStream dump = new GZIPInputStream(Resources.getResource(resourceName).openStream())) {
+      String script = new String(dump.readAllBytes(), StandardCharsets.UTF_8);
+      var _ =
+          queryAsAdmin(
+              site,
+              "DO %s; UPDATE twoshape.control SET identity = %s"
+                  .formatted(
+                      Sql.quoteText("BEGIN EXECUTE " + Sql.quoteText(script) + "; END"),
+                      Sql.quoteText(shard.formatIdentity(site))));
     }
   }
 

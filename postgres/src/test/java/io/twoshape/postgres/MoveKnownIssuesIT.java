@@ -63,6 +63,17 @@ final class MoveKnownIssuesIT {
   }
 
   @Test
+  @Order(1)
+  @ExpectedFailure("the subscriptions that store a password")
+  void noSubscriptionStoresAPassword() {
+    assertThat(
+            shard.queryAsAdmin(
+                Site.B, "SELECT subname FROM pg_subscription WHERE subconninfo ~ 'password='"))
+        .as("the subscriptions that store a password")
+        .isEmpty();
+  }
+
+  @Test
   @Order(2)
   @ExpectedFailure("the standby accepts a session")
   void newGrantNeverOpensTheStandby() {

@@ -3,9 +3,11 @@ package io.twoshape.postgres;
 import static io.twoshape.postgres.MoveFixture.NOTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.epoch.Transition;
 import io.twoshape.postgres.replication.HeartbeatWriter;
 import io.twoshape.postgres.sql.PostgresPrograms;
 import io.twoshape.postgres.sql.SqlSession;
@@ -16,6 +18,9 @@ import org.junit.jupiter.api.Test;
 
 /** Statements that have another effect at the standby than at the primary. */
 final class MoveStandbyIT {
+  private static final String UNCOPIED_TABLES =
+      "SELECT srrelid::regclass FROM pg_subscription_rel WHERE srsubstate <> 'r'";
+
   private final DrivenShard shard = new DrivenShard();
   @AutoClose private final MoveFixture move = new MoveFixture(shard);
 
@@ -53,7 +58,7 @@ final class MoveStandbyIT {
             INSERT INTO batches VALUES (1); INSERT INTO items VALUES (1)
             """);
     shard.startMigration(MoveFixture.PLAN);
-    awaitRows("SELECT srrelid::regclass FROM pg_subscription_rel WHERE srsubstate <> 'r'", "items");
+    awaitRows(UNCOPIED_TABLES, "items");
     move.runSql(
         Site.A,
         "app",
@@ -64,6 +69,71 @@ final class MoveStandbyIT {
     assertThat(shard.queryAsAdmin(Site.B, "TABLE items")).containsExactly("2");
     assertThatThrownBy(() -> move.runSql(Site.B, "app", "INSERT INTO items VALUES (1)"))
         .hasMessageContaining("foreign key");
+  }
+
+  @Test
+  void tableThatIsDroppedBeforeItsCopyDoesNotStopTheMove() {
+    shard.createTables(
+        NOTES
+            + "CREATE TABLE t (id int PRIMARY KEY CHECK (current_query() IS NOT NULL)); INSERT INTO t VALUES (1)");
+    shard.startMigration(MoveFixture.PLAN);
+    awaitRows(UNCOPIED_TABLES, "t");
+    move.runDdl("DROP TABLE t", Site.A);
+    shard.waitUntil(() -> shard.queryAsAdmin(Site.B, UNCOPIED_TABLES).isEmpty());
+    move.runDdl("DROP TABLE t", Site.B);
+    shard.advanceTo(Phase.SITE_CUTOVER);
+    assertThat(move.isOpen(Site.B)).isTrue();
+  }
+
+  @Test
+  void indexesThatHideRowsFromTheStreamAreRefused() {
+    shard.createTables(
+        NOTES
+            + """
+            CREATE TABLE scans (id int NOT NULL, code text, upper_code text GENERATED ALWAYS AS (upper(code)) STORED); ALTER TABLE scans REPLICA IDENTITY FULL;
+            CREATE INDEX by_id ON scans USING hash (id); CREATE INDEX by_code ON scans USING hash (code); CREATE INDEX by_upper ON scans (id, upper_code)
+            """);
+    assertThat(shard.inspectPlan(MoveFixture.PLAN).blockers())
+        .asString()
+        .contains("index public.by_code", "index public.by_upper")
+        .doesNotContain("by_id");
+  }
+
+  @Test
+  void skippedChangeInvalidatesTheVerification() {
+    assumeTrue(
+        Integer.parseInt(shard.queryAsAdmin(Site.B, "SHOW server_version_num").getFirst())
+            >= 180_000);
+    shard.createTables(
+        NOTES
+            + "CREATE TABLE t (code text); ALTER TABLE t REPLICA IDENTITY FULL; INSERT INTO t VALUES (NULL)");
+    move.prepareCutover();
+    move.runDdl("CREATE INDEX ON t USING hash (code)", Site.B);
+    assertThat(shard.verifyRows().mismatch()).isEmpty();
+    move.runSql(Site.A, "app", "DELETE FROM t");
+    move.awaitProblem("\"t\" differs between the sites");
+  }
+
+  @Test
+  void partitionOfASuperuserIsNamedAsWhatTheRollbackWaitsFor() {
+    shard.createTables(NOTES + "CREATE TABLE t (id int PRIMARY KEY) PARTITION BY LIST (id)");
+    move.prepareCutover();
+    shard.advanceTo(Phase.SITE_CUTOVER);
+    Transition rollback = new Transition.Rollback(true, false);
+    move.runSql(Site.B, "admin", "CREATE TABLE t_1 PARTITION OF t FOR VALUES IN (1)");
+    shard.waitUntil(() -> shard.describeBlockers(rollback).contains("give it another owner"));
+    assertThat(shard.describeBlockers(rollback)).doesNotContain("t_1 of shard 0 must be compared");
+  }
+
+  @Test
+  void constraintThatThePurgeValidatedDoesNotStopTheNextMove() {
+    shard.createTables(ShapeFixture.ADDRESS_TABLE);
+    shard.startMigration("target_site: b\n" + ShapeFixture.readAddressPlan());
+    shard.advanceTo(Phase.CONTRACT);
+    shard.startMigration("{name: back, table: t, from: v2, target_site: a}");
+    shard.advanceTo(Phase.SITE_CUTOVER);
+    assertThat(shard.connect(Site.A, "app", "t_v2").queryTexts("SELECT city FROM t"))
+        .containsExactly("Boston");
   }
 
   @Test

@@ -12,8 +12,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** Unmodified pgbench, through PgBouncer. */
+@Isolated("A seal ends a transaction that other tests' load has delayed")
 final class PgbenchIT {
   private static final String PLAN =
       """

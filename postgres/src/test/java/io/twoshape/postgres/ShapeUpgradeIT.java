@@ -2,15 +2,9 @@ package io.twoshape.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.io.Resources;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
-import io.twoshape.postgres.sql.Sql;
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
-import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -25,7 +19,8 @@ final class ShapeUpgradeIT extends ShapeFixture {
         "CREATE TABLE t (id int PRIMARY KEY, weight bigint DEFAULT 1, address text)",
         readAddressPlan().replaceFirst("nullif\\((.*), ''\\)", "$1")
             + GRAMS_PLAN.substring(HEADER.length()));
-    restoreDump();
+    emptyDatabase();
+    shard.restoreDump(Site.A, "dual-shape-0.2.0.sql.gz");
   }
 
   @Test
@@ -56,21 +51,5 @@ final class ShapeUpgradeIT extends ShapeFixture {
     assertThat(newApp.queryTexts("SELECT grams FROM t ORDER BY id"))
         .containsExactly("5000", "1750", "3000");
     assertRefused(newApp, "DELETE FROM t", "cannot delete from view");
-  }
-
-  private void restoreDump() throws IOException {
-    try (InputStream dump =
-        new GZIPInputStream(Resources.getResource("dual-shape-0.2.0.sql.gz").openStream())) {
-      emptyDatabase();
-      executeAsAdmin(
-          "DO "
-              + Sql.quoteText(
-                  "BEGIN EXECUTE "
-                      + Sql.quoteText(new String(dump.readAllBytes(), StandardCharsets.UTF_8))
-                      + "; END"));
-    }
-    executeAsAdmin(
-        "UPDATE twoshape.control SET identity = "
-            + Sql.quoteText(shard.shard.formatIdentity(Site.A)));
   }
 }

@@ -100,12 +100,15 @@ public final class CutoverMonitor extends Reconciler {
         queryBothSites(
             primary,
             "SELECT twoshape.check_dropped_origins(), twoshape.erase_outdated_fingerprints()");
+    // A table that a blocker keeps out of the streams is waiting for no comparison.
+    String unverifiedTables =
+        blockers.isEmpty()
+            ? "SELECT twoshape.list_unverified_tables()"
+            : "SELECT table_name FROM twoshape.list_fingerprints() WHERE NOT is_verified ORDER BY 1";
     return new Inspection(
         epoch.number(),
         blockers,
-        queryBothSites(primary, "SELECT twoshape.list_unverified_tables()").stream()
-            .distinct()
-            .toList(),
+        queryBothSites(primary, unverifiedTables).stream().distinct().toList(),
         System.nanoTime());
   }
 

@@ -76,6 +76,11 @@ public final class StreamSetup extends Reconciler {
     }
     if (!epoch.replicating()) {
       stopReplication(getPrimary(epoch), control);
+      // A table that the driver no longer owns keeps its fence, which must then always pass.
+      getSession(source)
+          .execute(
+              "DELETE FROM twoshape.timeline USING twoshape.control WHERE epoch = ?",
+              epoch.number());
       getPrimary(epoch).changeTriggers(false);
       stream = new StreamState(State.OFF, 0, 0);
       if (term.shard().urls().containsKey(source.getOther())) {
@@ -182,13 +187,19 @@ public final class StreamSetup extends Reconciler {
     getStandby(epoch).matchSynchronousCommit();
     CopyThrottle throttle = new CopyThrottle(getStandby(epoch));
     long retainedBytes = retained.orElseThrow();
-    if (standby.queryBoolean(
-        "SELECT EXISTS (SELECT FROM pg_subscription_rel WHERE srsubstate <> 'r')")) {
+    List<String> uncopiedTables =
+        standby.queryTexts(
+            "SELECT srrelid::regclass FROM pg_subscription_rel WHERE srsubstate <> 'r'");
+    if (!uncopiedTables.isEmpty()) {
       throttle.setRate(work);
       long copiedBytes =
           standby.queryLong(
               "SELECT sum(pg_table_size(oid)) FROM twoshape.user_relations WHERE relkind = 'r'");
       stream = new StreamState(State.COPYING, copiedBytes, retainedBytes);
+      // The standby would wait for a dropped table without end, and refuse to drop its own.
+      if (!getPrimary(epoch).listPublishedTables().containsAll(uncopiedTables)) {
+        getStandby(epoch).refreshSubscription(true);
+      }
       truncationRepair.suspendForeignKeys(getPrimary(epoch), getStandby(epoch));
       return;
     }

@@ -99,7 +99,7 @@ public final class EpochInstaller extends Reconciler {
     publishReport(orders, startNanos);
     boolean primary = epoch.primarySite() == site;
     // A failover that has lost commits stops the steering below, but not the applications.
-    if (primary && control.isPresent() && !epoch.sealed()) {
+    if (primary && control.isPresent() && epoch.replicating() && !epoch.sealed()) {
       session.execute("SELECT twoshape.confirm_timeline(?)", epoch.primarySince());
     }
     if (primary && epoch.number() - storedEpoch > EPOCH_GAP_MAX) {

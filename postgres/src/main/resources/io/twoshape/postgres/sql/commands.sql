@@ -17,7 +17,8 @@ BEGIN
   ELSIF NOT (SELECT is_open FROM twoshape.fence) THEN
     RAISE 'this database is not the primary site' USING ERRCODE = 'read_only_sql_transaction';
   ELSIF (SELECT id FROM twoshape.timeline) <> twoshape.get_timeline() THEN
-    RAISE 'this server has been promoted, and the control leader has not confirmed that it is the primary site' USING ERRCODE = 'read_only_sql_transaction';
+    RAISE 'this server has been promoted, and the control leader has not confirmed that it is the primary site'
+    USING ERRCODE = 'read_only_sql_transaction', HINT = 'To accept writes without that, run DELETE FROM twoshape.timeline.';
   ELSIF EXISTS (SELECT FROM pg_catalog.pg_replication_origin WHERE roname !~ '^pg_') THEN
     PERFORM twoshape.record_origins();
   END IF;
@@ -107,7 +108,7 @@ BEGIN
     PERFORM twoshape.restore_connect(control.connect_roles);
   END IF;
   UPDATE twoshape.control SET primary_since = handover_epoch, connect_roles = NULL;
-  PERFORM twoshape.confirm_timeline(handover_epoch);
+  PERFORM twoshape.confirm_timeline(handover_epoch) WHERE control.copy_id IS NOT NULL;
   EXECUTE preparation;
   INSERT INTO twoshape.epochs (number, script) VALUES (command_epoch, epoch_script);
 END $$;

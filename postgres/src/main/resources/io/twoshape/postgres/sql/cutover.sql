@@ -63,10 +63,11 @@ BEGIN
     OR state !~ '^idle' AND query !~* '(^|\*/)\s*(commit|end)\M' AND coalesce(wait_event, '') !~* '^(syncrep|wal)';
 END $$;
 
--- Gives each writing transaction 100 ms, while new ones queue. Once the lock is held, no commit can begin just before its session's signal.
+-- Gives the writing transactions of the last second 100 ms to finish, while new ones queue.
+-- Once the lock is held, no commit can begin just before its session's signal.
 CREATE OR REPLACE FUNCTION twoshape.await_writers() RETURNS void LANGUAGE plpgsql SET lock_timeout = '100ms' AS $$
 BEGIN
-  PERFORM twoshape.terminate_session(pid) FROM twoshape.list_sessions() WHERE xact_start < clock_timestamp() - interval '100 ms';
+  PERFORM twoshape.terminate_session(pid) FROM twoshape.list_sessions() WHERE xact_start < clock_timestamp() - interval '1 s';
   LOCK twoshape.fence;
 EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
 END $$;

@@ -27,9 +27,17 @@ UNION ALL
 SELECT format('a write under the replication origin %L would not be replicated; stop its users, and run pg_replication_origin_drop(%1$L)', roname)
 FROM pg_replication_origin WHERE roname !~ '^pg_'
 UNION ALL
-SELECT format('index %s is not valid, and replication would miss rows of table %s, which has no primary key; let its build finish, or drop it', indexrelid::regclass, name)
-FROM user_relations JOIN pg_index ON indrelid = oid
-WHERE relkind = 'r' AND NOT indisvalid AND oid NOT IN (SELECT indrelid FROM pg_index WHERE indisprimary)
+SELECT format('index %s %s, so replication would miss rows of table %s; %s', indexrelid::regclass, defect, name, remedy)
+FROM user_relations JOIN pg_index ON indrelid = user_relations.oid JOIN pg_class ON pg_class.oid = indexrelid JOIN pg_am ON pg_am.oid = relam, LATERAL (VALUES
+  (NOT indisvalid, 'is not valid', 'let its build finish, or drop it'),
+  (amname = 'hash' AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = indrelid AND attnum = indkey[0] AND NOT attnotnull),
+   'holds no nulls', 'replace it by a B-tree, or add a primary key'),
+  (EXISTS (SELECT FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY (indkey[0:indnkeyatts - 1]) AND attgenerated <> ''),
+   'has a generated column', 'drop it, or give the table a primary key without one')
+) AS checks (applies, defect, remedy)
+-- Without a primary key, the standby may search through any of these indexes.
+WHERE applies AND user_relations.relkind = 'r' AND indpred IS NULL AND amname NOT IN ('gin', 'brin')
+  AND (indisprimary AND indrelid IN (SELECT oid FROM pg_class WHERE relreplident = 'f') OR indrelid NOT IN (SELECT indrelid FROM pg_index WHERE indisprimary))
 UNION ALL
 -- An unqualified CREATE of role twoshape puts it there.
 SELECT format('%s is in the driver''s schema, which is not replicated; run ALTER TABLE %1$s SET SCHEMA public', oid::regclass)

@@ -46,6 +46,9 @@ BEGIN
       -- The standby skips a change whose row it does not find. It searches by the key or, without one, by any index.
       (SELECT sum(hashtext(pg_index.xmin::text)) FROM pg_index
        WHERE indrelid = user_relations.oid AND (indisprimary OR indisreplident OR NOT EXISTS (SELECT FROM pg_index WHERE indrelid = user_relations.oid AND indisprimary))),
+      -- From version 18 it counts those changes, though not by table.
+      (SELECT sum(count::bigint) FROM pg_stat_subscription_stats AS stats, jsonb_each_text(to_jsonb(stats)) AS counters (key, count)
+       WHERE subid IN (SELECT srsubid FROM pg_subscription_rel) AND key IN ('confl_update_missing', 'confl_delete_missing')),
       -- Each site computes its generated columns.
       CASE WHEN bool_or(attgenerated = 's') THEN (
         SELECT sum(hashtext(pg_proc.xmin::text)) FROM pg_proc WHERE pg_proc.oid >= 16384 AND pronamespace::regnamespace::text !~ '^(pg_|twoshape)') END,

@@ -1,0 +1,83 @@
+package io.twoshape.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.epoch.Transition;
+import io.twoshape.postgres.sql.DatabaseUrl;
+import io.twoshape.postgres.sql.Sql;
+import java.io.IOException;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The resources are pg_dump's output for both sites, after release 0.2.0 had cut over with {@link
+ * MoveFixture#PLAN}. No dump has the slots, the subscriptions' state or the database's grants.
+ */
+final class MoveUpgradeIT {
+  private final DrivenShard shard = new DrivenShard();
+  @AutoClose private final MoveFixture move = new MoveFixture(shard);
+
+  MoveUpgradeIT() throws Exception {
+    shard.createTables(MoveFixture.NOTES);
+    shard.setPaused(true);
+    shard.startMigration(MoveFixture.PLAN);
+    move.endTerm();
+    shard.setPaused(false);
+    while (!shard.getEpoch().sealed()) {
+      shard.commitTransition(MoveFixture.CUTOVER);
+    }
+    shard.commitTransition(new Transition.HandOver());
+    for (Site site : Site.values()) {
+      restoreSite(site);
+    }
+    for (Site site : Site.values()) {
+      createSubscription(site);
+    }
+    move.runSql(Site.A, "admin", "REVOKE CONNECT ON DATABASE $DATABASE FROM PUBLIC, owner");
+  }
+
+  @Test
+  void moveRollsBackAndFinishes() {
+    move.runSql(Site.B, "app", "INSERT INTO notes (note) VALUES ('before the upgrade')");
+    shard.startNextTerm();
+    shard.rollBackTo(Phase.READ_FLIP);
+    assertThat(move.isOpen(Site.B)).isFalse();
+    move.runSql(Site.A, "app", "INSERT INTO notes_v2.notes (remark) VALUES ('rolled back')");
+    shard.advanceTo(Phase.CONTRACT);
+    shard.applyTransition(new Transition.Detach());
+    assertThat(
+            shard
+                .connect(Site.B, "app", "notes_v2")
+                .queryTexts("SELECT id || ' ' || remark FROM notes ORDER BY id"))
+        .containsExactly("1 copied", "2 streamed back", "3 before the upgrade", "4 rolled back");
+    assertThat(move.isOpen(Site.A)).isFalse();
+    assertThat(shard.queryAsAdmin(Site.B, "SELECT pubname FROM pg_publication")).isEmpty();
+  }
+
+  private void restoreSite(Site site) throws IOException {
+    move.runSql(
+        site,
+        "admin",
+        "DROP SCHEMA IF EXISTS twoshape, twoshape_table_1, notes_v2 CASCADE; DROP TABLE IF EXISTS notes; GRANT CONNECT ON DATABASE $DATABASE TO PUBLIC, owner, twoshape");
+    shard.restoreDump(site, "site-cutover-0.2.0-" + site + ".sql.gz");
+    move.runSql(
+        site,
+        "twoshape",
+        "SELECT pg_create_logical_replication_slot('%s', 'pgoutput', failover => true)"
+            .formatted(shard.shard.formatSlotName(site)));
+  }
+
+  private void createSubscription(Site site) {
+    String connection =
+        shard.shard.getUrl(site.getOther()).formatConnectionString()
+            + " "
+            + DatabaseUrl.formatSetting("password", TestServer.PASSWORD);
+    move.runSql(
+        site,
+        "twoshape",
+        "CREATE SUBSCRIPTION twoshape CONNECTION %s PUBLICATION twoshape WITH (create_slot = false, slot_name = %s, copy_data = false, origin = none, failover = true, streaming = off)"
+            .formatted(Sql.quoteText(connection), shard.shard.formatSlotName(site.getOther())));
+  }
+}
