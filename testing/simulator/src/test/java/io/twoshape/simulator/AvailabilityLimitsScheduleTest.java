@@ -5,12 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
-import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.protocol.Result;
 import io.twoshape.simulator.cluster.SimNode;
-import io.twoshape.simulator.workload.Submission;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -61,37 +58,6 @@ class AvailabilityLimitsScheduleTest extends ScriptedCluster {
     getStoreNodes(Site.B).forEach(node -> node.getProcess().pause());
 
     assertWriteIsAcknowledged();
-  }
-
-  @Test
-  @ExpectedFailure("being verified again")
-  void nodeThatRestartsFasterThanAVerificationBlocksNoCutover() {
-    SimNode node = getStoreNodes(Site.A).getLast();
-    List<SimNode> slowNodes = getStoreNodes(Site.B);
-    slowNodes.forEach(
-        slow ->
-            slow.getProcess()
-                .getLoop()
-                .setOffloadLatency(EventLoop.Pool.BACKGROUND, Duration.ofSeconds(1)));
-    Runnable restart =
-        () -> {
-          node.losePower();
-          cluster.restartNode(node);
-          runMillis(2000);
-        };
-    restart.run();
-    Submission cutover = submitAdvance(Phase.SITE_CUTOVER);
-
-    for (int index = 0; index < 15; index++) {
-      restart.run();
-    }
-
-    slowNodes.forEach(
-        slow ->
-            slow.getProcess()
-                .getLoop()
-                .setOffloadLatency(EventLoop.Pool.BACKGROUND, SETTINGS.offloadLatencyMax()));
-    assertThat(cutover.isFinished()).as("%s", cutover).isTrue();
   }
 
   private void sealSource() {

@@ -29,6 +29,7 @@ public sealed interface MaintenanceMessage {
    * A replica's progress.
    *
    * @param pollSentNanos the last poll's {@code sentNanos}, which is on its sender's clock
+   * @param startId changes whenever the replica is opened
    * @param restoreId changes whenever the replica continues from a checkpoint or a copy
    * @param scannedCount the rows that the replica has scanned for the last logged rewrite
    * @param rewritten whether every rewrite up to {@code position} is durable and its old files are
@@ -40,6 +41,7 @@ public sealed interface MaintenanceMessage {
       int shard,
       long pollSentNanos,
       long position,
+      long startId,
       long restoreId,
       long scannedCount,
       boolean rewritten,

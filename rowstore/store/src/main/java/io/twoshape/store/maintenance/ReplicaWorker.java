@@ -61,6 +61,7 @@ public final class ReplicaWorker {
   private final Supplier<WorkOrder> workOrders;
   private final VerificationCoverage coverage;
   private final PatchExchange patches;
+  private final long startId;
   private int coordinatorId = NodeInfo.NO_NODE;
   private long pollSentNanos;
   private long restoreId;
@@ -92,7 +93,8 @@ public final class ReplicaWorker {
     this.coverage = new VerificationCoverage(shard, loop, network);
     this.patches = new PatchExchange(shard, loop, network, freePatchBytes);
     this.permitEndNanos = loop.nanoTime();
-    this.restoreId = loop.getRandom().nextLong();
+    this.startId = loop.getRandom().nextLong();
+    this.restoreId = startId;
   }
 
   /** Reacts to a snapshot or a site copy that has replaced the rows. */
@@ -326,6 +328,7 @@ public final class ReplicaWorker {
             shard.index(),
             pollSentNanos,
             shard.state().getPosition(),
+            startId,
             restoreId,
             shard.state().getStorage().getRewriteCounts().scannedCount(),
             rewritten,

@@ -8,7 +8,9 @@ import io.twoshape.core.runtime.Network;
 import io.twoshape.store.shard.ShardContext;
 import io.twoshape.store.state.VerificationResult;
 import java.time.Duration;
-import java.util.OptionalLong;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,10 +28,11 @@ public final class VerificationCoverage {
   private final ShardContext shard;
   private final EventLoop loop;
   private final Network network;
+  private final RestartHistory restarts = new RestartHistory();
+  private final Map<Integer, Long> noticeNanosByNode = new HashMap<>();
   private boolean locallyVerified;
   private long resultPosition;
   private long noticeSentNanos;
-  private OptionalLong noticeReceivedNanos = OptionalLong.empty();
 
   VerificationCoverage(ShardContext shard, EventLoop loop, Network network) {
     this.shard = shard;
@@ -56,12 +59,20 @@ public final class VerificationCoverage {
             || (shard.state().getCommittedEpoch().replicating()
                 && shard.getRemoteReplicas().contains(senderId));
     if (member && notice.position() >= resultPosition) {
-      recordUnverifiedReplica();
+      recordUnverifiedReplica(senderId);
     }
   }
 
-  void recordUnverifiedReplica() {
-    noticeReceivedNanos = OptionalLong.of(loop.nanoTime());
+  void recordUnverifiedReplica(int nodeId) {
+    noticeNanosByNode.put(nodeId, loop.nanoTime());
+  }
+
+  void onRoundStarted() {
+    restarts.startRound(loop.nanoTime());
+  }
+
+  RestartHistory getRestarts() {
+    return restarts;
   }
 
   /** Reacts to a result that was just applied, while this replica held {@code digest}. */
@@ -69,7 +80,8 @@ public final class VerificationCoverage {
     locallyVerified =
         digest != null && digest.complete() && !result.skippedNodeIds().contains(shard.getNodeId());
     resultPosition = shard.state().getPosition();
-    noticeReceivedNanos = OptionalLong.empty();
+    noticeNanosByNode.clear();
+    restarts.finishRound(loop.nanoTime());
   }
 
   void onRestored() {
@@ -77,10 +89,22 @@ public final class VerificationCoverage {
   }
 
   boolean hasUnverifiedReplica() {
+    return hasUnverifiedReplica(_ -> true);
+  }
+
+  private boolean hasUnverifiedReplica(IntPredicate counts) {
     boolean notified =
-        noticeReceivedNanos.isPresent()
-            && !loop.hasElapsed(NOTICE_TIMEOUT, noticeReceivedNanos.getAsLong());
+        noticeNanosByNode.entrySet().stream()
+            .anyMatch(
+                notice ->
+                    counts.test(notice.getKey())
+                        && !loop.hasElapsed(NOTICE_TIMEOUT, notice.getValue()));
     return (notified || !locallyVerified) && isResultInUse();
+  }
+
+  /** A replica in a restart loop is still verified again, but like a stopped one closes no gate. */
+  boolean hasAwaitedReplica() {
+    return hasUnverifiedReplica(nodeId -> !restarts.isInRestartLoop(nodeId));
   }
 
   /** Returns whether the last result may still open a gate. */

@@ -48,6 +48,7 @@ final class VerificationRound {
     this.poller = poller;
     this.epoch = epoch;
     this.id = id;
+    coverage.onRoundStarted();
     appendMark(firstInspectorId);
   }
 
@@ -139,9 +140,9 @@ final class VerificationRound {
         () -> {
           committed = true;
           // No gate may open before that replica's own notice arrives.
-          if (skippedNodeIds.stream().anyMatch(respondingNodeIds::contains)) {
-            coverage.recordUnverifiedReplica();
-          }
+          skippedNodeIds.stream()
+              .filter(respondingNodeIds::contains)
+              .forEach(coverage::recordUnverifiedReplica);
           reporter.reportNow();
         });
   }

@@ -96,6 +96,14 @@ public final class WorkCoordinator {
 
   public void onProgress(int senderId, MaintenanceMessage.Progress progress) {
     poller.onProgress(senderId, progress);
+    if (verification != null) {
+      worker.getCoverage().getRestarts().observeStart(senderId, progress.startId());
+    }
+  }
+
+  /** A change of leader restarts the verification, so a node in a restart loop must not lead. */
+  public boolean defersTransferTo(int nodeId) {
+    return verification != null && worker.getCoverage().getRestarts().hasRestarted(nodeId);
   }
 
   public ShardStatus.Work getStatus() {
@@ -184,7 +192,8 @@ public final class WorkCoordinator {
   private ShardStatus.Verification describeVerification(WorkOrder order) {
     long id = findDueVerificationId(order);
     Digest digest = verification == null ? null : worker.getDigest();
-    return id != 0 && (digest != null || worker.getCoverage().hasUnverifiedReplica())
+    boolean ordered = id != state.getVerification().id();
+    return id != 0 && ((ordered && digest != null) || worker.getCoverage().hasAwaitedReplica())
         ? ShardStatus.Verification.createRunning(id, digest == null ? 0 : digest.rowCount())
         : state.getVerification().toStatus();
   }
