@@ -10,7 +10,11 @@ import io.twoshape.core.runtime.Protocol;
 record LinkMessage(int originId, int targetId, Body body) {
   private static final Codec<LinkMessage> CODEC = Codecs.derive(LinkMessage.class);
 
-  sealed interface Body {}
+  sealed interface Body {
+    default Protocol.TrafficClass trafficClass() {
+      return Protocol.TrafficClass.INTERACTIVE;
+    }
+  }
 
   @Tag(1)
   record Ping(long sequence) implements Body {}
@@ -32,13 +36,20 @@ record LinkMessage(int originId, int targetId, Body body) {
   @Tag(5)
   record ProbeReply(int peerId) implements Body {}
 
+  /** Tests the connections of {@code trafficClass} on its route. */
+  @Tag(6)
+  record ConnectionPing(Protocol.TrafficClass trafficClass) implements Body {}
+
+  /** Returns on the interactive connection. {@code relayId} is 0 for a direct ping. */
+  @Tag(7)
+  record ConnectionPong(Protocol.TrafficClass testedClass, int relayId) implements Body {}
+
   static Protocol<LinkMessage> createProtocol(Protocol.TrafficClass trafficClass) {
     return new Protocol<>(10, CODEC, Peer.Role.NODE, trafficClass);
   }
 
   /** A payload keeps its traffic class on both hops, so a site copy delays no heartbeat. */
   Protocol<LinkMessage> selectProtocol() {
-    return createProtocol(
-        body instanceof Payload payload ? payload.trafficClass : Protocol.TrafficClass.INTERACTIVE);
+    return createProtocol(body.trafficClass());
   }
 }

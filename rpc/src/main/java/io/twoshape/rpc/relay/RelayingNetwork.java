@@ -7,11 +7,13 @@ import io.twoshape.core.runtime.Network;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.core.runtime.Protocol;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 
 /**
  * A node's network that sends through a third node while the direct link to a peer is broken. Every
@@ -19,11 +21,14 @@ import java.util.function.IntConsumer;
  * (journal/node-relay.md).
  */
 public final class RelayingNetwork implements Network {
+  private record RouteKey(int peerId, Protocol.TrafficClass trafficClass) {}
+
   private final int nodeId;
   private final EventLoop loop;
   private final Network direct;
   private final RelayCandidates candidates;
   private final Map<Integer, PeerLink> links = new HashMap<>();
+  private final Map<RouteKey, ConnectionRoute> routes = new LinkedHashMap<>();
   private final Map<Integer, Runnable> probeCallbacksByPeerId = new HashMap<>();
   private final Map<Integer, BiConsumer<Peer, byte[]>> handlersByProtocolId = new HashMap<>();
 
@@ -52,6 +57,13 @@ public final class RelayingNetwork implements Network {
     }
     PeerLink link = getLink(peerId);
     int relayId = link.getRelayId();
+    if (relayId == NodeInfo.NO_NODE
+        && protocol.trafficClass() != Protocol.TrafficClass.INTERACTIVE) {
+      ConnectionRoute route = getRoute(peerId, protocol.trafficClass());
+      route.onTraffic();
+      relayId = route.getRelayId();
+    }
+
     if (relayId == NodeInfo.NO_NODE) {
       direct.send(peerId, protocol, message);
     } else {
@@ -114,10 +126,17 @@ public final class RelayingNetwork implements Network {
 
   @Override
   public List<BrokenLink> listBrokenLinks() {
-    return links.entrySet().stream()
-        .filter(entry -> entry.getValue().isBroken())
-        .map(entry -> new BrokenLink(nodeId, entry.getKey(), entry.getValue().getRelayId()))
-        .toList();
+    Stream<BrokenLink> brokenLinks =
+        links.entrySet().stream()
+            .filter(entry -> entry.getValue().isBroken())
+            .map(entry -> new BrokenLink(nodeId, entry.getKey(), entry.getValue().getRelayId()));
+    Stream<BrokenLink> brokenConnections =
+        routes.entrySet().stream()
+            .filter(entry -> entry.getValue().isRelaying())
+            .map(
+                entry ->
+                    new BrokenLink(nodeId, entry.getKey().peerId(), entry.getValue().getRelayId()));
+    return Stream.concat(brokenLinks, brokenConnections).toList();
   }
 
   @Override
@@ -139,6 +158,19 @@ public final class RelayingNetwork implements Network {
     return link;
   }
 
+  private ConnectionRoute getRoute(int peerId, Protocol.TrafficClass trafficClass) {
+    return routes.computeIfAbsent(
+        new RouteKey(peerId, trafficClass),
+        key ->
+            new ConnectionRoute(
+                peerId,
+                loop,
+                getLink(peerId),
+                candidates,
+                nextHopId ->
+                    sendBody(nextHopId, peerId, new LinkMessage.ConnectionPing(trafficClass))));
+  }
+
   private void onLinkMessage(Peer lastHop, LinkMessage message) {
     int originId = message.originId();
     if (message.targetId() != nodeId) {
@@ -147,6 +179,11 @@ public final class RelayingNetwork implements Network {
       sendBody(lastHop.id(), originId, new LinkMessage.Pong(ping.sequence()));
     } else if (message.body() instanceof LinkMessage.Pong pong) {
       getLink(originId).onPong(lastHop.id(), pong.sequence());
+    } else if (message.body() instanceof LinkMessage.ConnectionPing ping) {
+      int relayId = lastHop.id() == originId ? NodeInfo.NO_NODE : lastHop.id();
+      sendBody(originId, originId, new LinkMessage.ConnectionPong(ping.trafficClass(), relayId));
+    } else if (message.body() instanceof LinkMessage.ConnectionPong pong) {
+      getRoute(originId, pong.testedClass()).onPong(pong.relayId());
     } else if (message.body() instanceof LinkMessage.ProbeRequest request) {
       direct.probeConnection(
           request.peerId(),
