@@ -150,6 +150,11 @@ public final class MultiRaft implements RaftHost {
   }
 
   @Override
+  public void repeatLogErasure() {
+    node.getLog().repeatErasure();
+  }
+
+  @Override
   public DiskStatus getDiskStatus() {
     return node.getLog().getDiskStatus();
   }

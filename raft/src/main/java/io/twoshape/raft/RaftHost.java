@@ -60,6 +60,12 @@ public interface RaftHost {
    */
   void eraseLogHistory();
 
+  /**
+   * As {@link #eraseLogHistory}, for an owner that calls it after every start in case a request was
+   * lost. This request is not durable, and the status does not report it as waiting.
+   */
+  void repeatLogErasure();
+
   DiskStatus getDiskStatus();
 
   FileTransfer getFileTransfer();

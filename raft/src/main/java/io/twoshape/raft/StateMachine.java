@@ -27,6 +27,11 @@ public interface StateMachine {
     return true;
   }
 
+  /** Returns whether the next command can be applied now. If not, it is offered at every tick. */
+  default boolean tryPrepareCommand(byte[] command) {
+    return true;
+  }
+
   /** Applies a committed command. */
   void apply(long index, byte[] command);
 

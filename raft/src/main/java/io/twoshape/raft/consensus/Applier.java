@@ -25,6 +25,7 @@ final class Applier {
   private long appliedIndex;
   private long requiredSnapshotIndex;
   private boolean reading;
+  private boolean preparing;
   private boolean checkpointRequested;
   private boolean checkpointing;
   private boolean installing;
@@ -70,6 +71,7 @@ final class Applier {
 
   /** Continues once the state machine accepts commands again. */
   void resumeApplying() {
+    preparing = false;
     if (canApplyNext() && !reading) {
       applyCommitted();
     }
@@ -110,7 +112,7 @@ final class Applier {
    */
   void evictEntries(long sentIndex) {
     log.evictEntries(Math.min(sentIndex, appliedIndex), 0);
-    boolean lagging = reading || !hasUsableState() || !stateMachine.acceptsCommands();
+    boolean lagging = reading || preparing || !hasUsableState() || !stateMachine.acceptsCommands();
     log.evictEntries(lagging ? log.getLastIndex() : appliedIndex, LAGGING_CACHE_BYTES);
   }
 
@@ -194,7 +196,10 @@ final class Applier {
   }
 
   private boolean canApplyNext() {
-    return appliedIndex < commitIndex && hasUsableState() && stateMachine.acceptsCommands();
+    return appliedIndex < commitIndex
+        && !preparing
+        && hasUsableState()
+        && stateMachine.acceptsCommands();
   }
 
   private void applyCommitted() {
@@ -226,6 +231,10 @@ final class Applier {
 
   private void applyNext(Entry entry) {
     if (entry.command().length > 0) {
+      preparing = !stateMachine.tryPrepareCommand(entry.command());
+      if (preparing) {
+        return;
+      }
       stateMachine.apply(appliedIndex + 1, entry.command());
     }
     if (requiredSnapshotIndex == 0) {

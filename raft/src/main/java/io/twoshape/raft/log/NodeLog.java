@@ -96,13 +96,17 @@ public final class NodeLog {
     writeAheadLog.expireSegments();
   }
 
+  /** As {@link #eraseHistory}, until the next restart. */
+  public void repeatErasure() {
+    writeAheadLog.expireSegmentsUntilRestart();
+  }
+
   public DiskStatus getDiskStatus() {
     long neededBytes = 0;
     boolean erasureWaiting = false;
     for (GroupLog log : logs.values()) {
       neededBytes += log.getRetained().countNeededBytes();
-      erasureWaiting |=
-          log.getRetained().findNeededSequence() < writeAheadLog.getSegmentStore().getExpiryEnd();
+      erasureWaiting |= log.getRetained().findNeededSequence() < writeAheadLog.getLoggedExpiryEnd();
     }
     return new DiskStatus(
         budget.getSpace(),

@@ -46,6 +46,7 @@ final class WriteAheadLog {
   private long syncIntervalNanos;
   private long writtenBytes;
   private long durableLocation;
+  private int loggedExpiryEnd;
   private long expiryLocation = -1;
 
   /** Used by the running write task only. */
@@ -79,6 +80,7 @@ final class WriteAheadLog {
     syncTask = new PacedTask(loop, () -> syncIntervalNanos, this::startWrite);
     spareFiles = new SpareFiles(loop, disk, segmentBytes);
     segmentStore = new SegmentStore(loop, disk, spareFiles, replayed);
+    loggedExpiryEnd = replayed.expiryEnd();
     segment = replayed.segments().isEmpty() ? new Segment(0, 0, 0) : replayed.segments().getLast();
     segmentLength = replayed.lastLength();
     durableLocation = getEndLocation();
@@ -139,6 +141,17 @@ final class WriteAheadLog {
   void expireSegments() {
     expiryLocation = append(new LogRecord.SegmentsExpired());
     segmentStore.expireSegments();
+    loggedExpiryEnd = segmentStore.getExpiryEnd();
+  }
+
+  void expireSegmentsUntilRestart() {
+    // The record adds nothing, but its location cancels a running relocation.
+    expiryLocation = append(new LogRecord.ExpiryRepeated(loggedExpiryEnd));
+    segmentStore.expireSegments();
+  }
+
+  int getLoggedExpiryEnd() {
+    return loggedExpiryEnd;
   }
 
   long getExpiryLocation() {
@@ -182,8 +195,8 @@ final class WriteAheadLog {
     segmentPrewritten = filling.spareName != null;
     segment.writeHeader(filling.bytes);
     stateRecords.get().forEach(record -> segment.writeRecord(filling.bytes, record));
-    if (segmentStore.getExpiryEnd() > 0) {
-      segment.writeRecord(filling.bytes, new LogRecord.ExpiryRepeated(segmentStore.getExpiryEnd()));
+    if (loggedExpiryEnd > 0) {
+      segment.writeRecord(filling.bytes, new LogRecord.ExpiryRepeated(loggedExpiryEnd));
     }
   }
 

@@ -1,11 +1,15 @@
 package io.twoshape.store;
 
 import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.codec.ByteReader;
 import io.twoshape.core.codec.ByteSlice;
+import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.core.codec.Codec;
 import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.codec.Since;
+import io.twoshape.core.codec.Tag;
 import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.epoch.Transitions;
 import io.twoshape.core.runtime.ChunkSink;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.raft.FileTransfer;
@@ -47,6 +51,11 @@ public final class ShardReplica implements StateMachine {
 
   private static final Codec<Checkpoint> CHECKPOINT_CODEC =
       Codec.addEscapedVersion(Codecs.derive(Checkpoint.class), ShardImage.FORMAT_VERSION);
+  private static final Codec<Integer> CHANGE_TAG_CODEC =
+      Codec.addEscapedVersion(
+          Codec.of(ByteWriter::writeByte, ByteReader::readByte), ShardImage.FORMAT_VERSION);
+  private static final int INSTALL_EPOCH_TAG =
+      ShardChange.InstallEpoch.class.getAnnotation(Tag.class).value();
   private static final Codec<SnapshotImage> SNAPSHOT_CODEC = Codecs.derive(SnapshotImage.class);
 
   private final ShardStorage storage;
@@ -129,6 +138,26 @@ public final class ShardReplica implements StateMachine {
   @Override
   public boolean acceptsCommands() {
     return !node.stores().isFull();
+  }
+
+  @Override
+  public boolean tryPrepareCommand(byte[] encodedCommand) {
+    // A leader has compiled its own proposals.
+    if (leader != null
+        || node.plans().isLibraryLoaded()
+        || !(ShardCommand.CODEC.decode(encodedCommand) instanceof ShardCommand.Changes command)) {
+      return true;
+    }
+
+    for (ByteSlice encoded : command.changes()) {
+      if (CHANGE_TAG_CODEC.read(encoded.createReader()) == INSTALL_EPOCH_TAG
+          && !Transitions.isMigrating(state.getCommittedEpoch())
+          && ShardChange.CODEC.decode(encoded) instanceof ShardChange.InstallEpoch install
+          && !node.plans().tryPrepareEpoch(install.delta())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   @Override
@@ -296,6 +325,7 @@ public final class ShardReplica implements StateMachine {
   private boolean defersRebalance() {
     return leader != null
         && (leader.hasCopyProgress()
+            || leader.getWork().defersTransferTo(preferredLeaderId)
             || node.epochs().getAnnouncedEpoch().sealed()
             || !leader.getSuccessorWarmer().isReady(preferredLeaderId));
   }

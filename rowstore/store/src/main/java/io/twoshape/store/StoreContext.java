@@ -7,6 +7,7 @@ import io.twoshape.core.runtime.Network;
 import io.twoshape.lsm.SortedStores;
 import io.twoshape.protocol.ShardMap;
 import io.twoshape.raft.RaftHost;
+import io.twoshape.store.control.PlanPreloader;
 import io.twoshape.store.pacing.LatencyGovernor;
 import io.twoshape.store.shard.EpochSource;
 import io.twoshape.store.shard.MedianClock;
@@ -27,6 +28,7 @@ record StoreContext(
     RaftHost raft,
     SortedStores stores,
     Catalog.Cache catalogs,
+    PlanPreloader plans,
     MedianClock clock,
     LatencyGovernor governor,
     EpochSource epochs,

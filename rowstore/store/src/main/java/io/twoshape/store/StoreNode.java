@@ -81,6 +81,7 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
     mapFile = new ShardMapFile(disk, loop, config.initialMap);
     network.updateNodes(mapFile.getMap().nodes());
     clock = new MedianClock(config.self, loop, network, mapFile::getMap);
+    controlLink = new ControlLink(config.self, mapFile.getMap(), loop, network, this);
     StoreContext node =
         new StoreContext(
             config.self,
@@ -90,6 +91,7 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
             raft,
             stores,
             new Catalog.Cache(),
+            controlLink.getPlanPreloader(),
             clock,
             new LatencyGovernor(
                 config.settings.speedThreadShare(), config.settings.backgroundTaskCount()),
@@ -98,7 +100,6 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
             mapFile::getMap,
             this::reportNow);
     raft.getCatchUpLimiter().setSharedRate(new CatchUpRate(node.governor()));
-    controlLink = new ControlLink(config.self, mapFile.getMap(), loop, network, this);
 
     replicas = new LocalReplicas(node, disk);
     traffic = new TrafficMeter(node.loop());
@@ -145,14 +146,18 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
 
   @Override
   public void onEpoch(Epoch committed) {
-    // This includes the first epoch after a start: a corrupt or restored log may have lost its
-    // erasure record, although every checkpoint is past the purge.
-    if (committed.hasPurgedColumnSince(epoch)) {
+    boolean firstEpoch = epoch.number() == 0;
+    if (firstEpoch && committed.hasPurgedColumnSince(epoch)) {
+      // A corrupt or restored log may have lost its erasure record, although every checkpoint is
+      // past the purge.
+      raft.repeatLogErasure();
+    } else if (committed.hasPurgedColumnSince(epoch)) {
       // Earlier log entries hold the purged columns, even if their replicas have moved away.
       raft.eraseLogHistory();
     }
-    boolean firstEpoch = epoch.number() == 0;
+
     epoch = committed;
+    var _ = controlLink.getPlanPreloader().tryPrepareEpoch(committed);
     replicas.listLeaders().forEach(ShardLeader::followControlEpoch);
     clients.onEpoch(committed);
     if (firstEpoch) {

@@ -21,7 +21,6 @@ class PauseCausesScheduleTest extends ScriptedCluster {
   private static final long RECOVERY_MILLIS_MAX = 500;
 
   @Test
-  @ExpectedFailure("replication-lag: shard 0")
   void streamIsRelayedWhenOnlyItsReplicationConnectionFails() {
     advanceTo(Phase.SITE_CUTOVER);
     runMillis(3000);
@@ -33,7 +32,7 @@ class PauseCausesScheduleTest extends ScriptedCluster {
             message ->
                 message.from() == senderId
                     && message.to() == receiverId
-                    && message.protocol().equals(StreamChannel.PROTOCOL));
+                    && message.protocol().trafficClass() == StreamChannel.PROTOCOL.trafficClass());
     runMillis(1000);
 
     Submission rollback = harness.submitCommand(new Command.Rollback(Phase.READ_FLIP, true));
@@ -80,7 +79,6 @@ class PauseCausesScheduleTest extends ScriptedCluster {
 
   /** Applying expand compiles the plan, unless the background pool has already compiled it. */
   @Test
-  @ExpectedFailure("the applied epoch while the background pool is held")
   void nodeThatMissedExpandCompilesThePlanOffTheEventLoop() {
     SimNode node = getStoreNodes(Site.A).getLast();
     node.losePower();

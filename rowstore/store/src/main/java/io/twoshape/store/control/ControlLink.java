@@ -129,6 +129,10 @@ public final class ControlLink {
     }
   }
 
+  public PlanPreloader getPlanPreloader() {
+    return planPreloader;
+  }
+
   /** Returns whether a control leader has sent an order since this node started. */
   public boolean hasControlLeader() {
     return controlLeaderId != NodeInfo.NO_NODE;

@@ -56,6 +56,11 @@ record ObservedRaftHost(RaftHost host, SimNode node, List<ReplicaObserver> obser
   }
 
   @Override
+  public void repeatLogErasure() {
+    host.repeatLogErasure();
+  }
+
+  @Override
   public DiskStatus getDiskStatus() {
     return host.getDiskStatus();
   }

@@ -20,6 +20,11 @@ record ObservedStateMachine(
   }
 
   @Override
+  public boolean tryPrepareCommand(byte[] command) {
+    return target.tryPrepareCommand(command);
+  }
+
+  @Override
   public void apply(long index, byte[] command) {
     target.apply(index, command);
     observers.forEach(observer -> observer.onApplied(node, group, index, command));
