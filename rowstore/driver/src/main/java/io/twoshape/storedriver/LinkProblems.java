@@ -30,7 +30,8 @@ final class LinkProblems {
     return reports.size() == 1
         ? Optional.empty()
         : Optional.of(
-            "the link between %s is broken, and no node can relay their messages".formatted(ends));
+            "the link between %s is down or congested: they have heard nothing from each other for a second, directly or through a relay"
+                .formatted(ends));
   }
 
   private static String formatEnds(BrokenLink link) {

@@ -48,8 +48,8 @@ class BrokenLinkScheduleTest extends ScriptedCluster {
         Arguments.of(List.of(4), List.of(6), "nodes 4 and 6 is broken; node 5 relays"),
         Arguments.of(List.of(10), List.of(12), "nodes 10 and 12 is broken; node 11 relays"),
         Arguments.of(List.of(4), CONTROL_IDS, "nodes 1 and 4 is broken; node"),
-        Arguments.of(List.of(10, 11), List.of(12), "nodes 10 and 12 is broken, and no node"),
-        Arguments.of(List.of(12), List.of(10, 11), "nodes 10 and 12 is broken, and no node"));
+        Arguments.of(List.of(10, 11), List.of(12), "nodes 10 and 12 is down or congested"),
+        Arguments.of(List.of(12), List.of(10, 11), "nodes 10 and 12 is down or congested"));
   }
 
   /** A new group needs every voter once. */

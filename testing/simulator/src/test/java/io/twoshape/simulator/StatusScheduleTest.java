@@ -56,7 +56,6 @@ class StatusScheduleTest extends ScriptedCluster {
   }
 
   @Test
-  @ExpectedFailure("is broken")
   void linkThatOnlyQueuesMessagesIsNotReportedAsBroken() {
     advanceTo(Phase.READ_FLIP);
     List<Integer> primaryIds = getStoreNodes(Site.A).stream().map(SimNode::getId).toList();
@@ -69,10 +68,10 @@ class StatusScheduleTest extends ScriptedCluster {
     List<String> problems = getStatus().problems();
     queue.release();
     assertThat(problems).noneMatch(problem -> problem.contains("is broken"));
+    assertThat(problems).anyMatch(problem -> problem.contains("is down or congested"));
   }
 
   @Test
-  @ExpectedFailure("nodes with a waiting erasure")
   void restartAfterTheErasureReportsNoWaitingErasure() {
     harness.finishMigrations(1);
     harness.checkFinalState();
