@@ -42,6 +42,8 @@ final class ResponsivenessMonitor {
 
   private final Map<Integer, PeerHistory> historiesByPeer = new HashMap<>();
   private Responsiveness responsiveness = Responsiveness.UNCERTAIN;
+  private boolean slow;
+  private int ticksSinceDelay;
   private int degradedTicks;
   private int transferDelayTicks;
 
@@ -65,6 +67,9 @@ final class ResponsivenessMonitor {
               0,
               Math.min(nowNanos - history.receivedNanos, STALL_TICKS_MAX * tickNanos));
       history.lateShare += (double) lateNanos / (WINDOW_TICKS * tickNanos);
+      if (lateNanos > 0) {
+        ticksSinceDelay = 0;
+      }
     }
     history.echoNanos = frame.echoNanos();
     history.receivedNanos = nowNanos;
@@ -79,8 +84,10 @@ final class ResponsivenessMonitor {
         lateShare = Math.min(lateShare, history.lateShare);
       }
     }
-    boolean slow = stateDiskHung || (Double.isFinite(lateShare) && lateShare > SLOW_SHARE);
-    degradedTicks = slow ? DEGRADED_TICKS : Math.max(0, degradedTicks - 1);
+    slow = stateDiskHung || (Double.isFinite(lateShare) && lateShare > SLOW_SHARE);
+    ticksSinceDelay = stateDiskHung ? 0 : Math.min(DEGRADED_TICKS, ticksSinceDelay + 1);
+    // The average stays high for seconds after the last delay, which must not prolong the hold.
+    degradedTicks = slow ? DEGRADED_TICKS - ticksSinceDelay : Math.max(0, degradedTicks - 1);
     transferDelayTicks = Math.max(0, transferDelayTicks - 1);
     if (degradedTicks > 0) {
       responsiveness = Responsiveness.DEGRADED;
@@ -100,7 +107,7 @@ final class ResponsivenessMonitor {
 
   /** Returns whether this node is slow now, and should transfer the leadership of one group. */
   boolean isTransferDue() {
-    return degradedTicks == DEGRADED_TICKS && transferDelayTicks == 0;
+    return slow && transferDelayTicks == 0;
   }
 
   void onTransferStarted() {
