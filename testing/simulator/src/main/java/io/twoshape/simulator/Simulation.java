@@ -29,7 +29,10 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** One seed: random load, commands and faults, and then a migration that must finish. */
+/**
+ * One seed: random load, commands and faults, and then a migration that must both finish and roll
+ * back.
+ */
 public final class Simulation {
   private final Harness harness;
   private final RandomGenerator random;
@@ -40,6 +43,7 @@ public final class Simulation {
   private final boolean singleFault;
 
   private int contractedPlanCount;
+  private boolean migratingAfterFaults;
 
   private Simulation(SimWorld world) {
     random = world.getRandom().split();
@@ -66,17 +70,40 @@ public final class Simulation {
 
   /**
    * Runs {@code seed} on the calling thread. {@code tracer} gets a line for each message and fault.
+   * If the faults leave a migration in progress, the seed is replayed with the other ending, so
+   * that both start from the same state.
    */
   public static SimulationResult run(long seed, @Nullable Consumer<String> tracer) {
+    Simulation first = createSimulation(seed, tracer);
+    SimulationResult result = first.runOnce(seed, false);
+    if (result.failure() != null || !first.migratingAfterFaults) {
+      return result;
+    }
+
+    SimulationResult replayed = createSimulation(seed, tracer).runOnce(seed, true);
+    result.coverage().count("command: both a rollback and a finish after the faults");
+    return replayed.failure() != null ? replayed : result;
+  }
+
+  /** As {@link #run}, without the replay. */
+  public static SimulationResult runOneEnding(long seed, @Nullable Consumer<String> tracer) {
+    return createSimulation(seed, tracer).runOnce(seed, false);
+  }
+
+  private static Simulation createSimulation(long seed, @Nullable Consumer<String> tracer) {
     SimWorld world = new SimWorld(seed);
     world.setTracer(tracer);
-    Simulation simulation = new Simulation(world);
+    return new Simulation(world);
+  }
+
+  private SimulationResult runOnce(long seed, boolean otherEnding) {
+    SimWorld world = harness.world;
     Throwable failure = null;
     try {
-      simulation.runStages();
+      runStages(otherEnding);
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
       failure = e;
-      simulation.harness.cluster.traceState();
+      harness.cluster.traceState();
     }
     return new SimulationResult(
         seed,
@@ -84,10 +111,10 @@ public final class Simulation {
         world.getFingerprint(),
         world.getEventCount(),
         Duration.ofNanos(world.nanoTime()),
-        simulation.harness.coverage);
+        harness.coverage);
   }
 
-  private void runStages() {
+  private void runStages(boolean otherEnding) {
     harness.loadRows(load.drawInitialRows());
     Duration meanInterval = RandomChoices.drawDuration(random, 25, 120);
     List.of(Site.A, Site.A, Site.B)
@@ -102,8 +129,13 @@ public final class Simulation {
     if (!singleFault && random.nextInt(10) == 0) {
       new StandbyLoss(harness, random).replaceMachines();
     }
-    if (Transitions.isMigrating(harness.epochs.getLatest()) && random.nextInt(4) == 0) {
+    migratingAfterFaults = Transitions.isMigrating(harness.epochs.getLatest());
+    if (migratingAfterFaults && (random.nextInt(4) == 0) != otherEnding) {
+      if (random.nextBoolean()) {
+        harness.runCommand(new Command.Pause());
+      }
       harness.runCommand(new Command.Rollback(Phase.BASELINE, true));
+      harness.runCommand(new Command.Resume());
       harness.coverage.count("command: rollback to baseline after the faults");
     }
     Table table = harness.epochs.getLatest().tables().getFirst();

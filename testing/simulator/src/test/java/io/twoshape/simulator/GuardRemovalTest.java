@@ -148,7 +148,7 @@ class GuardRemovalTest {
         if (failingSeed.isPresent()) {
           long seed = failingSeed.getAsLong();
           System.out.printf("without %s, seed %d fails%n", guard, seed);
-          assertThat(Simulation.run(seed, null).failure())
+          assertThat(Simulation.runOneEnding(seed, null).failure())
               .as("seed %d with the guard", seed)
               .isNull();
           return;

@@ -75,7 +75,7 @@ final class PatchedClassLoader extends URLClassLoader {
     try {
       Object result =
           loadClass(Simulation.class.getName())
-              .getMethod("run", long.class, Consumer.class)
+              .getMethod("runOneEnding", long.class, Consumer.class)
               .invoke(null, seed, null);
       return (Throwable) result.getClass().getMethod("failure").invoke(result);
     } catch (ReflectiveOperationException e) {

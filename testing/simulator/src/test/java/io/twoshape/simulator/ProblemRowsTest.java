@@ -8,6 +8,7 @@ import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.RowProblem;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandResult;
 import io.twoshape.orchestrator.api.Status;
@@ -134,6 +135,23 @@ class ProblemRowsTest {
 
     orders.release();
     assertShapeRetired(write);
+  }
+
+  @Test
+  @ExpectedFailure("a lossy write is answered")
+  void lossyWriteIsAnsweredIfTheControlLogStopsBehindTheFence() {
+    startCluster(1, 1);
+    advanceTo(Phase.SITE_CUTOVER);
+    SimNode leader = harness.cluster.findLeader(new Group(Site.B, 0));
+    Submission contract = harness.submitCommand(CONTRACT);
+    harness.waitUntil(
+        () -> leader.findReplica(0).state().getLoss().fenceId() != 0, contract::toString);
+    harness.cluster.getNodes(NodeInfo.Role.CONTROL).forEach(SimNode::losePower);
+
+    CompletableFuture<Result> write = startWrite("v1", "late", LOSSY_CODE);
+    harness.world.runFor(Duration.ofSeconds(2));
+
+    assertThat(write).as("a lossy write is answered").isDone();
   }
 
   @Test
