@@ -1,21 +1,16 @@
-# Limits of the old shape being the table
+# Expand breaks a prepared SELECT * and COPY without columns
 
-**Found by:** a review of the project's documented limits. All three are open, with expected failures in `ShapeUsageIT` and `ShapeKnownIssuesIT`.
+**Found by:** a review of the project's documented limits.
 
-## shape-quiet samples reads
+**Symptom:** Both fail with an error from expand on. The first works again once it is prepared anew.
 
-A read between two samples is missed, so contract can retire a shape that a rare reader uses. That reader then gets an error, never a wrong value.
-PostgreSQL has no trigger on `SELECT`, and a table's scan counters include the scans through the view and the driver's own.
+**Cause:** Both depend on the table's column list, and expand adds columns.
 
-**Attempt:** a row policy that counts. On PostgreSQL 18 it did not run for the table's owner, which is the usual application role, and it made other roles' `COPY FROM` fail.
+**Why it stays open:** PostgreSQL has no hidden columns. So either the old name stops being the table that has the new values, or those values are stored elsewhere.
 
-## Expand breaks a prepared SELECT * and COPY without columns
+- A view for the old shape was tried. It rejected `COPY FROM` and `xmin`, so more of the old version broke.
+- A second table would make the new shape a join, which has no upsert, and the shapes would no longer be one row. Both are promised.
 
-Both depend on the table's column list, and expand adds columns.
+No check can refuse the plan instead, because another session's prepared statements are not visible.
 
-**Attempt:** a view for the old shape too. It rejected `COPY FROM` and `xmin`, so more of the old version would break.
-Keeping the new columns in a second table would make the new shape a join, which has no upsert, and the shapes would no longer be one row. That was not built.
-
-## migrate throttle does not slow the copy
-
-The copy is a subscription's, which has no rate setting. A copy by the driver, in key ranges under the slot's snapshot, could be throttled. It was not attempted.
+**Test:** `ShapeKnownIssuesIT.preparedSelectOfAllColumnsSurvivesExpand` and `copyWithoutAColumnListSurvivesExpand` are expected to fail.

@@ -10,4 +10,5 @@
 
 **Test:** `ShapeNamesIT.newShapeIsReadableBeforeTheConversionAndAfterARollback`.
 
-**Costs and alternatives:** Indexes on the new columns do not serve that view. A row that the plan cannot translate has no value to serve, so reading it still fails.
+**Costs and alternatives:** Indexes on the new columns do not serve that view. A row that the plan cannot translate has no value to serve, so reading it still fails (`ShapeKnownIssuesIT.untranslatableWriteInExpandIsReadableInTheNewShape`).
+Null would be a wrong answer. Refusing the write would let a faulty plan break the old version, with no rollback to end that. The `conversion` gate keeps the new shape closed to writes while such a row exists.

@@ -172,6 +172,43 @@ final class PlanCheckIT extends ShapeFixture {
     newApp.execute("UPDATE t SET address_unparsed = NULL, street = '1 Elm St', city = 'Boston'");
   }
 
+  @Test
+  void functionsThatMatchColumnsByPositionAreNamed() {
+    shard.createTables(
+        WEIGHT_TABLE
+            + """
+            ; CREATE FUNCTION unsafe_result(OUT r t) LANGUAGE plpgsql AS 'BEGIN SELECT * INTO r FROM t; END';
+            CREATE FUNCTION unsafe_variable() RETURNS text LANGUAGE plpgsql AS 'DECLARE r public.t%ROWTYPE; BEGIN SELECT * INTO r FROM t; RETURN r.note; END';
+            CREATE FUNCTION unsafe_source() RETURNS text LANGUAGE plpgsql AS 'DECLARE r t; BEGIN SELECT * INTO r FROM public.t; RETURN r.note; END';
+            CREATE FUNCTION unsafe_list(OUT a int, OUT b text) LANGUAGE plpgsql AS 'BEGIN SELECT * INTO a, b FROM t; END';
+            CREATE FUNCTION unsafe_insert() RETURNS void LANGUAGE sql AS 'INSERT INTO t VALUES (2, 5)';
+            CREATE FUNCTION valid_variable() RETURNS text LANGUAGE plpgsql AS 'DECLARE r t%ROWTYPE; n public.t.note%TYPE; BEGIN SELECT * INTO r FROM t; RETURN r.note; END';
+            CREATE FUNCTION valid_insert() RETURNS void LANGUAGE sql AS 'INSERT INTO t (id) SELECT 2 WHERE EXISTS (SELECT * FROM t)';
+            CREATE FUNCTION valid_pinned() RETURNS SETOF t LANGUAGE sql SET search_path = public AS 'TABLE t'
+            """);
+    assertThat(describePlanBlockers(GRAMS_PLAN))
+        .contains(
+            "unsafe_result", "unsafe_variable", "unsafe_source", "unsafe_list", "unsafe_insert")
+        .doesNotContain("valid_");
+    assertThat(describePlanBlockers(HEADER + "  - rename_column: {from: weight, to: mass}"))
+        .isEmpty();
+  }
+
+  @Test
+  void functionsThatExpandOrContractWouldBreakAreNamed() {
+    shard.createTables(
+        WEIGHT_TABLE
+            + """
+            ; CREATE FUNCTION list_rows() RETURNS SETOF t LANGUAGE sql AS 'SELECT id, weight, note FROM public.t';
+            CREATE FUNCTION add_item() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE t SET weight = weight + 1; RETURN NEW; END'
+            """);
+    assertThat(describePlanBlockers(GRAMS_PLAN)).contains("public.list_rows()");
+    owner.execute("DROP FUNCTION list_rows");
+    shard.startMigration(GRAMS_PLAN);
+    shard.advanceTo(Phase.SITE_CUTOVER);
+    shard.waitUntil(() -> shard.describeBlockers().contains("public.add_item()"));
+  }
+
   private String describeBlockersWithTrigger(String statement) {
     owner.execute(
         "CREATE OR REPLACE FUNCTION on_write() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN %s; RETURN NEW; END$$; CREATE OR REPLACE TRIGGER on_write BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION on_write()"

@@ -112,15 +112,6 @@ final class ShapeKnownIssuesIT extends ShapeFixture {
   }
 
   @Test
-  @ExpectedFailure("the weight in grams")
-  void readRightAfterTheViewIsDroppedHasTheNewShape() {
-    migrateTo(Phase.EXPAND, WEIGHT_TABLE, SAME_NAME_PLAN);
-    stopDriver();
-    owner.execute("ALTER TABLE t DROP COLUMN note CASCADE");
-    assertThat(newApp.queryLong("SELECT weight FROM t")).as("the weight in grams").isEqualTo(5000);
-  }
-
-  @Test
   @ExpectedFailure("return type mismatch")
   void newSqlFunctionReturnsRowsOfAReservedName() {
     migrateTo(Phase.CONTRACT, WEIGHT_TABLE + "; CREATE TABLE customers (id int)", GRAMS_PLAN);
@@ -135,5 +126,14 @@ final class ShapeKnownIssuesIT extends ShapeFixture {
     migrateTo(Phase.CONTRACT, WEIGHT_TABLE + "; CREATE SEQUENCE invoice_number", GRAMS_PLAN);
     owner.execute("CREATE FUNCTION invoice_number(text) RETURNS text RETURN $1 || '-1'");
     assertThat(newApp.queryTexts("SELECT invoice_number('2027')")).containsExactly("2027-1");
+  }
+
+  @Test
+  @ExpectedFailure("the sequence of the new shape's key")
+  void serialSequenceIsFoundThroughTheView() {
+    migrateTo(Phase.EXPAND, WEIGHT_TABLE.replace("id int", "id serial"), GRAMS_PLAN);
+    assertThat(newApp.queryTexts("SELECT pg_get_serial_sequence('t', 'id')"))
+        .as("the sequence of the new shape's key")
+        .containsExactly("public.t_id_seq");
   }
 }

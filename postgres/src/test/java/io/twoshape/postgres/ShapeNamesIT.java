@@ -76,13 +76,19 @@ final class ShapeNamesIT extends ShapeFixture {
   }
 
   @Test
-  void droppedViewFailsWritesAndIsCreatedAgain() {
+  void droppedViewFailsReadsAndWritesAndIsCreatedAgain() {
     migrateTo(Phase.DUAL_SHAPE, WEIGHT_TABLE, SAME_NAME_PLAN);
     stopDriver();
+    newApp.execute("PREPARE read_weight AS SELECT weight FROM t; EXECUTE read_weight");
     owner.execute("ALTER TABLE t DROP COLUMN note CASCADE");
+    assertRefused(newApp, "SELECT weight FROM t", "was dropped");
+    assertRefused(newApp, "EXECUTE read_weight", "was dropped");
+    assertRefused(newApp, "INSERT INTO t VALUES (2, 7000)", "was dropped");
+    assertThat(oldApp.queryLong("SELECT weight FROM t")).isEqualTo(5);
     assertRefused(newApp, "UPDATE t SET weight = 7000", "was dropped");
     shard.startNextTerm();
-    shard.waitUntil(() -> newApp.queryLong("SELECT weight FROM t") == 5000);
+    shard.waitUntil(() -> newApp.queryBoolean("SELECT to_regclass('t_v2.t') IS NOT NULL"));
+    assertThat(newApp.queryLong("EXECUTE read_weight")).isEqualTo(5000);
   }
 
   @Test
@@ -104,8 +110,7 @@ final class ShapeNamesIT extends ShapeFixture {
     assertRefused(newApp, "CREATE TABLE extra ()", "permission denied");
     newApp.execute(
         "INSERT INTO customers SELECT * FROM json_populate_record(NULL::customers, json_build_object('id', nextval('customers_id_seq'))); SELECT 'open'::status");
-    newOwner.execute(
-        "DROP VIEW public.t; ALTER TABLE t_v2.t SET SCHEMA public; SELECT twoshape.release_names('t_v2'); DROP SCHEMA t_v2");
+    newOwner.execute("CALL twoshape.move_table_back('t_v2.t')");
     assertThat(newApp.queryLong("SELECT grams FROM t JOIN customers USING (id)")).isEqualTo(5000);
   }
 
@@ -176,7 +181,36 @@ final class ShapeNamesIT extends ShapeFixture {
     SqlSession newOwner = shard.connect(Site.A, "owner", "t_v2, public");
     newOwner.execute("CREATE INDEX ON t (grams)");
     assertRefused(newOwner, "CREATE TABLE IF NOT EXISTS other_99 ()", "already exists");
-    assertThat(newOwner.queryLong("SELECT twoshape.release_names('t_v2')")).isEqualTo(100);
-    assertThat(newOwner.queryLong("SELECT twoshape.release_names('t_v2')")).isZero();
+    assertThat(
+            newOwner.callAndRollBack(
+                () -> newOwner.queryLong("SELECT twoshape.release_names('t_v2')")))
+        .isEqualTo(100);
+    newOwner.execute("CALL twoshape.move_table_back('t')");
+    assertThat(newOwner.queryTexts("DROP TABLE other_99; SELECT to_regnamespace('t_v2')"))
+        .containsOnlyNulls();
+  }
+
+  @Test
+  void oneStatementMovesAPartitionedTableBackAfterTwoMigrations() {
+    migrateTo(
+        Phase.CONTRACT,
+        PARTITIONED_TABLE
+            + "; CREATE SCHEMA parts; ALTER TABLE t_low SET SCHEMA parts; CREATE TABLE customers ()",
+        GRAMS_PLAN);
+    owner.execute("DROP TABLE t_v2.t_high; CREATE TABLE t_v2.t_new PARTITION OF t_v2.t DEFAULT");
+    shard.startMigration(
+        HEADER.replace("v2", "v3").replace("v1", "v2")
+            + "  - rename_column: {from: grams, to: mass}");
+    shard.advanceTo(Phase.CONTRACT);
+    owner.execute("CALL twoshape.move_table_back('t_v3.t'); DROP TABLE customers");
+    assertThat(
+            shard.queryAsAdmin(
+                Site.A,
+                "SELECT name FROM twoshape.user_relations WHERE relkind IN ('r', 'p', 'v')"))
+        .containsExactlyInAnyOrder("public.t", "parts.t_low", "public.t_new");
+    assertThat(owner.queryTexts("SELECT nspname FROM pg_namespace WHERE nspname ~ '^t_v'"))
+        .isEmpty();
+    assertThat(shard.connect(Site.A, "app", "t_v3, public").queryLong("SELECT mass FROM t"))
+        .isEqualTo(5000);
   }
 }

@@ -73,11 +73,40 @@ final class ShapeUsageIT extends ShapeFixture {
   }
 
   @Test
-  @ExpectedFailure("the usage after a read")
-  void readBetweenTwoSamplesIsSeen() {
+  void readBetweenTwoSamplesIsSeenAlsoWithACachedPlan() {
     migrateTo(Phase.EXPAND, WEIGHT_TABLE, GRAMS_PLAN);
-    afterSample = () -> oldApp.execute("SELECT weight FROM t");
+
+    assertThat(sampleUsage(oldApp, "SELECT grams FROM t_v2.t"))
+        .noneMatch(usage -> usage.shape().equals("v1"));
+    String read = "SELECT weight, pg_stat_force_next_flush() FROM t";
+    // pgJDBC prepares a statement on the server at its fifth execution.
+    for (int index = 0; index < 10; index++) {
+      oldApp.execute(read);
+    }
+    int sampleCount = samples.size();
+    shard.waitUntil(() -> samples.size() >= sampleCount + 2);
+    assertThat(hasCountedRead()).as("the usage after a read").isTrue();
+
+    samples.clear();
+    shard.waitUntil(() -> !oldApp.queryTexts(read).isEmpty() && hasCountedRead());
+  }
+
+  @Test
+  @ExpectedFailure("the usage after a read")
+  void readInAnSqlFunctionBetweenTwoSamplesIsSeen() {
+    migrateTo(
+        Phase.EXPAND,
+        WEIGHT_TABLE
+            + "; CREATE FUNCTION get_weight() RETURNS bigint LANGUAGE sql AS 'SELECT weight FROM t'",
+        GRAMS_PLAN);
+    afterSample = () -> oldApp.execute("SELECT get_weight()");
     assertThat(sampleUsage(newApp, "SELECT")).as("the usage after a read").isNotEmpty();
+  }
+
+  private boolean hasCountedRead() {
+    return samples.stream()
+        .flatMap(List::stream)
+        .anyMatch(usage -> usage.clientName().equals("all readers") && usage.shape().equals("v1"));
   }
 
   private void addSample(List<ShapeUsage> sample) {

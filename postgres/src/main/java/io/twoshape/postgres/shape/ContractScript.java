@@ -57,9 +57,9 @@ record ContractScript(SqlSession session, ShapeLayout layout) {
         session.queryTexts(
             """
         SELECT format('ALTER %I SET DEFAULT %s', attname, expression) FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum, pg_get_expr(adbin, adrelid) AS expression
-        WHERE adrelid = to_regclass(?) AND NOT starts_with(expression, 'COALESCE(NULL::')
+        WHERE adrelid = to_regclass(?) AND NOT starts_with(expression, 'COALESCE(NULL::') AND strpos(expression, ?) = 0
         """,
-            layout.quoteViewName()));
+            layout.quoteViewName(), ViewDefaults.COPY_MARK));
     return formatRequiredFieldTriggers()
         + actions.stream()
             .map(action -> "ALTER TABLE " + layout.stored().quoteName() + " " + action + ";\n")

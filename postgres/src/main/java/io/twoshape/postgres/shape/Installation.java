@@ -64,12 +64,24 @@ record Installation(long attempt, TriggerFunction.Mode mode, String viewSchema, 
     List<Object> definitions =
         List.of(
             stored.quoteName(),
-            columns.stream().map(CatalogColumn::name).toList(),
+            columns.stream()
+                .map(column -> List.of(column.name(), listDefaultWords(column)))
+                .toList(),
             stored.key().stream().map(CatalogColumn::name).toList(),
             layout.listReplacedColumns().stream()
                 .map(column -> List.of(column.type(), column.nullable(), column.defaultValue()))
                 .toList());
     return Hashing.farmHashFingerprint64().hashUnencodedChars(definitions.toString()).toString();
+  }
+
+  /** The standby's restored expression can have its parentheses and casts in other places. */
+  private static List<String> listDefaultWords(CatalogColumn column) {
+    return Splitter.onPattern("\\W")
+        .omitEmptyStrings()
+        .splitToStream(column.defaultValue())
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   private static Installation parseComment(String comment) {

@@ -126,18 +126,24 @@ public record PlanTrial(SqlSession session, ShapeLayout layout) {
         columns.stream().map(CatalogColumn::name).toList());
   }
 
-  /** Returns the functions that seem to name the table in a way that ignores a caller's shape. */
+  /** Returns a message for each function that seems to fail after contract, judged by its text. */
   public List<String> listBoundFunctions() {
     return session.queryTexts(
         """
-        SELECT oid::regprocedure FROM pg_proc, regexp_replace(?, '\\W', '.', 'g') AS schema, regexp_replace(?, '\\W', '.', 'g') AS name
-        WHERE pronamespace::regnamespace::text !~ '^(pg_|information_schema$|twoshape)'
-          AND (prosrc ~* ('\\m' || schema || '"?\\."?' || name || '\\M')
-            OR prosrc ~* ('\\m' || name || '\\M') AND proconfig::text ~ 'search_path' AND strpos(proconfig::text, ?) = 0)
+        WITH functions AS (SELECT * FROM pg_proc, regexp_replace(?, '\\W', '.', 'g') AS schema, regexp_replace(?, '\\W', '.', 'g') AS name
+        WHERE pronamespace::regnamespace::text !~ '^(pg_|information_schema$|twoshape)' AND prosrc ~* ('\\m' || name || '\\M'))
+        SELECT format('function %s would not find the table after contract; let it use the new shape''s schema', oid::regprocedure) FROM functions
+        WHERE prosrc ~* ('\\m' || schema || '"?\\."?' || name || '\\M') OR proconfig::text ~ 'search_path' AND strpos(proconfig::text, ?) = 0
+        UNION ALL
+        SELECT format('function %s mentions the table and column %I, which contract removes; change or drop it', oid::regprocedure, removed)
+        FROM functions, unnest(?::text[]) AS removed WHERE prosrc ~* ('\\m' || regexp_replace(removed, '\\W', '.', 'g') || '\\M')
         """,
         layout.stored().schema(),
         layout.stored().name(),
-        layout.getViewSchema());
+        layout.getViewSchema(),
+        layout.listColumnNames(Direction.UP).stream()
+            .filter(name -> !layout.migration().target().getColumnNames().contains(name))
+            .toList());
   }
 
   /**

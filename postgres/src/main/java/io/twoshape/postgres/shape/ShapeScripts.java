@@ -238,6 +238,7 @@ public final class ShapeScripts {
         + triggers.formatCounter()
         + new ShapeView(session, layout).formatCreation(expected.isTargetWritable(), sameAttempt)
         + new WriterMarks(layout).formatCreation()
+        + new ViewDefaults(layout).formatCreation()
         + formatRemoval(schema + "_replaced")
         + """
         SELECT twoshape.run_script(format(%3$s, relid)) FROM pg_partition_tree(%2$s) WHERE level > 0;

@@ -38,42 +38,49 @@ record TableTriggers(ShapeLayout layout) {
   }
 
   String formatCounter() {
-    return formatCounterFunction(false) + formatCountTrigger(layout.stored().quoteName(), "");
+    return formatCounterFunctions(false)
+        + ReadHook.formatStatistics(layout)
+        + formatCountTrigger(layout.stored().quoteName(), "");
   }
 
   /** A statement that names a partition has the source shape, whatever its search_path. */
-  String formatCounterFunction(boolean fenced) {
-    return formatCounterFunction(
-        layout.table(),
-        layout.getViewSchema(),
-        fenced,
-        layout.table().isRolledBack()
-            ? ""
-            : "IF TG_NARGS = 0 AND %s THEN PERFORM FROM twoshape.target_writes; ELSE PERFORM FROM twoshape.source_writes; END IF;"
+  String formatCounterFunctions(boolean fenced) {
+    return layout.table().isRolledBack()
+        ? formatCounterFunctions(layout.table(), layout.getViewSchema(), fenced, "", "")
+        : formatCounterFunctions(
+            layout.table(),
+            layout.getViewSchema(),
+            fenced,
+            ReadHook.formatCount(layout),
+            "IF TG_NARGS = 0 AND %s THEN PERFORM FROM twoshape.target_writes; ELSE PERFORM FROM twoshape.source_writes; END IF;"
                 .formatted(TriggerFunction.formatTargetSession(layout)));
   }
 
   /** Until a dropped view is created again, the new version's search_path leads to the table. */
-  private static String formatCounterFunction(
-      Table table, String viewSchema, boolean fenced, String statements) {
+  private static String formatCounterFunctions(
+      Table table,
+      String viewSchema,
+      boolean fenced,
+      String readStatements,
+      String writeStatements) {
     String viewName =
         Sql.quoteName(viewSchema) + "." + Sql.quoteName(ShapeLayout.getUnqualifiedName(table));
+    String viewCheck =
+        """
+        IF %s = ANY (current_schemas(false)) AND to_regclass(%s) IS NULL THEN
+          RAISE 'the view of the new shape was dropped; retry' USING ERRCODE = 'object_not_in_prerequisite_state';
+        END IF;
+        """
+            .formatted(Sql.quoteText(viewSchema), Sql.quoteText(viewName));
     String body =
-        """
-        BEGIN
-          IF %s = ANY (current_schemas(false)) AND to_regclass(%s) IS NULL THEN
-            RAISE 'the view of the new shape was dropped; retry' USING ERRCODE = 'object_not_in_prerequisite_state';
-          END IF;
-          %s
-          RETURN NULL;
-        END
-        """
-            .formatted(
-                Sql.quoteText(viewSchema),
-                Sql.quoteText(viewName),
-                (fenced ? ViewFence.formatWriteCheck(viewName) : "") + statements);
-    return "CREATE OR REPLACE FUNCTION %s.count_write() RETURNS trigger LANGUAGE plpgsql AS %s;\n"
-        .formatted(ShapeLayout.formatFunctionSchema(table), Sql.quoteText(body));
+        "BEGIN "
+            + viewCheck
+            + (fenced ? ViewFence.formatWriteCheck(viewName) : "")
+            + writeStatements
+            + " RETURN NULL; END";
+    return ReadHook.formatFunction(table, viewCheck + readStatements)
+        + "CREATE OR REPLACE FUNCTION %s.count_write() RETURNS trigger LANGUAGE plpgsql AS %s;\n"
+            .formatted(ShapeLayout.formatFunctionSchema(table), Sql.quoteText(body));
   }
 
   String formatPartitionCounter(String partition) {
@@ -88,7 +95,7 @@ record TableTriggers(ShapeLayout layout) {
 
   /** All tables share the counters, so only the migrating one may use them. */
   static String formatStoppedCounter(Table table, Installation installed) {
-    return formatCounterFunction(table, installed.viewSchema(), installed.isFenced(), "");
+    return formatCounterFunctions(table, installed.viewSchema(), installed.isFenced(), "", "");
   }
 
   private String formatCountTrigger(String relation, String argument) {

@@ -87,7 +87,7 @@ public final class ViewFence {
 
   private static String formatFence(ShapeLayout layout, Installation installation) {
     return formatFlag(layout, true)
-        + new TableTriggers(layout).formatCounterFunction(true)
+        + new TableTriggers(layout).formatCounterFunctions(true)
         + "SELECT twoshape.revoke_writes(to_regclass(%s)); COMMENT ON SCHEMA %s IS %s;\n"
             .formatted(
                 Sql.quoteText(layout.quoteViewName()),

@@ -65,14 +65,7 @@ public final class BlockerMonitor extends Reconciler {
       PlanTrial trial = new PlanTrial(session, ShapeLayout.read(session, table));
       contract.addAll(trial.listDependents());
       contract.addAll(new ConversionChecks(trial.layout()).listContractBlockers(session));
-      trial
-          .listBoundFunctions()
-          .forEach(
-              name ->
-                  boundFunctions.add(
-                      "function "
-                          + name
-                          + " would not find the table after contract; let it use the new shape's schema, or pass --force"));
+      trial.listBoundFunctions().forEach(text -> boundFunctions.add(text + ", or pass --force"));
     }
     Map<Integer, List<String>> discard = new HashMap<>();
     if (!migrating) {

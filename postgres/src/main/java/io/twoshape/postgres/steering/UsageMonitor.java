@@ -5,6 +5,7 @@ import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.schema.Shape;
 import io.twoshape.core.schema.Table;
 import io.twoshape.postgres.catalog.DriverSchema;
+import io.twoshape.postgres.shape.ReadHook;
 import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.postgres.term.Orders;
@@ -17,14 +18,18 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Observes which shapes the applications use. It sees every write statement, but a read only if it
- * holds its lock during a sample.
+ * Observes which shapes the applications use. It counts every write statement, and the old-shape
+ * reads that pass the {@link ReadHook}. It sees another read only if that holds its lock during a
+ * sample.
  */
 public final class UsageMonitor extends Reconciler {
   private static final Duration INTERVAL = Duration.ofMillis(250);
 
   /** The server's counters do not name their sessions. */
   private static final String WRITERS_NAME = "all writers";
+
+  private static final String READERS_NAME = "all readers";
+  private static final Duration INVALIDATION_INTERVAL = Duration.ofSeconds(2);
 
   /**
    * A query through the view locks it as well as the table. A foreign key's check and a query
@@ -48,6 +53,9 @@ public final class UsageMonitor extends Reconciler {
 
   private final Consumer<List<ShapeUsage>> onSample;
   private List<Long> writeCounts = List.of();
+  private long readCount;
+  private boolean hasCachedPlans;
+  private long invalidationNanos = System.nanoTime() - INVALIDATION_INTERVAL.toNanos();
   private @Nullable Site sampledSite;
   private List<ShapeLayout> layouts = List.of();
 
@@ -76,11 +84,51 @@ public final class UsageMonitor extends Reconciler {
     }
     List<ShapeUsage> usages = new ArrayList<>();
     layouts.forEach(layout -> usages.addAll(listReaders(session, layout)));
-    orders
-        .findMigratingTable()
-        .ifPresent(table -> usages.addAll(countWrites(session, site, table)));
+    Table table = orders.findMigratingTable().orElse(null);
+    if (table != null) {
+      usages.addAll(countReads(session, site, table));
+      usages.addAll(countWrites(session, site, table));
+    }
     onSample.accept(usages);
+    if (table != null
+        && !orders.epoch().sealed()
+        && usages.stream()
+            .noneMatch(
+                usage ->
+                    usage.table().equals(table.name())
+                        && usage.shape().equals(table.shape().name()))) {
+      layouts.stream()
+          .filter(layout -> layout.table().equals(table))
+          .forEach(layout -> invalidatePlans(session, layout));
+    }
     return INTERVAL;
+  }
+
+  private List<ShapeUsage> countReads(SqlSession session, Site site, Table table) {
+    long previousCount = readCount;
+    readCount =
+        session.queryLong("SELECT pg_stat_get_numscans(to_regclass('twoshape.source_reads'))");
+    hasCachedPlans |= site != sampledSite || readCount != previousCount;
+    return site != sampledSite || readCount == previousCount
+        ? List.of()
+        : List.of(
+            new ShapeUsage(
+                READERS_NAME,
+                table.name(),
+                table.shape().name(),
+                0,
+                Math.max(0, readCount - previousCount),
+                0,
+                0));
+  }
+
+  /** A cached plan skips the hook, which matters only once the old shape seems unused. */
+  private void invalidatePlans(SqlSession session, ShapeLayout layout) {
+    if (hasCachedPlans
+        && System.nanoTime() - invalidationNanos >= INVALIDATION_INTERVAL.toNanos()) {
+      invalidationNanos = System.nanoTime();
+      hasCachedPlans = !ReadHook.invalidatePlans(session, layout);
+    }
   }
 
   private static List<ShapeUsage> listReaders(SqlSession session, ShapeLayout layout) {

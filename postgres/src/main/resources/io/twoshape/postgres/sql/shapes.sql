@@ -59,6 +59,16 @@ EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
   USING ERRCODE = 'lock_not_available';
 END $$;
 
+-- Leaves the catalog as it was. Its lock blocks no read or write.
+CREATE OR REPLACE FUNCTION twoshape.invalidate_plans(table_id regclass) RETURNS boolean LANGUAGE plpgsql STRICT AS $$
+BEGIN
+  EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE NOWAIT;
+                  CREATE STATISTICS twoshape.invalidation ON (1 = 1) FROM %1$s; DROP STATISTICS twoshape.invalidation', table_id);
+  RETURN true;
+EXCEPTION WHEN lock_not_available THEN
+  RETURN false;
+END $$;
+
 -- Returns why some writes to the table are not translated, or null.
 CREATE OR REPLACE FUNCTION twoshape.find_disabled_trigger(table_id regclass) RETURNS text LANGUAGE sql AS $$
   SELECT format(CASE WHEN tgenabled IS NULL
@@ -129,6 +139,24 @@ BEGIN
   RETURN FOUND;
 END $$;
 
+-- It is IMMUTABLE so that it runs once per plan. A change of the default invalidates that plan.
+CREATE OR REPLACE FUNCTION twoshape.get_default(table_id regclass, column_name name) RETURNS text LANGUAGE plpgsql IMMUTABLE
+SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN (SELECT pg_get_expr(adbin, 0) FROM pg_attrdef
+          WHERE adrelid = table_id AND adnum = (SELECT attnum FROM pg_attribute WHERE attrelid = table_id AND attname = column_name));
+END $$;
+
+-- Unlike a column's name and number, its index among the existing columns survives both a rename and a dump.
+CREATE OR REPLACE FUNCTION twoshape.evaluate_default(table_id regclass, column_index int, OUT value text) LANGUAGE plpgsql AS $$
+BEGIN
+  EXECUTE (SELECT format('SELECT (%s)::%s::text', coalesce(pg_get_expr(coalesce(adbin, typdefaultbin), 0), 'NULL'), format_type(atttypid, atttypmod))
+           FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+           WHERE attrelid = table_id AND attnum = (
+             SELECT attnum FROM pg_attribute WHERE attrelid = table_id AND attnum > 0 AND NOT attisdropped ORDER BY attnum OFFSET column_index LIMIT 1))
+  INTO value;
+END $$;
+
 -- CREATE OR REPLACE VIEW cannot rename a column. Two columns may swap names.
 CREATE OR REPLACE FUNCTION twoshape.rename_view_columns(view_id regclass, names name[]) RETURNS void LANGUAGE sql AS $$
   SELECT twoshape.run_script(string_agg(format('ALTER VIEW %s RENAME %I TO twoshape_renamed_%s;', view_id, attname, attnum), '')
@@ -188,6 +216,11 @@ CREATE OR REPLACE FUNCTION twoshape.list_unreserved_names(schema_id regnamespace
     AND has_schema_privilege(namespace_id, 'USAGE') AND has_type_privilege(type_id, 'USAGE') AND relation_id IN (SELECT oid FROM twoshape.user_relations)
 $$;
 
+CREATE OR REPLACE FUNCTION twoshape.refuse_reserved_name() RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE 'a domain with the constraint reserved_by_twoshape has this name; qualify the name, or CALL twoshape.move_table_back for the contracted table';
+END $$;
+
 -- A schema has this comment until all its names are reserved.
 CREATE OR REPLACE FUNCTION twoshape.format_reservation_mark(former_schema text) RETURNS text LANGUAGE sql IMMUTABLE AS $$
   SELECT 'twoshape is reserving names for a table from schema ' || former_schema
@@ -209,7 +242,7 @@ BEGIN
   EXECUTE format('GRANT CREATE ON SCHEMA %s TO %s', pending.schema_id, pending.owner_id);
   -- A cast to a sequence's name is a call of a later function, and must fail.
   PERFORM twoshape.run_script(format('CREATE DOMAIN %1$s.%2$I AS %3$s CONSTRAINT reserved_by_twoshape CHECK (%5$s); ALTER DOMAIN %1$s.%2$I OWNER TO %4$s',
-                                    pending.schema_id, name, type_id, pending.owner_id, (type_id <> 'bigint'::regtype)::text))
+                                    pending.schema_id, name, type_id, pending.owner_id, CASE WHEN type_id <> 'bigint'::regtype THEN 'true' ELSE 'twoshape.refuse_reserved_name()' END))
   FROM (SELECT * FROM twoshape.list_unreserved_names(pending.schema_id, pending.former_schema_id) LIMIT batch_size) AS batch;
   GET DIAGNOSTICS reserved_count = ROW_COUNT;
   IF reserved_count = batch_size THEN
@@ -221,7 +254,7 @@ BEGIN
   RETURN true;
 END $$;
 
--- The schema's owner calls this before DROP SCHEMA, whose CASCADE would drop tables too. It drops one batch, and returns how many domains remain.
+-- DROP SCHEMA ... CASCADE would drop tables too. This drops one batch, and returns how many domains remain.
 CREATE OR REPLACE FUNCTION twoshape.release_names(schema_id regnamespace) RETURNS bigint LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM twoshape.run_script('DROP DOMAIN ' || contypid::regtype)
@@ -229,11 +262,54 @@ BEGIN
   RETURN (SELECT count(*) FROM pg_constraint WHERE connamespace = schema_id AND conname = 'reserved_by_twoshape');
 END $$;
 
+-- The comment of the views that hold a contracted table's former names.
+CREATE OR REPLACE FUNCTION twoshape.format_removal_hint(table_id regclass) RETURNS text LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  SELECT format('once no old version can return, run CALL twoshape.move_table_back(%L)', table_id)
+$$;
+
+CREATE OR REPLACE FUNCTION twoshape.list_retired_names(hint text) RETURNS TABLE (view_id regclass, schema_id regnamespace, name name, is_original boolean) LANGUAGE sql AS $$
+  SELECT oid::regclass, relnamespace::regnamespace, relname, description = hint FROM pg_class JOIN pg_description ON classoid = pg_class.tableoid AND objoid = oid
+  WHERE relkind = 'v' AND relnatts = 0 AND starts_with(description, hint)
+$$;
+
+-- Undoes move_table, also that of earlier contracts. It commits only between batches of release_names.
+CREATE OR REPLACE PROCEDURE twoshape.move_table_back(table_id regclass) LANGUAGE plpgsql AS $$
+DECLARE
+  hint text := twoshape.format_removal_hint(table_id);
+  original_id regnamespace := (SELECT schema_id FROM twoshape.list_retired_names(hint) JOIN pg_class ON oid = table_id AND relname = name WHERE is_original);
+  shape_ids regnamespace[] := ARRAY(SELECT schema_id FROM twoshape.list_retired_names(hint) WHERE NOT is_original
+                                    UNION SELECT relnamespace::regnamespace FROM pg_class WHERE oid = table_id);
+  shape_id regnamespace;
+  moves text;
+BEGIN
+  IF original_id IS NULL THEN
+    RAISE 'no view holds a former name of table %; use ALTER TABLE ... SET SCHEMA', table_id;
+  END IF;
+  FOREACH shape_id IN ARRAY shape_ids LOOP
+    WHILE twoshape.release_names(shape_id) > 0 LOOP
+      COMMIT;
+    END LOOP;
+  END LOOP;
+  SELECT string_agg(format('ALTER TABLE %s.%I SET SCHEMA %s;', relnamespace::regnamespace, relname, coalesce(schema_id, original_id)), '') INTO moves
+  FROM pg_class LEFT JOIN twoshape.list_retired_names(hint) ON name = relname AND is_original
+  WHERE oid IN (SELECT twoshape.list_partition_tree(table_id)) AND relnamespace::regnamespace = ANY (shape_ids);
+  EXECUTE (SELECT 'DROP VIEW ' || string_agg(view_id::text, ', ') FROM twoshape.list_retired_names(hint));
+  EXECUTE moves;
+  BEGIN
+    EXECUTE 'DROP SCHEMA ' || array_to_string(shape_ids, ', ');
+  EXCEPTION WHEN dependent_objects_still_exist THEN
+    GET STACKED DIAGNOSTICS hint = PG_EXCEPTION_DETAIL;
+    RAISE 'other objects were created in the schema of a shape; move them out with SET SCHEMA, and call this again' USING DETAIL = hint;
+  END;
+END $$;
+
 -- Moves a table and its partitions to the new shape's schema, which gets the users of the old one.
 CREATE OR REPLACE FUNCTION twoshape.move_table(table_id regclass, schema_id regnamespace, retired_shape text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   moved record;
   former_schema_id regnamespace := (SELECT relnamespace FROM pg_class WHERE oid = table_id);
+  former_hint text := twoshape.format_removal_hint(table_id);
+  was_moved boolean := EXISTS (SELECT FROM twoshape.list_retired_names(former_hint));
 BEGIN
   PERFORM twoshape.revoke_schema_privileges(schema_id, 'USAGE');
   EXECUTE format('GRANT USAGE ON SCHEMA %1$s TO %2$s; GRANT CREATE ON SCHEMA %1$s TO CURRENT_USER', schema_id, (
@@ -243,7 +319,11 @@ BEGIN
   FOR moved IN SELECT oid, relnamespace, relname, relowner FROM pg_class WHERE oid IN (SELECT twoshape.list_partition_tree(table_id)) ORDER BY oid LOOP
     EXECUTE format('ALTER TABLE %s SET SCHEMA %s', moved.oid::regclass, schema_id);
     PERFORM twoshape.retire_name(moved.relnamespace, moved.relname, moved.relowner, retired_shape);
+    EXECUTE format('COMMENT ON VIEW %s.%I IS %L', moved.relnamespace::regnamespace, moved.relname,
+                   former_hint || CASE WHEN was_moved AND moved.relnamespace = former_schema_id THEN ', which drops this schema' ELSE '' END);
   END LOOP;
+  PERFORM twoshape.run_script(format('COMMENT ON VIEW %s IS %L', view_id, replace(obj_description(view_id, 'pg_class'), former_hint, twoshape.format_removal_hint(table_id))))
+  FROM twoshape.list_retired_names(former_hint);
   PERFORM twoshape.revoke_schema_privileges(schema_id, 'CREATE');
   EXECUTE format('COMMENT ON SCHEMA %s IS %L', schema_id, twoshape.format_reservation_mark(former_schema_id::text));
   -- Clients wait for this transaction, so the purge reserves the names of a larger database.

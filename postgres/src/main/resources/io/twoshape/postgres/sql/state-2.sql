@@ -32,3 +32,6 @@ CREATE SEQUENCE twoshape.copy_delay MINVALUE 0;
 
 -- Not replicated. The foreign keys that the standby lacks until its copy is complete.
 CREATE TABLE twoshape.suspended_constraints (id oid PRIMARY KEY, script text NOT NULL);
+
+-- As source_writes, for the queries that are planned in the old shape.
+CREATE TABLE twoshape.source_reads ();

@@ -65,6 +65,23 @@ WHERE pronamespace::regnamespace::text !~ '^(pg_|information_schema$|twoshape)' 
   AND prosrc ~* ('\m' || regexp_replace(name, '\W', '.', 'g') || '\M')
   AND prosrc ~* (SELECT '(?<![.]"?)\m' || regexp_replace(relname, '\W', '.', 'g') || '\M' FROM pg_class WHERE oid = table_id)
 UNION
+-- The view has other columns than the table at the same positions. Its name is the table's unqualified one.
+SELECT format('function %s seems to match the columns of table %s by position, which differs in the new shape; name the columns instead of the row type or *, or give it the search_path of the old shape with ALTER FUNCTION',
+              pg_proc.oid::regprocedure, table_id)
+FROM plan JOIN pg_class ON pg_class.oid = table_id JOIN pg_type ON pg_type.oid = reltype, pg_proc,
+  concat('\m', regexp_replace(relname, '\W', '.', 'g'), '\M(?!"?\.)"?') AS name, concat('(?<![.]"?)', name) AS unqualified
+WHERE changes_columns AND pronamespace::regnamespace::text !~ '^(pg_|information_schema$|twoshape)'
+  AND (coalesce(proconfig::text, '') !~ 'search_path' OR strpos(proconfig::text, view_schema) > 0) AND prosrc ~* unqualified
+  AND (coalesce(proallargtypes, proargtypes::oid[]) || prorettype && ARRAY[reltype, typarray]
+    OR proconfig::text ~ 'search_path' IS NOT TRUE AND (
+      prosrc ~* ('\."?' || name) AND prosrc ~* ('\mdeclare\M.*' || name || '.*\mbegin\M')
+      OR prosrc ~* ('\minsert\s+into\s+"?' || name || '\s+(values|select)\M')
+      OR prosrc ~* ('(\*\s+into\s+(strict\s+)?\w+\s*,[^;]*|\minsert\s+into\s+[\w."]+\s*(\([^()]*\))?\s*select\s+\*\s+)\mfrom\s+"?' || name)))
+UNION
+SELECT format('function %s returns rows of table %s from a fixed list of columns, which the plan changes; declare it with RETURNS TABLE', pg_proc.oid::regprocedure, table_id)
+FROM plan JOIN pg_class ON pg_class.oid = table_id JOIN pg_proc ON prorettype = reltype JOIN pg_language ON pg_language.oid = prolang
+WHERE changes_columns AND (lanname = 'sql' OR prosrc ~* '\mreturn\s+query\M') AND prosrc !~* '(\mselect|\mreturning|[.)])\s*\*|\mtable\M|\mselect\s+\w+\s+from\M'
+UNION
 SELECT format('function %s takes a row of table %s and mentions column %I, which the plan changes; change it first', oid::regprocedure, table_id, name)
 FROM plan, unnest(retired) AS name, pg_proc
 WHERE pronamespace::regnamespace::text NOT LIKE 'twoshape%' AND (SELECT reltype FROM pg_class WHERE oid = table_id) = ANY (proargtypes)

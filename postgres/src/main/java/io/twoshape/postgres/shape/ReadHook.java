@@ -1,0 +1,58 @@
+package io.twoshape.postgres.shape;
+
+import io.twoshape.core.schema.Table;
+import io.twoshape.postgres.sql.Sql;
+import io.twoshape.postgres.sql.SqlSession;
+
+/**
+ * Runs a function whenever a query on the table is planned. No trigger fires on a read, but the
+ * planner evaluates the constant expressions of a table's extended statistics.
+ */
+public final class ReadHook {
+  private ReadHook() {}
+
+  /**
+   * Makes every session plan its queries on the table again. Returns false while a vacuum or DDL
+   * runs.
+   */
+  public static boolean invalidatePlans(SqlSession session, ShapeLayout layout) {
+    return session.queryBoolean(
+        "SET LOCAL synchronous_commit = off; SELECT twoshape.invalidate_plans(to_regclass(?))",
+        layout.stored().quoteName());
+  }
+
+  static String formatStatistics(ShapeLayout layout) {
+    return "CREATE STATISTICS %1$s.read_hook ON (%1$s.check_read()) FROM %2$s; ALTER STATISTICS %1$s.read_hook SET STATISTICS 0;\n"
+        .formatted(ShapeLayout.formatFunctionSchema(layout.table()), layout.stored().quoteName());
+  }
+
+  /** The result is constant, as IMMUTABLE promises. */
+  static String formatFunction(Table table, String statements) {
+    return "CREATE OR REPLACE FUNCTION %s.check_read() RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS %s;\n"
+        .formatted(
+            ShapeLayout.formatFunctionSchema(table),
+            Sql.quoteText("DECLARE source_text text; BEGIN " + statements + " RETURN true; END"));
+  }
+
+  /**
+   * Returns statements that count a query in the source shape. A foreign key's check, whose alias
+   * is x, and a query through another view still work after contract.
+   */
+  static String formatCount(ShapeLayout layout) {
+    return """
+        IF NOT %s AND pg_stat_get_xact_numscans('twoshape.source_reads'::regclass) = 0 AND current_setting('application_name') !~ '^(twoshape|pg_)' THEN
+          GET DIAGNOSTICS source_text = PG_CONTEXT;
+          source_text := current_query() || ' ' || source_text;
+          IF source_text ~* %s AND source_text !~* %s THEN PERFORM FROM twoshape.source_reads; END IF;
+        END IF;
+        """
+        .formatted(
+            TriggerFunction.formatTargetSession(layout),
+            Sql.quoteText(
+                "\\m" + layout.stored().name().replaceAll("\\W", ".") + "\\M(?!\" x |\"?\\.)"),
+            Sql.quoteText(
+                "\\m"
+                    + layout.getViewSchema().replaceAll("\\W", ".")
+                    + "\"?\\.|^\\s*(analyze|vacuum)\\M"));
+  }
+}

@@ -1,0 +1,54 @@
+package io.twoshape.postgres.shape;
+
+import io.twoshape.postgres.catalog.CatalogColumn;
+import io.twoshape.postgres.sql.Sql;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * Gives the view the table's defaults. PostgreSQL looks at those only for an insert, and only if
+ * the column's type has no default.
+ */
+record ViewDefaults(ShapeLayout layout) {
+  /** Tells a copy from a default that the owner has given the view. */
+  static final String COPY_MARK = "twoshape.evaluate_default(";
+
+  /** A copy checks that the table still has its default, so the owner's DDL applies at once. */
+  String formatCreation() {
+    Map<String, String> names = layout.mapTargetNames();
+    layout
+        .listTranslations()
+        .forEach(translation -> names.remove(layout.getMarkedTarget(translation).name()));
+    // An outdated copy would keep the owner from dropping its sequence or function.
+    return """
+        SELECT twoshape.run_script(format('ALTER VIEW %%s ALTER %%I DROP DEFAULT', attrelid::regclass, attname))
+        FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
+        WHERE adrelid = %1$s::regclass AND CASE WHEN adrelid = %1$s::regclass THEN strpos(pg_get_expr(adbin, adrelid), '%2$s') > 0 END;
+        """
+            .formatted(Sql.quoteText(layout.quoteViewName()), COPY_MARK)
+        + layout.stored().columns().stream()
+            .filter(column -> column.hasDefault() && names.containsKey(column.name()))
+            .map(column -> formatCopy(column, names.getOrDefault(column.name(), "")))
+            .collect(Collectors.joining());
+  }
+
+  private String formatCopy(CatalogColumn column, String viewColumnName) {
+    return """
+        SELECT twoshape.run_script(format(
+          'ALTER VIEW %%s ALTER %%I SET DEFAULT CASE WHEN twoshape.get_default(%%L, %%L) = %%L THEN (%%5$s)::%%6$s ELSE %7$s%%3$L, %%7$s)::%%6$s END',
+          shown.attrelid::regclass, shown.attname, %3$s, stored.attname, %5$s::text, %6$s::text,
+          (SELECT count(*) FROM pg_attribute WHERE attrelid = stored.attrelid AND attnum BETWEEN 1 AND stored.attnum - 1 AND NOT attisdropped)))
+        FROM pg_attribute AS stored, pg_attribute AS shown
+        WHERE shown.attrelid = %1$s::regclass AND shown.attname = %2$s AND stored.attrelid = %3$s AND stored.attname = %4$s
+          AND stored.atthasdef AND stored.attgenerated = '' AND NOT shown.atthasdef;
+        """
+        .formatted(
+            Sql.quoteText(layout.quoteViewName()),
+            Sql.quoteText(viewColumnName),
+            layout.stored().formatId(),
+            Sql.quoteText(column.name()),
+            Sql.quoteText(column.defaultValue()),
+            Sql.quoteText(column.type()),
+            COPY_MARK);
+  }
+}
