@@ -126,7 +126,11 @@ final class PlanInspector {
       }
       if (plan.targetSite() == site.getOther() && !epoch.replicating()) {
         try {
-          blockers.addAll(new MoveChecks(shard, site, getSession).listCopyBlockers(shards));
+          MoveChecks checks = new MoveChecks(shard, site, getSession);
+          blockers.addAll(checks.listCopyBlockers(shards));
+          if (!trial.layout().listTranslations().isEmpty()) {
+            blockers.addAll(checks.listConversionBlockers(trial.layout().stored().quoteName()));
+          }
         } catch (DatabaseException e) {
           blockers.add("shard " + shard.index() + ": " + e.getMessage());
         }

@@ -86,6 +86,37 @@ final class MoveStandbyIT {
   }
 
   @Test
+  void lostSlotOfOneTablesCopyAbandonsTheCopy() {
+    shard.createTables(NOTES);
+    move.prepareCutover();
+    // The state of a table whose rows are copied, and whose later changes must come from its slot.
+    move.runSql(
+        Site.B,
+        "admin",
+        "UPDATE pg_subscription_rel SET srsubstate = 'f' WHERE srrelid = 'notes'::regclass");
+    move.awaitProblem("the slot of table public.notes is lost");
+  }
+
+  @Test
+  void targetWhereConversionWouldFireTriggersIsRefused() {
+    shard.createTables(
+        ShapeFixture.ADDRESS_TABLE
+            + "; CREATE TRIGGER skip BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()");
+    String remedy = "GRANT SET ON PARAMETER session_replication_role TO twoshape";
+    move.runSql(Site.B, "admin", "REVOKE SET ON PARAMETER session_replication_role FROM twoshape");
+    try {
+      assertThat(shard.inspectPlan("target_site: b\n" + ShapeFixture.readAddressPlan()).blockers())
+          .singleElement()
+          .asString()
+          .contains("at site b", remedy);
+      assertThat(shard.inspectPlan("{name: move, table: t, from: v1, target_site: b}").blockers())
+          .isEmpty();
+    } finally {
+      move.runSql(Site.B, "admin", remedy);
+    }
+  }
+
+  @Test
   void indexesThatHideRowsFromTheStreamAreRefused() {
     shard.createTables(
         NOTES

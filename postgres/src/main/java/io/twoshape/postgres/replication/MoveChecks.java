@@ -65,6 +65,27 @@ public record MoveChecks(Shard shard, Site source, Function<Site, SqlSession> se
     return blockers.isEmpty() ? locateMessages(target, tryRestore()) : blockers;
   }
 
+  /** Returns why the target could not convert or refine rows of {@code table} after a cutover. */
+  public List<String> listConversionBlockers(String table) {
+    if (!sessions
+        .apply(source)
+        .queryBoolean(
+            "SELECT EXISTS (SELECT FROM pg_trigger WHERE coalesce(pg_partition_root(tgrelid), tgrelid) = ?::regclass AND NOT tgisinternal AND tgname !~ 'twoshape_')",
+            table)) {
+      return List.of();
+    }
+    return locateMessages(
+        source.getOther(),
+        sessions
+            .apply(source.getOther())
+            .queryTexts(
+                """
+        SELECT format('conversion must not fire the triggers of table %s; run GRANT SET ON PARAMETER session_replication_role TO %I', ?::text, current_user)
+        WHERE NOT has_parameter_privilege('session_replication_role', 'SET')
+        """,
+                table));
+  }
+
   /** Returns why the source's tables must not be published now. */
   List<String> listContentBlockers() {
     return Stream.of("content-blockers", "copy-blockers")

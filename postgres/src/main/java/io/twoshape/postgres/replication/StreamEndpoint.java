@@ -5,6 +5,7 @@ import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -28,6 +29,30 @@ record StreamEndpoint(SqlSession session, String slotName, String fence) {
             row -> row.getLong(1),
             slotName)
         .stream()
+        .findFirst();
+  }
+
+  /** Returns why a copied table can never catch up. Each has a slot of its own until then. */
+  Optional<String> findLostTableSlot(StreamEndpoint publisher) {
+    // A running worker drops its slot just before it commits the next state.
+    String waitingTables =
+        """
+        SELECT srrelid::regclass, format('pg_%s_sync_%s_', srsubid, srrelid) FROM pg_subscription_rel
+        WHERE srsubstate = 'f' AND NOT EXISTS (SELECT FROM pg_stat_subscription WHERE subid = srsubid AND relid = srrelid)
+        """;
+    SqlSession.RowMapper<Map.Entry<String, String>> mapper =
+        row -> Map.entry(row.getString(1), row.getString(2));
+    return session.queryRows(waitingTables, mapper).stream()
+        .filter(
+            table ->
+                !publisher.session.queryBoolean(
+                    "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name ^@ ? AND invalidation_reason IS NULL)",
+                    table.getValue()))
+        .filter(table -> session.queryRows(waitingTables, mapper).contains(table))
+        .map(
+            table ->
+                "the slot of table %s is lost, in a failover or because the WAL of its copy exceeded max_slot_wal_keep_size"
+                    .formatted(table.getKey()))
         .findFirst();
   }
 

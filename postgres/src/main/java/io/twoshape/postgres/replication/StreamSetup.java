@@ -169,7 +169,10 @@ public final class StreamSetup extends Reconciler {
     Optional<String> failure =
         retained.isEmpty() || (reversed && getStandby(epoch).findRetainedBytes().isEmpty())
             ? Optional.of("a replication slot is lost")
-            : getPrimary(epoch).findCopyFailure().or(() -> getStandby(epoch).findCopyFailure());
+            : getPrimary(epoch)
+                .findCopyFailure()
+                .or(() -> getStandby(epoch).findCopyFailure())
+                .or(() -> getStandby(epoch).findLostTableSlot(getPrimary(epoch)));
     SqlSession standby = getStandby(epoch).session();
     if (failure.isPresent()) {
       stream = new StreamState(State.COPYING, 0, 0);
