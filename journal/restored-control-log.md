@@ -7,14 +7,12 @@ After the next cutover they were the voters, and the control log went back from 
 
 **Cause.** The restored voters used the discarded terms again, so different entries had the same term and index. A learner also accepted any position below its checkpoint unchecked.
 
-**Fix.** In a group with learners, a candidate that has known no leader since its start campaigns in a term of at least the seconds since 2026. The conflict then shows in the terms.
-A restarted learner replaces the discarded entries like any uncommitted ones. A running one has applied them, so it exits once. A learner whose checkpoint contradicts the leader exits, and names the remedy.
+**First fix.** In a group with learners, a candidate that has known no leader since its start campaigns in a term of at least the seconds since 2026, so the conflict showed in the terms.
+That failed with a wrong clock, and a learner whose checkpoint held discarded entries still exited at every start.
 
-A random term was rejected: PostgreSQL refuses a term below the highest that it has seen, so half of all restores would have locked the control nodes out.
+**Fix.** [Timelines](abandoned-standby-log.md) show the conflict without a clock, and such a learner deletes its log and checkpoint.
+The terms from the clock remain for availability only: store nodes and PostgreSQL refuse a term below the highest that they have seen.
 
 **Test.** `RestoredControlLogScheduleTest`.
-
-**Still open.** A learner whose checkpoint holds discarded entries needs an empty disk, because a replica cannot install a snapshot older than its state. The test has that as an expected failure.
-Terms can still repeat if the clock is behind a time that an earlier start saw.
 
 **Cost.** After a restart of all voters, terms have eight digits.

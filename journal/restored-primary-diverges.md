@@ -22,6 +22,7 @@ learned of the cutover, which the simulator's `IDENTICAL_STREAMS` check caught. 
 
 **Cost.** One change per election at the primary, at most about 16 KB per checkpoint, and shard format version 3. A backup that 0.2.0 made is covered from the first start of this version.
 
-**Not tried.** A site copy that is interrupted by the restore and resumed afterwards is matched by position. The verification that follows compares it.
+**An interrupted site copy** was matched by position alone, and is now resumed only if it began on the primary's timeline (`ReceivedCopyTest`).
+If the backup was made during that copy, the copy can still hold discarded writes. The verification that follows every copy compares it.
 
 **Tests.** `RestoredSiteScheduleTest.noCutoverGoesToAStandbyThatDivergedFromARestoredPrimary`, `TimelinesTest`.

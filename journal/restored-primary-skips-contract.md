@@ -8,7 +8,8 @@
 
 **Fix.** A shard takes a contract only from that table's read flip. Otherwise it changes nothing, serves nothing, and its leader's `/readyz` gives the remedy.
 
-**Remains.** An independent test of this fix restored a backup from the read flip of a plan that was later replaced or amended. It served empty or outdated rows.
-A fix needs `Table` to record the contracted attempt.
+**Second fix.** An independent test of this fix restored a backup from the read flip of a plan that was later replaced or amended. It served empty or outdated rows.
+The check had only counted contracts. `Table` now records the attempt that was contracted, and the shard must have the read flip of that one.
+For a contract made by an earlier release, the shapes' column ids are compared.
 
-**Test.** `RestoredSiteScheduleTest.primaryOnABackupFromBeforeTheBackfillTakesNoContract`.
+**Test.** `RestoredSiteScheduleTest.primaryOnABackupFromBeforeTheBackfillTakesNoContract` and `primaryOnABackupOfAnEarlierAttemptTakesNoContract`.

@@ -14,8 +14,11 @@ answers that it has no epoch, which confirms the stored one.
 
 **Rejected.** Confirming an epoch that follows a detach: a later migration can move back, and a backup from between the two is as wrong.
 
+Release 0.2.0 served alone if it had no standby, and that cannot return: such a site has the same disks and hears the same silence as a backup from before a cutover.
+A majority of the control voters without a leader is no proof either, since one may be on the same backup and another may have missed the cutover.
+
 **Cost.** A primary without a standby that restarts as a whole needs a control quorum or the other site. If both are lost, `node trust-disk` lets it serve.
 
-**Remains.** A backup that includes a majority of the control voters of its time elects a control leader of its own ([membership changes](membership-changes.md)).
+**Remains.** A backup that includes a majority of the control voters of its time elects a control leader of its own, unless [another node objects](former-voters-resume.md).
 
 **Tests.** `RestoredSiteScheduleTest`. `SiteLossScheduleTest` required the unsafe confirmation; it now requires the refusal, and then service on trusted disks.

@@ -28,8 +28,8 @@ becomes the primary, and then one old volume returns. That is one old disk, whic
 The primary logs the new number as a change, which is possible only while it is unsealed. Batches and copies carry the number, so an
 earlier incarnation never gets a later seal. A delayed permit can therefore destroy only a standby, and a false alarm costs one site copy.
 
-A standby that merely went backward is not recreated: its old rows are better than none if the primary is lost during the copy. The price is the
-limit on later backups in docs/guarantees.md.
+A standby that merely went backward is not recreated: its old rows are better than none if the primary is lost during the copy. [Timelines](abandoned-standby-log.md)
+keep the disks of its abandoned log out.
 
 ## Findings
 

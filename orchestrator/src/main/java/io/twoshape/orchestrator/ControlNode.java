@@ -181,7 +181,8 @@ public final class ControlNode {
 
   /** Replaces a replica whose log has been superseded by an empty one, which the leader fills. */
   private void reopenIfObsolete() {
-    if (!group.isObsolete()) {
+    // An abandoned voter keeps its log, because the restored nodes may be former voters.
+    if (!group.isObsolete() && (!group.isAbandoned() || group.isVoter())) {
       loop.schedule(OBSOLETE_CHECK_INTERVAL, this::reopenIfObsolete);
       return;
     }

@@ -27,6 +27,9 @@ final class WorkScheduler {
   /** A gate that needs only a round trip opens sooner, and must not start a site copy. */
   private static final Duration PAUSE_SUSPENSION_DELAY = Duration.ofMillis(500);
 
+  /** A deposed shard leader also reports an outdated verification, but not for this long. */
+  private static final Duration RESTORE_CONFIRMATION_DELAY = Duration.ofSeconds(3);
+
   private final LeaderContext context;
   private final ControlState state;
   private final ShardBarrier rewritten;
@@ -37,6 +40,7 @@ final class WorkScheduler {
   private WorkState.@Nullable Verdict firstMismatch;
   private long rewriteId;
   private long lastUnawaitedNanos;
+  private long lastUnrestoredNanos;
   private boolean pauseSuspended;
 
   WorkScheduler(LeaderContext context) {
@@ -47,6 +51,7 @@ final class WorkScheduler {
     verified = new ShardBarrier(context.getShardCount());
     losslessGate = new LosslessGate(context);
     lastUnawaitedNanos = context.loop().nanoTime();
+    lastUnrestoredNanos = lastUnawaitedNanos;
   }
 
   /**
@@ -155,6 +160,9 @@ final class WorkScheduler {
           context.createAutomaticEvent(
               "verification found a mismatch: " + firstMismatch.mismatch()));
     }
+    if (listUnverifiedShards().stream().noneMatch(this::isRestored)) {
+      lastUnrestoredNanos = context.loop().nanoTime();
+    }
     if (!epochActive) {
       return List.of();
     }
@@ -162,9 +170,15 @@ final class WorkScheduler {
       return List.of(work.startRewrite());
     }
     boolean idle = work.rewriteId() == 0 && work.verificationId() == 0;
+    if (idle && context.loop().hasElapsed(RESTORE_CONFIRMATION_DELAY, lastUnrestoredNanos)) {
+      return List.of(
+          work.resetForTable(work.tableId()).startRewrite().startVerification(),
+          context.createAutomaticEvent(
+              "repeating the backfill, because a shard was restored from before its verification"));
+    }
     if (idle
         && listUnverifiedShards().stream()
-            .anyMatch(status -> status.work().verification().done())) {
+            .anyMatch(status -> !isRestored(status) && status.work().verification().done())) {
       return List.of(
           work.startVerification(),
           context.createAutomaticEvent(
@@ -288,9 +302,20 @@ final class WorkScheduler {
       return List.of();
     }
     return context.listStatuses(state.getEpoch().primarySite()).stream()
-        .filter(status -> status.work().verification().id() >= verdict.id())
-        .filter(status -> !status.work().verification().isClean())
+        .filter(
+            status ->
+                isRestored(status)
+                    || (status.work().verification().id() >= verdict.id()
+                        && !status.work().verification().isClean()))
         .toList();
+  }
+
+  /** Only the shards of a managed cluster store their last verification. */
+  private boolean isRestored(ShardStatus status) {
+    WorkState.Verdict verdict = state.getWork().verdict();
+    return verdict != null
+        && status.work().verification().id() < verdict.id()
+        && context.driver().getClusterManager().isPresent();
   }
 
   private boolean isPurgeStopped() {

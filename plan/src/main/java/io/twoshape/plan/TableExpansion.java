@@ -70,7 +70,8 @@ final class TableExpansion {
         table.shape(),
         migration,
         table.retiredShapes(),
-        nextColumnId);
+        nextColumnId,
+        table.shapeAttempt());
   }
 
   private static List<Migration.Attempt> listAttempts(Migration migration) {

@@ -2,7 +2,9 @@ package io.twoshape.raft;
 
 import io.twoshape.raft.log.LogPosition;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** The local replica of one group. Use it on the event loop only. */
 public interface RaftGroup {
@@ -91,6 +93,25 @@ public interface RaftGroup {
    * delete it and open it again.
    */
   boolean isObsolete();
+
+  /**
+   * Returns whether this replica has committed entries that the group discarded when it was
+   * restored from a backup. It then follows no leader, until its owner deletes it and opens it
+   * again.
+   */
+  boolean isAbandoned();
+
+  /** Returns whether this replica's log names it as a voter, or as one that is changing. */
+  boolean isVoter();
+
+  void setRecoveryGuard(RecoveryGuard guard);
+
+  /**
+   * Calls back with the first value that {@code parser} finds, going from the end of the log back
+   * to the last applied command. The commands may be uncommitted.
+   */
+  <T> void searchUnappliedCommands(
+      Function<byte[], Optional<T>> parser, Consumer<Optional<T>> onResult);
 
   /**
    * Stores the first entry of {@code incarnation}, if the replica is empty and belongs to it.

@@ -11,9 +11,9 @@ import java.time.Duration;
  *     A group is asked to checkpoint once in every half to whole of this count.
  * @param archiveBytesMax the disk budget for older entries that a follower or a state machine needs
  * @param backlogBytesMax the unsynced or uncommitted bytes above which the node is overloaded
- * @param trustDisk skips restart recovery, so a group with a dead member can resume. It is off
- *     because an old disk can then lose acknowledged writes; turn it on for one start, when the
- *     disk is known to be current (journal/restart-recovery.md).
+ * @param trustDisk ends restart recovery without the silent voters, so a group with a dead member
+ *     can resume. It is off because an old disk can then lose acknowledged writes; turn it on for
+ *     one start, when the disk is known to be current (journal/restart-recovery.md).
  */
 public record RaftSettings(
     Duration heartbeatInterval,

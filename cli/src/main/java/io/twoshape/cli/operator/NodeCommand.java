@@ -90,8 +90,8 @@ public final class NodeCommand {
   @Command(
       name = "trust-disk",
       description = {
-        "Restart a node without restart recovery, so that a group with a dead member can resume.",
-        "If the disk is an old copy or was ever empty, acknowledged writes are lost."
+        "Restart a node without waiting for silent nodes, so that a group with a dead member can resume.",
+        "If the disk is an old copy or was ever empty, acknowledged writes can be lost."
       })
   void trustDisk(@Mixin IdOption node) {
     LocalCluster cluster = LocalCluster.attach(directory.getPath());

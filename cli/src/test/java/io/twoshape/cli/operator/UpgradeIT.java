@@ -11,12 +11,15 @@ import io.twoshape.cli.support.TestCluster;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.server.Json;
+import io.twoshape.server.config.ClusterDirectory;
+import io.twoshape.server.disk.FileTrees;
 import io.twoshape.server.launcher.LocalCluster;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -27,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Opens a cluster that release 0.1.0 stopped in mid-backfill. create_fixture.py describes it. */
 class UpgradeIT {
   private static final Path ARCHIVE = Path.of("src/test/resources/upgrade/cluster-0.1.0.zip");
+  private static final int RESTORED_NODE_ID = 6;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
@@ -39,12 +43,16 @@ class UpgradeIT {
     assertThat(releasedV1).hasSize(244);
     assertThat(releasedV2.get("k000").at("/row/unit").asText()).isEqualTo("#35");
     LocalCluster.attach(directory).readdress(false);
+    Path backup = directory.resolve("backup");
+    FileTrees.copyTree(
+        ClusterDirectory.open(directory).resolveDataDirectory(RESTORED_NODE_ID), backup);
 
     try (TestCluster cluster = TestCluster.start(directory)) {
       HttpCaller app = cluster.createAppCaller(Site.A);
       assertThat(cluster.getStatus().phase()).isEqualTo(Phase.BACKFILL);
       assertThat(scanRows(app, "v1")).isEqualTo(releasedV1);
       assertThat(scanRows(app, "v2")).isEqualTo(releasedV2);
+      assertRestoredNodeIsRebuilt(cluster, backup);
 
       cluster.runCommand(
           0, "migrate amend " + Installation.resolvePath("examples/split-address.yaml"));
@@ -73,6 +81,20 @@ class UpgradeIT {
       cluster.waitUntil(status -> status.migration().finished());
       assertThat(scanRows(cluster.createAppCaller(Site.B), "v2")).isEqualTo(amendedV2);
     }
+  }
+
+  private static void assertRestoredNodeIsRebuilt(TestCluster cluster, Path backup)
+      throws IOException {
+    Path data = cluster.getDirectory().resolveDataDirectory(RESTORED_NODE_ID);
+    cluster.nodes().killNode(RESTORED_NODE_ID);
+    for (String name : List.of("log", "rows", "state")) {
+      FileTrees.deleteTree(data.resolve(name));
+      FileTrees.copyTree(backup.resolve(name), data.resolve(name));
+    }
+    cluster.runCommand(0, "cluster start");
+
+    assertThat(Files.readString(cluster.getDirectory().getLogFile(RESTORED_NODE_ID)))
+        .contains("shard 0, whose files are from release 0.1.0");
   }
 
   private static void assertCorrected(JsonNode released, JsonNode amended) {

@@ -17,6 +17,14 @@ public interface ClusterManager {
   /** Forgets what an earlier term has observed. */
   void startTerm();
 
+  /**
+   * Returns the version, nodes and placement of a membership that the control log has committed,
+   * and then lost in a restore from a backup.
+   */
+  default Optional<ClusterMembership> findLostMembership() {
+    return Optional.empty();
+  }
+
   /** Returns the result of one round of repair, drain and balance, if it changes anything. */
   Optional<PlacementChange> planPlacement(Epoch epoch);
 

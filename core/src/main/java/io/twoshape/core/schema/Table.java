@@ -1,5 +1,6 @@
 package io.twoshape.core.schema;
 
+import io.twoshape.core.codec.Since;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param shape the only shape, or the source shape of {@code migration}
  * @param retiredShapes names that are refused with SHAPE_RETIRED rather than as unknown
  * @param nextColumnId the lowest column id that no shape of this table has used
+ * @param shapeAttempt the {@link Migration#attempt} whose contract left {@code shape}; 0 for a
+ *     table's first shape, and after a contract by a release before 0.3.0
  */
 public record Table(
     int id,
@@ -22,7 +25,20 @@ public record Table(
     Shape shape,
     @Nullable Migration migration,
     List<String> retiredShapes,
-    int nextColumnId) {
+    int nextColumnId,
+    @Since(3) long shapeAttempt) {
+
+  public Table(
+      int id,
+      String name,
+      Column key,
+      Shape shape,
+      @Nullable Migration migration,
+      List<String> retiredShapes,
+      int nextColumnId) {
+    this(id, name, key, shape, migration, retiredShapes, nextColumnId, 0);
+  }
+
   public List<Shape> getReadableShapes() {
     if (migration == null) {
       return List.of(shape);
@@ -97,7 +113,7 @@ public record Table(
   /** As {@link #withStage(Migration.Stage)}, and sets {@link Migration#floorEpoch}. */
   public Table withStage(Migration.Stage stage, long floorEpoch) {
     Migration changed = Objects.requireNonNull(migration, "migration").withStage(stage, floorEpoch);
-    return new Table(id, name, key, shape, changed, retiredShapes, nextColumnId);
+    return new Table(id, name, key, shape, changed, retiredShapes, nextColumnId, shapeAttempt);
   }
 
   /**
@@ -110,9 +126,18 @@ public record Table(
     }
     Shape remaining = getDefaultReadShape();
     List<String> retired = new ArrayList<>(retiredShapes);
-    if (!remaining.name().equals(shape.name())) {
+    boolean replaced = !remaining.name().equals(shape.name());
+    if (replaced) {
       retired.add(shape.name());
     }
-    return new Table(id, name, key, remaining, null, List.copyOf(retired), nextColumnId);
+    return new Table(
+        id,
+        name,
+        key,
+        remaining,
+        null,
+        List.copyOf(retired),
+        nextColumnId,
+        replaced ? migration.attempt() : shapeAttempt);
   }
 }

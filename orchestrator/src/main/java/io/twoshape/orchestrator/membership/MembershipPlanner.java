@@ -11,6 +11,8 @@ import io.twoshape.raft.RaftGroup;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Derives the next membership from finished removals, new addresses and the driver's placement. */
 public final class MembershipPlanner {
@@ -31,6 +33,12 @@ public final class MembershipPlanner {
   }
 
   public Optional<Update> planUpdate() {
+    Optional<ClusterMembership> lost =
+        driver.getClusterManager().flatMap(ClusterManager::findLostMembership);
+    if (lost.isPresent()) {
+      return lost.map(this::adoptMembership);
+    }
+
     ClusterMembership current = state.getMembership();
     List<Integer> departedIds =
         current.drainingNodeIds().stream()
@@ -63,6 +71,26 @@ public final class MembershipPlanner {
                 current.drainingNodeIds().stream().filter(id -> !departedIds.contains(id)).toList(),
                 current.removedNodeIds());
     return Optional.of(new Update(next, description));
+  }
+
+  /** Nodes that {@code later} lacks are removed again, since the control group may include them. */
+  private Update adoptMembership(ClusterMembership later) {
+    ClusterMembership current = state.getMembership();
+    List<NodeInfo> leaving =
+        current.nodes().stream().filter(node -> later.findNode(node.id()).isEmpty()).toList();
+    UnaryOperator<List<Integer>> addLeavingIds =
+        ids -> Stream.concat(ids.stream(), leaving.stream().map(NodeInfo::id)).distinct().toList();
+    List<NodeInfo> nodes =
+        Stream.concat(later.nodes().stream(), leaving.stream())
+            .map(directory::applyConfiguredAddress)
+            .toList();
+    return new Update(
+        later
+            .createNextVersion(nodes, later.placement())
+            .withDrains(
+                addLeavingIds.apply(current.drainingNodeIds()),
+                addLeavingIds.apply(current.removedNodeIds())),
+        "adopt the store nodes' membership, which a restore of the control log had discarded");
   }
 
   /** Returns how many groups may still include the node. */

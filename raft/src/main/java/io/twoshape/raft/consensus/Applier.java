@@ -9,8 +9,10 @@ import io.twoshape.raft.log.LogSummary;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Feeds committed entries and snapshots to the state machine, and takes its checkpoints. */
 final class Applier {
@@ -183,6 +185,32 @@ final class Applier {
         });
   }
 
+  /** See {@link io.twoshape.raft.RaftGroup#searchUnappliedCommands}. */
+  <T> void searchCommands(
+      long lastIndex, Function<byte[], Optional<T>> parser, Consumer<Optional<T>> onResult) {
+    if (closed || lastIndex <= appliedIndex) {
+      onResult.accept(Optional.empty());
+      return;
+    }
+    Consumer<List<Entry>> onRead =
+        entries ->
+            entries.stream()
+                .findFirst()
+                .map(Entry::command)
+                .filter(command -> command.length > 0)
+                .flatMap(parser)
+                .ifPresentOrElse(
+                    value -> onResult.accept(Optional.of(value)),
+                    () ->
+                        searchCommands(
+                            Math.min(lastIndex - 1, log.getLastIndex()), parser, onResult));
+    if (log.isCached(lastIndex)) {
+      onRead.accept(List.of(log.getCachedEntry(lastIndex)));
+    } else {
+      log.readEntries(lastIndex, 0, onRead);
+    }
+  }
+
   void close() {
     closed = true;
   }
@@ -236,6 +264,10 @@ final class Applier {
         return;
       }
       stateMachine.apply(appliedIndex + 1, entry.command());
+    } else if (entry.configuration() != null
+        && entry.configuration().timelines().hasStartAfter(appliedIndex)) {
+      // After a restart, only the checkpoint shows that the timeline is committed.
+      requestCheckpoint();
     }
     if (requiredSnapshotIndex == 0) {
       appliedIndex++;

@@ -24,7 +24,8 @@ final class Candidate implements Role {
             replica.getTerm(),
             preVote,
             random.nextLong(),
-            replica.log.getLastPosition());
+            replica.log.getLastPosition(),
+            replica.log.getLastConfiguration().timelines());
     configuration = replica.log.getLastConfiguration();
     int timeoutTicksMax = replica.elections.getTimeoutTicks();
     timeoutTicks = random.nextInt(timeoutTicksMax / 2, timeoutTicksMax) + 1;

@@ -56,9 +56,9 @@ final class Elections {
   }
 
   /**
-   * Returns the term to campaign in. If all voters run on a backup, the learners may hold other
-   * entries of the terms that follow it. The clock skips those terms, so that the learners detect
-   * the conflict. Any higher term is safe, whatever the clock says.
+   * Returns the term to campaign in. If all voters run on a backup, nodes outside the group may
+   * have seen later terms, and would ignore the leader. The clock skips those terms. Any higher
+   * term is safe, whatever the clock says.
    */
   long selectNextTerm() {
     long term = replica.getTerm();
@@ -86,7 +86,7 @@ final class Elections {
     return !node.isSyncStalled()
         && node.allowsElections()
         && replica.recovery.supportsCandidate(log.getLastPosition())
-        && log.getLastConfiguration().getPossibleVoters().contains(node.nodeId);
+        && replica.isVoter();
   }
 
   /**
@@ -139,7 +139,8 @@ final class Elections {
 
   private boolean isSupported(VoteRequest request) {
     return replica.recovery.supportsCandidate(request.last())
-        && !request.last().isBehind(log.getLastPosition());
+        && !request.last().isBehind(log.getLastPosition())
+        && !replica.timelines.lacksCommittedTimeline(request.timelines());
   }
 
   private static VoteGranted createGrant(VoteRequest request) {

@@ -101,21 +101,22 @@ final class Follower implements Role {
       return;
     }
     LogPosition previous = append.previous();
-    if (contradictsLearnerCheckpoint(previous)) {
-      failIfAdmitted(previous.index());
-      sendReply(null);
-      return;
-    }
+    long sharedTermMax = replica.timelines.findSharedTermMax(append);
     if (previous.index() >= log.getBaseIndex()
-        && !log.contains(previous.index(), previous.term())) {
-      long hintIndex = Math.max(log.getBaseIndex(), log.findPossibleMatch(previous));
+        && !hasEntry(previous.index(), previous.term(), sharedTermMax)) {
+      var candidate = new LogPosition(Math.min(previous.term(), sharedTermMax), previous.index());
+      long hintIndex = Math.max(log.getBaseIndex(), log.findPossibleMatch(candidate));
       sendReply(new Mismatch(previous.index(), log.getPosition(hintIndex)));
       return;
     }
     // Dropped entries are sent again once the next heartbeat is rejected.
     boolean dropped = replica.node.getLog().isBacklogged();
-    boolean awaitsSync = storeEntries(previous.index(), dropped ? List.of() : append.entries());
+    boolean awaitsSync =
+        storeEntries(previous.index(), dropped ? List.of() : append.entries(), sharedTermMax);
     applier.commitThrough(Math.min(append.commitIndex(), verifiedIndex));
+    if (verifiedIndex > 0 && log.contains(applier.getCommitIndex(), append.term())) {
+      replica.timelines.onTermCommitted();
+    }
     if (!awaitsSync) {
       sendReply(null);
     }
@@ -143,17 +144,12 @@ final class Follower implements Role {
   }
 
   /** Stores the entries that the log lacks, and returns whether there were any. */
-  private boolean storeEntries(long previousIndex, List<Entry> entries) {
+  private boolean storeEntries(long previousIndex, List<Entry> entries, long sharedTermMax) {
     boolean stored = false;
     long index = previousIndex;
     for (Entry entry : entries) {
       index++;
-      if (index < log.getBaseIndex()
-          && contradictsLearnerCheckpoint(new LogPosition(entry.term(), index))) {
-        failIfAdmitted(index);
-        return false;
-      }
-      if (index < log.getBaseIndex() || log.contains(index, entry.term())) {
+      if (index < log.getBaseIndex() || hasEntry(index, entry.term(), sharedTermMax)) {
         continue;
       }
       if (index <= applier.getCommitIndex()) {
@@ -167,18 +163,15 @@ final class Follower implements Role {
     return stored;
   }
 
-  /** Terms never fall within a log, so no compacted entry has a higher term than the base. */
-  private boolean contradictsLearnerCheckpoint(LogPosition position) {
-    return position.index() < log.getBaseIndex()
-        && position.term() > log.getPosition(log.getBaseIndex()).term()
-        && !log.getLastConfiguration().getPossibleVoters().contains(replica.node.nodeId);
+  private boolean hasEntry(long index, long term, long sharedTermMax) {
+    return term <= sharedTermMax && log.contains(index, term);
   }
 
   /** Before admission the term may be too low to reject a deposed leader. */
   private void failIfAdmitted(long conflictIndex) {
     if (replica.recovery.isAdmitted()) {
       throw new IllegalStateException(
-          "leader %d overwrites committed entry %d; if the leader's site was restored from a backup, start this node on an empty disk: %s"
+          "leader %d overwrites committed entry %d; if an old disk was trusted, start this node on an empty disk: %s"
               .formatted(leaderId, conflictIndex, replica.getStatus()));
     }
   }

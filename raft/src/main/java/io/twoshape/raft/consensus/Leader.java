@@ -38,7 +38,7 @@ final class Leader implements Role {
 
   void start() {
     updateFollowers();
-    appendNoOp();
+    append(replica.timelines.createFirstEntry());
   }
 
   void stop() {
@@ -115,6 +115,7 @@ final class Leader implements Role {
   void onApplied() {
     if (!announced && applier.getAppliedIndex() >= termStartIndex) {
       announced = true;
+      replica.timelines.onTermCommitted();
       replica.stateMachine.onLeadershipGained(replica.getTerm());
     }
     completeReads();

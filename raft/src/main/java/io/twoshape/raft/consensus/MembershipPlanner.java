@@ -152,7 +152,8 @@ record MembershipPlanner(
         changingVoterId,
         goal.version(),
         learners.stream().filter(this::isJoining).toList(),
-        swappedVoterIds);
+        swappedVoterIds,
+        current.timelines());
   }
 
   private boolean isJoining(int learnerId) {

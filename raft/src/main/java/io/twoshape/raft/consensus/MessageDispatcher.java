@@ -16,13 +16,17 @@ final class MessageDispatcher {
     Recovery recovery = replica.recovery;
     recovery.addContact(senderId);
     switch (message) {
+      case Append append when !replica.timelines.acceptsAppend(senderId, append) -> {}
       case TermMessage stale when stale.term() < replica.getTerm() ->
           rejectMessage(senderId, stale);
       case VoteRequest request when request.preVote() ->
           replica.elections.onPreVoteRequest(senderId, request, replica.getRole());
       case TermMessage termMessage -> dispatchTermMessage(senderId, termMessage);
       case RaftMessage.RecoveryQuery query -> recovery.onQuery(senderId, query);
-      case RaftMessage.RecoveryReply reply -> recovery.onReply(senderId, reply);
+      case RaftMessage.RecoveryReply reply -> {
+        recovery.onReply(senderId, reply);
+        replica.timelines.onReply(senderId, reply);
+      }
       case RaftMessage.BarrierCommitted barrier -> recovery.onBarrierCommitted(barrier);
       case RaftMessage.RemovalQuery query -> RemovalChecks.answerQuery(replica, senderId, query);
       case RaftMessage.RemovalConfirmed _ -> {}

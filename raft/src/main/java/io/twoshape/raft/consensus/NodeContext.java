@@ -9,6 +9,7 @@ import io.twoshape.raft.RaftSettings;
 import io.twoshape.raft.consensus.RaftMessage.RecoveryReply;
 import io.twoshape.raft.log.GroupLog;
 import io.twoshape.raft.log.HardStateStore;
+import io.twoshape.raft.log.LogPosition;
 import io.twoshape.raft.log.LogSummary;
 import io.twoshape.raft.log.NodeLog;
 import io.twoshape.raft.log.PacedTask;
@@ -131,7 +132,8 @@ public final class NodeContext {
               query.pollId(),
               RecoveryReply.NO_REPLICA,
               state.map(HardStateStore::getTerm).orElse(0L),
-              state.map(HardStateStore::getRemoval).orElse(LogSummary.EMPTY)));
+              state.map(HardStateStore::getRemoval).orElse(LogSummary.EMPTY),
+              LogPosition.EMPTY));
     }
   }
 

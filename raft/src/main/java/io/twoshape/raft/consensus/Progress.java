@@ -269,6 +269,7 @@ final class Progress {
         entries,
         replica.applier.getCommitIndex(),
         reads.getLastRound(),
-        retained.getReleasedIndex());
+        retained.getReleasedIndex(),
+        log.getLastConfiguration().timelines().getLastId());
   }
 }

@@ -7,6 +7,7 @@ import io.twoshape.core.runtime.Protocol;
 import io.twoshape.raft.log.Entry;
 import io.twoshape.raft.log.LogPosition;
 import io.twoshape.raft.log.LogSummary;
+import io.twoshape.raft.log.LogTimelines;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,7 @@ public sealed interface RaftMessage {
    * @param round the leader's latest ReadIndex round in this term
    * @param releasedIndex no member and no state machine needs the entries up to it. Followers keep
    *     the later ones, since they may lead next.
+   * @param timelineId the last timeline of the leader's log
    */
   @Tag(1)
   record Append(
@@ -49,7 +51,8 @@ public sealed interface RaftMessage {
       List<Entry> entries,
       long commitIndex,
       long round,
-      long releasedIndex)
+      long releasedIndex,
+      long timelineId)
       implements TermMessage {}
 
   /**
@@ -89,7 +92,13 @@ public sealed interface RaftMessage {
    *     for a term in which it has collected pre-votes, and must not count those as votes
    */
   @Tag(3)
-  record VoteRequest(int groupId, long term, boolean preVote, long ballotId, LogPosition last)
+  record VoteRequest(
+      int groupId,
+      long term,
+      boolean preVote,
+      long ballotId,
+      LogPosition last,
+      LogTimelines timelines)
       implements TermMessage {}
 
   @Tag(4)
@@ -111,7 +120,8 @@ public sealed interface RaftMessage {
   record RecoveryQuery(int groupId, long pollId) implements RaftMessage {}
 
   @Tag(9)
-  record RecoveryReply(int groupId, long pollId, long nonce, long term, LogSummary log)
+  record RecoveryReply(
+      int groupId, long pollId, long nonce, long term, LogSummary log, LogPosition committed)
       implements RaftMessage {
     /** The nonce of a node that has no replica of the group. */
     static final long NO_REPLICA = 0;

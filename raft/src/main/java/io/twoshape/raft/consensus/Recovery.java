@@ -1,11 +1,14 @@
 package io.twoshape.raft.consensus;
 
+import io.twoshape.raft.RecoveryGuard;
 import io.twoshape.raft.consensus.RaftMessage.RecoveryQuery;
 import io.twoshape.raft.consensus.RaftMessage.RecoveryReply;
 import io.twoshape.raft.log.Configuration;
 import io.twoshape.raft.log.GroupLog;
 import io.twoshape.raft.log.LogPosition;
 import io.twoshape.raft.log.LogSummary;
+import io.twoshape.raft.log.LogTimelines;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -13,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,20 +25,25 @@ import org.jspecify.annotations.Nullable;
  * <p>The replica is <em>admitted</em> to quorums once it has a term at least as high as any that it
  * acted in, and a <em>floor</em>: a log position that covers every entry that its acknowledgements
  * can have committed. It supports no candidate behind the floor. Both come from a barrier entry
- * that the leader committed without it, or from polling all other voters. The reasoning is in
- * journal/restart-recovery.md.
+ * that the leader committed without it, or from polling all other voters, unless one of the {@link
+ * Witnesses} objects. The reasoning is in journal/restart-recovery.md.
  */
 final class Recovery {
   private final Replica replica;
   private final NodeContext node;
   private final GroupLog log;
   private final long nonce;
+  private final boolean trustDisk;
+  private final Witnesses witnesses;
+  private final LogTimelines initialTimelines;
   private final Set<Integer> contactIds = new TreeSet<>();
   private Map<Integer, RecoveryReply> replies = new TreeMap<>();
   private Map<Integer, RecoveryReply> previousReplies = Map.of();
   private final Map<Integer, Long> replyTicksByPeer = new TreeMap<>();
+  private RecoveryGuard guard = RecoveryGuard.NONE;
   private long tickNumber;
   private long pollId;
+  private long pollStartTick;
   private @Nullable LogPosition floor;
   private boolean caughtUp;
 
@@ -44,8 +53,13 @@ final class Recovery {
     this.log = log;
     nonce = node.loop.getRandom().nextLong(1, Long.MAX_VALUE);
     pollId = nonce;
-    floor = trustDisk ? LogPosition.EMPTY : null;
-    caughtUp = trustDisk;
+    this.trustDisk = trustDisk;
+    initialTimelines = log.getLastConfiguration().timelines();
+    witnesses = new Witnesses(replica.groupId, node.timing);
+  }
+
+  void setGuard(RecoveryGuard guard) {
+    this.guard = guard;
   }
 
   long getNonce() {
@@ -119,9 +133,12 @@ final class Recovery {
     tickNumber++;
     if (!isCaughtUp()) {
       contactIds.addAll(listRequiredPeers(findBestLog()));
-      replica.getGoal().ifPresent(goal -> contactIds.addAll(goal.target().voters()));
+      contactIds.addAll(listWitnesses());
       contactIds.remove(node.nodeId);
       contactIds.forEach(this::sendQuery);
+      if (trustDisk) {
+        admitTrustedDisk();
+      }
       evaluatePoll();
     }
   }
@@ -137,16 +154,23 @@ final class Recovery {
     node.send(
         senderId,
         new RecoveryReply(
-            replica.groupId, query.pollId(), nonce, replica.getTerm(), summarizeOwnLog()));
+            replica.groupId,
+            query.pollId(),
+            nonce,
+            replica.getTerm(),
+            summarizeOwnLog(),
+            summarizeCommitted().position()));
   }
 
   void onReply(int senderId, RecoveryReply reply) {
     if (!caughtUp && reply.pollId() == pollId) {
+      if (replyTicksByPeer.isEmpty() && hasMissedTimeline(reply)) {
+        guard.onRestartMissed();
+      }
       replyTicksByPeer.put(senderId, tickNumber);
-      replies.put(
-          senderId,
-          new RecoveryReply(
-              reply.groupId(), pollId, reply.nonce(), reply.term(), clearIfObsolete(reply.log())));
+      RecoveryReply filtered = filterReply(reply);
+      replies.put(senderId, filtered);
+      witnesses.onReply(senderId, filtered);
       evaluatePoll();
     }
   }
@@ -180,7 +204,8 @@ final class Recovery {
     // With a majority of empty logs, committed entries may be gone: an operator must decide.
     if (!requiredIds.stream().allMatch(this::hasUsableReply)
         || voters.isEmpty()
-        || Quorum.hasMajorityOfAnySet(best.configuration(), voterId -> !hasEntries(voterId))) {
+        || Quorum.hasMajorityOfAnySet(best.configuration(), voterId -> !hasEntries(voterId))
+        || !isMembershipConfirmed(best)) {
       return;
     }
     // Equal nonces in two polls show that no peer lost its state between its answer and another's.
@@ -189,6 +214,7 @@ final class Recovery {
     previousReplies = replies;
     replies = new TreeMap<>();
     pollId++;
+    pollStartTick = tickNumber;
     if (stable) {
       recordAdmission(
           requiredReplies.stream().mapToLong(RecoveryReply::term).max().orElse(0),
@@ -199,6 +225,70 @@ final class Recovery {
     } else {
       contactIds.forEach(this::sendQuery);
     }
+  }
+
+  /** Proceeds without the voters that stay silent, but adopts what the others know. */
+  private void admitTrustedDisk() {
+    LogSummary best = findBestLog();
+    List<RecoveryReply> voterReplies =
+        listRequiredPeers(best).stream().filter(this::hasRecentReply).map(replies::get).toList();
+    LogPosition last =
+        voterReplies.stream()
+            .map(RecoveryReply::log)
+            .reduce(summarizeOwnLog(), LogSummary::selectLater)
+            .position();
+    if (tickNumber - pollStartTick >= node.timing.getWitnessTicks()
+        && isMembershipConfirmed(best)
+        && !witnesses.knowCommitAfter(last)
+        && guard.allowsTrust()) {
+      recordAdmission(voterReplies.stream().mapToLong(RecoveryReply::term).max().orElse(0), last);
+    }
+  }
+
+  /** A group that has only its founding entry was permitted to start by other means. */
+  private boolean isMembershipConfirmed(LogSummary best) {
+    return !witnesses.knowLaterVoters(best)
+        && (best.position().index() <= 1
+            || (guard.isTargetConfirmed() && witnesses.haveAnswered(listWitnesses(), tickNumber)));
+  }
+
+  private List<Integer> listWitnesses() {
+    return Stream.concat(
+            log.getLastConfiguration().membership().learners().stream(),
+            replica.getGoal().stream().flatMap(goal -> goal.target().voters().stream()))
+        .filter(id -> id != node.nodeId)
+        .toList();
+  }
+
+  private boolean hasMissedTimeline(RecoveryReply reply) {
+    return reply
+        .log()
+        .configuration()
+        .timelines()
+        .findFirstMissingFrom(initialTimelines)
+        .filter(start -> start.position().index() <= reply.committed().index())
+        .isPresent();
+  }
+
+  /** Disregards the entries of an earlier incarnation or an abandoned timeline. */
+  private RecoveryReply filterReply(RecoveryReply reply) {
+    LogSummary summary = clearIfObsolete(reply.log());
+    LogSummary committed = summarizeCommitted();
+    if (committed.position().isBehind(summary.position())
+        && replica.timelines.lacksCommittedTimeline(summary.configuration().timelines())) {
+      summary = committed;
+    }
+    return new RecoveryReply(
+        reply.groupId(),
+        reply.pollId(),
+        reply.nonce(),
+        reply.term(),
+        summary,
+        Collections.min(List.of(reply.committed(), summary.position())));
+  }
+
+  private LogSummary summarizeCommitted() {
+    return log.getSummary(replica.applier.getCommitIndex());
   }
 
   /** Every floor is sufficient by itself, so the lowest is kept. */
@@ -270,6 +360,7 @@ final class Recovery {
   }
 
   private void sendQuery(int peerId) {
+    witnesses.onQuery(peerId, tickNumber);
     node.send(peerId, new RecoveryQuery(replica.groupId, pollId));
   }
 }

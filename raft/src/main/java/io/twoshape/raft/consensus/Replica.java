@@ -6,6 +6,7 @@ import io.twoshape.raft.GroupStatus;
 import io.twoshape.raft.Incarnations;
 import io.twoshape.raft.Membership;
 import io.twoshape.raft.RaftGroup;
+import io.twoshape.raft.RecoveryGuard;
 import io.twoshape.raft.StateMachine;
 import io.twoshape.raft.log.Configuration;
 import io.twoshape.raft.log.Entry;
@@ -13,10 +14,12 @@ import io.twoshape.raft.log.GroupLog;
 import io.twoshape.raft.log.HardStateStore;
 import io.twoshape.raft.log.LogPosition;
 import io.twoshape.raft.log.LogSummary;
+import io.twoshape.raft.log.LogTimelines;
 import io.twoshape.raft.log.NodeLog;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,6 +48,7 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
   final Applier applier;
   final Recovery recovery;
   final Elections elections;
+  final TimelineGuard timelines;
   private final SnapshotReceiver snapshots;
   private final MessageDispatcher dispatcher = new MessageDispatcher(this);
   private final CheckpointTimer checkpointTimer;
@@ -64,6 +68,7 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
     applier = new Applier(log, stateMachine, this::onApplied);
     recovery = new Recovery(this, node, log, trustDisk);
     elections = new Elections(this, node, log);
+    timelines = new TimelineGuard(this, log);
     snapshots = new SnapshotReceiver(stateMachine, applier);
     checkpointTimer = new CheckpointTimer(groupId, node.timing, log, applier);
     role = new Follower(this, 0);
@@ -88,7 +93,7 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
         1,
         Entry.createChange(
             Incarnations.computeFirstTerm(incarnation),
-            new Configuration(members, 0, 0, List.of(), List.of())));
+            new Configuration(members, 0, 0, List.of(), List.of(), LogTimelines.NONE)));
     return true;
   }
 
@@ -109,7 +114,14 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
     log.storeEntry(
         log.getLastIndex() + 1,
         Entry.createChange(
-            term, new Configuration(members, 0, previous.targetVersion(), learnerIds, List.of())));
+            term,
+            new Configuration(
+                members,
+                0,
+                previous.targetVersion(),
+                learnerIds,
+                List.of(),
+                previous.timelines())));
 
     // A peer that hears of the term deletes its log, so the entry must be durable first.
     forcingVoter = true;
@@ -151,6 +163,27 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
   @Override
   public boolean isObsolete() {
     return obsolete;
+  }
+
+  @Override
+  public boolean isAbandoned() {
+    return timelines.isAbandoned() && !(role instanceof Leader);
+  }
+
+  @Override
+  public boolean isVoter() {
+    return log.getLastConfiguration().getPossibleVoters().contains(node.nodeId);
+  }
+
+  @Override
+  public void setRecoveryGuard(RecoveryGuard guard) {
+    recovery.setGuard(guard);
+  }
+
+  @Override
+  public <T> void searchUnappliedCommands(
+      Function<byte[], Optional<T>> parser, Consumer<Optional<T>> onResult) {
+    applier.searchCommands(log.getLastIndex(), parser, onResult);
   }
 
   @Override
@@ -243,7 +276,7 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
         committed.getRequiredMembers(),
         changing,
         role instanceof Leader leader ? leader.listHealthyMembers() : List.of(),
-        obsolete || !recovery.isCaughtUp(),
+        obsolete || isAbandoned() || !recovery.isCaughtUp(),
         recovery.getAwaitedMembers(),
         isGroupLost());
   }

@@ -53,6 +53,11 @@ public record Timing(Duration tickInterval, int electionTicks) {
     return electionTicks * 12;
   }
 
+  /** Returns how long a recovering replica waits for an optional answer: about 2 s by default. */
+  int getWitnessTicks() {
+    return electionTicks * 8;
+  }
+
   /** Returns how long a group without a leader waits for a replaced voter: about 5 s by default. */
   int getAbandonmentTicks() {
     return electionTicks * 20;

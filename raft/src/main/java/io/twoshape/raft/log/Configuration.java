@@ -22,9 +22,21 @@ public record Configuration(
     int changingVoterId,
     long targetVersion,
     List<Integer> joiningLearnerIds,
-    @Since(3) List<Integer> swappedVoterIds) {
+    @Since(3) List<Integer> swappedVoterIds,
+    @Since(3) LogTimelines timelines) {
   public static final Configuration EMPTY =
-      new Configuration(new Membership(List.of(), List.of()), 0, 0, List.of(), List.of());
+      new Configuration(
+          new Membership(List.of(), List.of()), 0, 0, List.of(), List.of(), LogTimelines.NONE);
+
+  public Configuration withTimelines(LogTimelines newTimelines) {
+    return new Configuration(
+        membership,
+        changingVoterId,
+        targetVersion,
+        joiningLearnerIds,
+        swappedVoterIds,
+        newTimelines);
+  }
 
   /**
    * Returns the nodes that the group still depends on. A voter that is being removed counts as a

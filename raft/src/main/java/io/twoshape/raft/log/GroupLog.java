@@ -136,7 +136,10 @@ public final class GroupLog {
   /** Records the state machine's durable state, and drops a log that does not continue it. */
   public void setCheckpoint(LogSummary checkpoint) {
     LogPosition position = checkpoint.position();
-    if (!contains(position.index(), position.term())) {
+    LogTimelines timelines = checkpoint.configuration().timelines();
+    if (!contains(position.index(), position.term())
+        || (timelines.hasStartAfter(getBaseIndex())
+            && !timelines.equals(getConfiguration(position.index()).timelines()))) {
       resetEntries(position);
     }
     checkpointIndex = position.index();

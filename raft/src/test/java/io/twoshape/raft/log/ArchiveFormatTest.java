@@ -17,12 +17,17 @@ class ArchiveFormatTest {
   void readsAConfigurationOfFormatVersion1() {
     var configuration =
         new Configuration(
-            new Membership(List.of(1, 2, 3), List.of(4)), 4, 7, List.of(4), List.of());
+            new Membership(List.of(1, 2, 3), List.of(4)),
+            4,
+            7,
+            List.of(4),
+            List.of(),
+            LogTimelines.NONE);
     var batch =
         new EntryBatch(new LogPosition(2, 9), List.of(Entry.createChange(2, configuration)));
     byte[] current = Codecs.derive(EntryBatch.class).encode(batch);
-    // Version 1 lacks the last byte, which is the length of swappedVoterIds.
-    byte[] block = Arrays.copyOf(current, current.length - 1);
+    // Version 1 lacks the last two bytes, which are the lengths of swappedVoterIds and timelines.
+    byte[] block = Arrays.copyOf(current, current.length - 2);
     byte[] locations =
         Codecs.derive(ArchiveFile.BlockIndex.class)
             .encode(

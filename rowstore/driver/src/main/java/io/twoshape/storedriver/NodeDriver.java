@@ -62,6 +62,16 @@ public interface NodeDriver {
   /** Returns a reason for each live node that lacks one of the translator versions. */
   List<String> findTranslatorConflicts(Map<String, Integer> requiredVersions);
 
+  /** Returns whether a store node has a later map than the control log, which was restored. */
+  default boolean isMapOutdated() {
+    return false;
+  }
+
+  /** Returns the newest such map, once it has arrived. */
+  default Optional<ShardMap> findLaterMap() {
+    return Optional.empty();
+  }
+
   /** Describes a shard's epoch that the control log lacks, as after a restore from a backup. */
   default Optional<String> findEpochConflict() {
     return Optional.empty();

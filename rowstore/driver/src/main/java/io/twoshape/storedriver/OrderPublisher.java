@@ -34,6 +34,7 @@ final class OrderPublisher {
   private WorkOrder work = WorkOrder.NONE;
   private long sequence;
   private long refreshId;
+  private long mapVersion;
   private boolean pushQueued;
   private EventLoop.Timer resendTimer = () -> {};
 
@@ -43,7 +44,8 @@ final class OrderPublisher {
     this.network = network;
   }
 
-  void setStoreNodes(List<NodeInfo> storeNodes) {
+  void setStoreNodes(List<NodeInfo> storeNodes, long mapVersion) {
+    this.mapVersion = mapVersion;
     if (!storeNodes.equals(this.storeNodes)) {
       this.storeNodes = storeNodes;
       queuePush();
@@ -84,7 +86,7 @@ final class OrderPublisher {
     network.send(
         nodeId,
         ControlMessage.PROTOCOL,
-        new Order(term, sequence, refreshId, published.findUpdate(nodeEpoch), work));
+        new Order(term, sequence, refreshId, mapVersion, published.findUpdate(nodeEpoch), work));
   }
 
   void close() {

@@ -84,6 +84,21 @@ final class ReportTable {
         .map(ShardEntry::report);
   }
 
+  /** Returns the position in the shard's last report, however old; or 0. */
+  long getLastPosition(Site site, int shard) {
+    ShardEntry entry = shards.get(computeIndex(site, shard));
+    return entry == null ? 0 : entry.report().status().position();
+  }
+
+  /** Returns the version of the newest map that a live node has. */
+  long findMapVersionMax() {
+    return nodes.entrySet().stream()
+        .filter(entry -> !isOverdue(entry.getKey()))
+        .mapToLong(entry -> entry.getValue().heartbeat().mapVersion())
+        .max()
+        .orElse(0);
+  }
+
   /** Returns the node's last heartbeat, however old. */
   Optional<Heartbeat> findHeartbeat(int nodeId) {
     return Optional.ofNullable(nodes.get(nodeId)).map(NodeEntry::heartbeat);

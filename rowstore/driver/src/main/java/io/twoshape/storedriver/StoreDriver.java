@@ -161,6 +161,9 @@ public final class StoreDriver implements DatabaseDriver {
                         .mapToObj(shard -> describeStoppedShard(epoch, site, shard)));
     return Stream.of(
             nodes.findEpochConflict().stream(),
+            Stream.of(
+                    "the control log was restored from a backup, and is adopting the store nodes' later membership")
+                .filter(_ -> nodes.isMapOutdated()),
             describeOutdatedShards(epoch),
             describeDivergence(epoch).stream(),
             stoppedShards,

@@ -48,6 +48,7 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
   private List<NodeInfo> storeNodes = List.of();
   private PublishedEpoch published = PublishedEpoch.INITIAL;
   private @Nullable Term term;
+  private @Nullable ShardMap receivedMap;
   private @Nullable TablePreparation preparation;
   private @Nullable MirrorPoller mirroring;
 
@@ -66,7 +67,7 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
             new OrderPublisher(number, loop, network),
             new ReportTable(loop, onStatus),
             new UsageTable(loop));
-    term.orders().setStoreNodes(storeNodes);
+    term.orders().setStoreNodes(storeNodes, map.version());
     term.orders().setEpoch(published);
   }
 
@@ -100,7 +101,7 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
     storeNodes = map.nodes().stream().filter(node -> node.role() == NodeInfo.Role.STORE).toList();
     network.updateNodes(map.nodes());
     if (term != null) {
-      term.orders().setStoreNodes(storeNodes);
+      term.orders().setStoreNodes(storeNodes, map.version());
     }
   }
 
@@ -289,6 +290,20 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
     return conflicts.findConflict(this::isLive);
   }
 
+  @Override
+  public boolean isMapOutdated() {
+    return getReports().findMapVersionMax() > map.version();
+  }
+
+  @Override
+  public Optional<ShardMap> findLaterMap() {
+    return Optional.ofNullable(receivedMap)
+        .filter(
+            later ->
+                later.version() > map.version()
+                    && later.version() >= getReports().findMapVersionMax());
+  }
+
   private void onMessage(Peer sender, ControlMessage message) {
     if (message instanceof Fetch fetch) {
       sendCommitted(sender.id(), fetch.epoch(), fetch.mapVersion());
@@ -302,6 +317,10 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
       if (report.heartbeat() != null) {
         term.usage().recordUsage(sender.id(), report.heartbeat().usage());
         sendCommitted(sender.id(), report.epoch(), report.heartbeat().mapVersion());
+        if (report.heartbeat().mapVersion() > findLaterMap().orElse(map).version()) {
+          network.send(
+              sender.id(), ControlMessage.PROTOCOL, new Fetch(0, map.version(), term.number()));
+        }
       }
       term.reports().recordReport(sender.id(), conflicts.filterReport(sender.id(), report));
       if (report.heartbeat() != null && preparation != null) {
@@ -309,6 +328,18 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
       }
     } else if (message instanceof ControlMessage.Prepared reply && preparation != null) {
       preparation.onReply(sender.id(), reply);
+    } else if (message instanceof Committed committed && committed.map() != null) {
+      if (receivedMap == null || committed.map().version() > receivedMap.version()) {
+        receivedMap = committed.map();
+      }
+    } else if (message instanceof ControlMessage.PositionQuery query
+        && term != null
+        && query.site() == published.epoch().primarySite()) {
+      long position = term.reports().getLastPosition(query.site(), query.shard());
+      network.send(
+          sender.id(),
+          ControlMessage.PROTOCOL,
+          new ControlMessage.PositionReply(query.shard(), position, true));
     }
   }
 

@@ -7,7 +7,6 @@ import io.twoshape.core.driver.DatabaseDriver;
 import io.twoshape.core.driver.Gate;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Transition;
-import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.protocol.ShardMap;
 import io.twoshape.storedriver.placement.Placement;
 import java.time.Duration;
@@ -74,7 +73,6 @@ class RestoredDisksTest {
   }
 
   @Test
-  @ExpectedFailure("problems with an outdated map")
   void statusNamesAControlLogFromBeforeAMembershipChange() {
     ShardMap map = cluster.map;
     cluster.leader.execute(

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -147,8 +148,12 @@ final class LocalReplicas {
   private void replaceLostReplicas() {
     for (ShardReplica replica : List.copyOf(replicas.values())) {
       ShardContext shard = replica.getContext();
-      if (shard.group().isObsolete()) {
-        LOG.info("deleting the replica of shard {}, whose group has been recreated", shard.index());
+      if (node.raft().isDiskTrusted() && shard.group().getStatus().recovering()) {
+        replica.getTrustCheck().queryPositions();
+      }
+      Optional<String> rebuildReason = replica.findRebuildReason();
+      if (rebuildReason.isPresent()) {
+        LOG.info("deleting the replica of shard {}, {}", shard.index(), rebuildReason.get());
         replicas.remove(shard.index());
         destroyShard(shard.index(), replica::destroy);
       } else {

@@ -15,7 +15,9 @@ import io.twoshape.core.runtime.Disk;
 import io.twoshape.raft.FileTransfer;
 import io.twoshape.raft.GroupStatus;
 import io.twoshape.raft.Membership;
+import io.twoshape.raft.RecoveryGuard;
 import io.twoshape.raft.StateMachine;
+import io.twoshape.store.control.TrustCheck;
 import io.twoshape.store.maintenance.ReplicaWorker;
 import io.twoshape.store.replication.CopyHeader;
 import io.twoshape.store.replication.FollowerUploader;
@@ -39,11 +41,12 @@ import io.twoshape.store.storage.ShardStorage;
 import io.twoshape.store.storage.TableStorage;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of one shard: the state machine of its Raft group. */
-public final class ShardReplica implements StateMachine {
+public final class ShardReplica implements StateMachine, RecoveryGuard {
   record Checkpoint(
       byte[] raftMetadata, ShardImage image, @Since(2) RetainedChanges.Image retained) {}
 
@@ -70,9 +73,11 @@ public final class ShardReplica implements StateMachine {
   private final MirrorHandler mirrorHandler;
   private final ReceivedCopy receivedCopy;
   private final FollowerUploader uploader;
+  private final TrustCheck trustCheck;
   private @Nullable ShardLeader leader;
   private int preferredLeaderId = NodeInfo.NO_NODE;
   private boolean rebalanceDeferred;
+  private boolean rebuildRequired;
 
   ShardReplica(
       int index,
@@ -123,6 +128,45 @@ public final class ShardReplica implements StateMachine {
             node.settings(),
             node.clock(),
             this::createLeaderLog);
+    this.trustCheck = new TrustCheck(shard, node.network());
+    shard.group().setRecoveryGuard(this);
+  }
+
+  @Override
+  public boolean isTargetConfirmed() {
+    return node.epochs().isMapConfirmed();
+  }
+
+  @Override
+  public boolean allowsTrust() {
+    return !trustCheck.hasMissingChanges();
+  }
+
+  /** Files of release 0.1.0 that appear after the upgrade may be a copy of a running node. */
+  @Override
+  public void onRestartMissed() {
+    rebuildRequired = storage.lacksCheckpointIds();
+  }
+
+  /** Returns why this replica must be deleted and rebuilt from its group, if it must. */
+  Optional<String> findRebuildReason() {
+    if (shard.group().isObsolete()) {
+      return Optional.of("whose group has been recreated");
+    }
+    // At the primary, an abandoned log may be the only copy of acknowledged writes.
+    Epoch epoch = node.epochs().getAnnouncedEpoch();
+    if (shard.group().isAbandoned()
+        && epoch.number() > 0
+        && epoch.primarySite() != shard.getSite()) {
+      return Optional.of("whose group has been restored from a backup");
+    }
+    return rebuildRequired
+        ? Optional.of("whose files are from release 0.1.0 and may be of different ages")
+        : Optional.empty();
+  }
+
+  TrustCheck getTrustCheck() {
+    return trustCheck;
   }
 
   public ShardContext getContext() {
@@ -137,7 +181,7 @@ public final class ShardReplica implements StateMachine {
 
   @Override
   public boolean acceptsCommands() {
-    return !node.stores().isFull();
+    return !rebuildRequired && !node.stores().isFull();
   }
 
   @Override

@@ -16,6 +16,7 @@ import io.twoshape.protocol.ShardMap;
 import io.twoshape.raft.GroupStatus;
 import io.twoshape.raft.RaftHost;
 import io.twoshape.store.control.ControlLink;
+import io.twoshape.store.control.ControlMessage;
 import io.twoshape.store.maintenance.StepScheduler;
 import io.twoshape.store.mirror.MirrorMessage;
 import io.twoshape.store.pacing.CatchUpRate;
@@ -286,6 +287,19 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
     controlLink.fetchEpoch();
   }
 
+  @Override
+  public boolean isMapConfirmed() {
+    return controlLink.isMapConfirmed();
+  }
+
+  @Override
+  public void onPositionMessage(int senderId, ControlMessage.PositionMessage message) {
+    ShardReplica replica = replicas.find(message.shard());
+    if (replica != null) {
+      replica.getTrustCheck().onMessage(senderId, message);
+    }
+  }
+
   private void reportNow() {
     controlLink.reportNow();
   }
@@ -300,6 +314,21 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
       }
       if (group.lost()) {
         return Optional.of("shard " + shard.index() + " has empty disks on most of its nodes");
+      }
+      if (shard.group().isAbandoned()) {
+        return Optional.of(
+            "shard "
+                + shard.index()
+                + " has changes that a restore of its other replicas discarded; save this disk, and start the node on an empty one");
+      }
+      if (group.recovering() && replica.getTrustCheck().hasMissingChanges()) {
+        return Optional.of(
+            "the trusted disk is old: the running replicas of shard "
+                + shard.index()
+                + " lack committed changes; start its other nodes");
+      }
+      if (!isMapConfirmed()) {
+        continue;
       }
       if (group.recovering() || group.leaderId() == NodeInfo.NO_NODE) {
         return Optional.of(

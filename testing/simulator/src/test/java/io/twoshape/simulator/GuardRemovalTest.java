@@ -109,7 +109,10 @@ class GuardRemovalTest {
         "true",
         "(CLEAN_VERIFICATION|CONVERGED_REPLICAS|VALID_HISTORY).*"),
     RESTART_RECOVERY(
-        "raft.MultiRaft", "settings.trustDisk()", "true", "(IDENTICAL_LOGS|SINGLE_LEADER).*");
+        "raft.consensus.Recovery",
+        "this.trustDisk = trustDisk;",
+        "this.trustDisk = false; floor = LogPosition.EMPTY;",
+        "(IDENTICAL_LOGS|SINGLE_LEADER).*");
 
     private final String className;
     private final String original;

@@ -2,11 +2,9 @@ package io.twoshape.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
-import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.simruntime.SimDisk;
 import io.twoshape.simruntime.SimWorld;
@@ -22,7 +20,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** All control voters return on a backup, while the learners hold later entries. */
 class RestoredControlLogScheduleTest {
-  private static final String REMEDY = "start this node on an empty disk";
 
   /** Enough to make each control node write a checkpoint and compact its log. */
   private static final int CHECKPOINT_COMMAND_COUNT = 1000;
@@ -31,6 +28,7 @@ class RestoredControlLogScheduleTest {
   private final Harness harness = new Harness(world, ScriptedCluster.SETTINGS);
   private final SimCluster cluster = harness.cluster;
   private final List<SimNode> learners = cluster.getNodes(NodeInfo.Role.CONTROL, Site.B);
+  private Duration clockOffset = Duration.ZERO;
 
   @ParameterizedTest
   @CsvSource({"2, 8", "8, 2"})
@@ -38,13 +36,6 @@ class RestoredControlLogScheduleTest {
     restoreVoters(discardedCount, laterCount);
 
     assertLearnersFollowLeader();
-  }
-
-  @Test
-  void learnerWithADiscardedCheckpointStops() {
-    restoreVoters(CHECKPOINT_COMMAND_COUNT, 2);
-
-    assertThatThrownBy(this::startLearners).hasStackTraceContaining(REMEDY);
   }
 
   @Test
@@ -56,11 +47,48 @@ class RestoredControlLogScheduleTest {
   }
 
   @Test
-  @ExpectedFailure(REMEDY)
   void learnerReplacesADiscardedCheckpoint() {
     restoreVoters(CHECKPOINT_COMMAND_COUNT, 2);
 
     assertLearnersFollowLeader();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 8", "8, 2"})
+  void learnerReplacesDiscardedEntriesOfTheSameTerm(int discardedCount, int laterCount) {
+    clockOffset = Duration.ofDays(-10_000);
+    restoreVoters(discardedCount, laterCount);
+
+    assertLearnersFollowLeader();
+  }
+
+  @Test
+  void restoredControlLogAdoptsALaterMembership() {
+    runCommands(1, 1);
+    List<SimNode> controlNodes = cluster.getNodes(NodeInfo.Role.CONTROL);
+    Map<SimNode, SimDisk> backup = cluster.copyDisks(controlNodes);
+    Runnable restoreHistories = harness.raft.saveHistories(List.of(Group.CONTROL));
+    replaceFirstStoreNode();
+    controlNodes.forEach(SimNode::losePower);
+    world.runFor(Duration.ofSeconds(1));
+
+    restoreHistories.run();
+    cluster.restoreDisks(backup);
+    world.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.findLeader(Group.CONTROL).findControl().getMembership().nodes())
+        .containsExactlyInAnyOrderElementsOf(
+            cluster.getNodes().stream().map(SimNode::getInfo).toList());
+    replaceFirstStoreNode();
+  }
+
+  private void replaceFirstStoreNode() {
+    SimNode replaced = cluster.getNodes(NodeInfo.Role.STORE, Site.A).getFirst();
+    harness.runCommand(
+        new Command.AddNode(cluster.startNewNode(NodeInfo.Role.STORE, Site.A).getInfo()));
+    harness.runCommand(new Command.RemoveNode(replaced.getId()));
+    cluster.retireNode(replaced);
+    world.runFor(Duration.ofSeconds(1));
   }
 
   private void restoreVoters(int discardedCount, int laterCount) {
@@ -70,12 +98,14 @@ class RestoredControlLogScheduleTest {
     Map<SimNode, SimDisk> backup = cluster.copyDisks(voters);
     Runnable restoreHistories = harness.raft.saveHistories(List.of(Group.CONTROL));
     voters.forEach(cluster::restartNode);
+    voters.forEach(node -> node.getProcess().getLoop().jumpWallClock(clockOffset));
     runCommands(discardedCount, 7);
     cluster.getNodes(NodeInfo.Role.CONTROL).forEach(SimNode::losePower);
     world.runFor(Duration.ofSeconds(1));
 
     restoreHistories.run();
     cluster.restoreDisks(backup);
+    voters.forEach(node -> node.getProcess().getLoop().jumpWallClock(clockOffset));
     runCommands(laterCount, 9000);
   }
 

@@ -8,8 +8,8 @@ import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
 import io.twoshape.core.epoch.Transitions;
+import io.twoshape.core.schema.Migration;
 import io.twoshape.core.schema.Table;
-import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.plan.Plan;
 import io.twoshape.protocol.Result;
@@ -145,23 +145,32 @@ class RestoredSiteScheduleTest extends ScriptedCluster {
     getStoreNodes(Site.A).forEach(SimNode::losePower);
   }
 
-  @Test
-  @ExpectedFailure("the restored leader's unready reason")
-  void primaryOnABackupOfADiscardedShapeTakesNoContract() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void primaryOnABackupOfAnEarlierAttemptTakesNoContract(boolean amended) {
     advanceTo(Phase.READ_FLIP);
     runMillis(2000);
     Epoch epoch = getEpoch();
-    while (epoch.phase() != Phase.BASELINE) {
-      epoch = Transitions.applyTransition(epoch, new Transition.Rollback(false, true));
+    if (!amended) {
+      while (epoch.phase() != Phase.BASELINE) {
+        epoch = Transitions.applyTransition(epoch, new Transition.Rollback(false, true));
+      }
+      epoch = Transitions.applyTransition(epoch, new Transition.Discard(null));
+      epoch = Transitions.applyTransition(epoch, new Transition.FinishPurge());
     }
-    epoch = Transitions.applyTransition(epoch, new Transition.Discard(null));
-    epoch = Transitions.applyTransition(epoch, new Transition.FinishPurge());
+    Table source = epoch.tables().getFirst();
     Table table =
         Plan.parse("plan", Shipments.PLANS.getFirst())
-            .attach(epoch.tables().getFirst(), epoch.number() + 1);
-    epoch = Transitions.applyTransition(epoch, new Transition.Expand(table, false));
+            .attach(
+                amended ? source.withStage(Migration.Stage.RETAINED) : source, epoch.number() + 1);
+    epoch =
+        Transitions.applyTransition(
+            epoch, amended ? new Transition.Amend(table) : new Transition.Expand(table, false));
     while (epoch.phase() != Phase.CONTRACT) {
       epoch = Transitions.applyTransition(epoch, new Transition.Advance(false));
+    }
+    if (amended) {
+      epoch = Transitions.applyTransition(epoch, new Transition.FinishPurge());
     }
     SimNode leader = waitForLeader(Site.A, 0);
 
@@ -171,6 +180,28 @@ class RestoredSiteScheduleTest extends ScriptedCluster {
     leader.losePower();
 
     assertThat(reason).as("the restored leader's unready reason").isPresent();
+  }
+
+  @Test
+  void primaryOnABackupFromBeforeTheBackfillRepeatsIt() {
+    advanceTo(Phase.DUAL_SHAPE);
+    runMillis(2000);
+    List<SimNode> storeNodes = cluster.getNodes(NodeInfo.Role.STORE);
+    Map<SimNode, SimDisk> backup = cluster.copyDisks(storeNodes);
+    List<Runnable> restoreHistories =
+        List.of(
+            saveRaftHistories(Site.A), saveRaftHistories(Site.B), harness.changes.saveHistories());
+    advanceTo(Phase.READ_FLIP);
+    storeNodes.forEach(SimNode::losePower);
+    runMillis(1000);
+
+    restoreHistories.forEach(Runnable::run);
+    cluster.restoreDisks(backup);
+    advanceTo(Phase.SITE_CUTOVER);
+
+    assertThat(waitForLeader(Site.B, 0).findReplica(0).state().getRewrite().done())
+        .as("backfilled before the cutover")
+        .isTrue();
   }
 
   private long getStandbyPosition() {

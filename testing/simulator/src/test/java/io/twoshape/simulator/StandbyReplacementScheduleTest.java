@@ -37,6 +37,22 @@ class StandbyReplacementScheduleTest extends ScriptedCluster {
   }
 
   @Test
+  void recreatedStandbyResumesOnceItsLostMachineIsReplaced() {
+    advanceTo(Phase.READ_FLIP);
+    SimNode lost = getStoreNodes(Site.B).getFirst();
+    cluster.retireNode(lost);
+    getStoreNodes(Site.B).forEach(SimNode::reprovision);
+    getStoreNodes(Site.B).forEach(cluster::restartNode);
+    runMillis(5000);
+
+    addStoreNode(Site.B);
+    harness.runCommand(new Command.RemoveNode(lost.getId()));
+
+    advanceTo(Phase.SITE_CUTOVER);
+    assertThat(waitForLeader(Site.B, 0).findReplica(0).group().getIncarnation()).isPositive();
+  }
+
+  @Test
   void primaryWithoutAQuorumWaitsForItsMachines() {
     advanceTo(Phase.READ_FLIP);
     List<SimNode> stoppedNodes = getStoreNodes(Site.A).subList(0, 2);

@@ -74,7 +74,15 @@ public final class PlacementPlanner implements ClusterManager {
   }
 
   @Override
+  public Optional<ClusterMembership> findLostMembership() {
+    return nodes.findLaterMap().map(Placement::createMembership);
+  }
+
+  @Override
   public Optional<PlacementChange> planPlacement(Epoch epoch) {
+    if (nodes.isMapOutdated()) {
+      return Optional.empty();
+    }
     standbySite = epoch.sealed() ? null : epoch.primarySite().getOther();
     Placement current = getInstalled().placement();
     // The standby uses the primary's weights, so it is balanced before a cutover.

@@ -34,6 +34,9 @@ public final class ControlLink {
   private static final Duration PEER_POLL_INTERVAL = Duration.ofSeconds(1);
   private static final Duration FETCH_INTERVAL_MIN = Duration.ofMillis(100);
 
+  /** How long a restarted node waits for a node that may know of a later epoch or map. */
+  private static final Duration WITNESS_TIMEOUT = Duration.ofSeconds(2);
+
   /**
    * The store node. No method is called from inside a call to the link, its constructor included.
    */
@@ -46,6 +49,8 @@ public final class ControlLink {
 
     /** Delivers a newer map, whose addresses the network already has. */
     void onShardMap(ShardMap map);
+
+    default void onPositionMessage(int senderId, ControlMessage.PositionMessage message) {}
 
     /** Returns the newest epoch that a shard led by this node has committed. */
     Epoch findNewestLeaderEpoch();
@@ -93,7 +98,7 @@ public final class ControlLink {
   private ShardMap map;
   private Epoch epoch = Epoch.INITIAL;
   private PublishedEpoch published = PublishedEpoch.INITIAL;
-  private Order order = new Order(0, 0, 0, null, WorkOrder.NONE);
+  private Order order = new Order(0, 0, 0, 0, null, WorkOrder.NONE);
   private int controlLeaderId = NodeInfo.NO_NODE;
   private long answeredRefreshId;
   private long reportSequence;
@@ -104,6 +109,10 @@ public final class ControlLink {
 
   /** Whether a shard leader of the other site has answered that it never had an epoch. */
   private boolean otherSiteEmpty;
+
+  private boolean otherSiteOverdue;
+  private boolean outsideNodeHeard;
+  private boolean mapConfirmed;
 
   public ControlLink(NodeInfo self, ShardMap map, EventLoop loop, Network network, Node node) {
     this.self = self;
@@ -116,6 +125,8 @@ public final class ControlLink {
     nextFetchNanos = loop.nanoTime();
     network.register(ControlMessage.PROTOCOL, this::onMessage);
     loop.execute(this::sendHeartbeat);
+    loop.execute(this::fetchEpochWithoutControl);
+    loop.schedule(WITNESS_TIMEOUT, () -> otherSiteOverdue = true);
     loop.scheduleRepeating(HEARTBEAT_INTERVAL, this::sendHeartbeat);
     loop.scheduleRepeating(HEARTBEAT_INTERVAL, this::fetchEpochWithoutControl);
     loop.scheduleRepeating(PEER_POLL_INTERVAL, this::pollNextPeer);
@@ -138,6 +149,14 @@ public final class ControlLink {
     return controlLeaderId != NodeInfo.NO_NODE;
   }
 
+  /**
+   * Returns whether the nodes that know of a later map have had the chance to send it. Until then,
+   * the map may name replicas that were replaced after the disk was backed up.
+   */
+  public boolean isMapConfirmed() {
+    return mapConfirmed || epoch.number() > 0 || (otherSiteOverdue && node.isDiskTrusted());
+  }
+
   /** Asks every control node for a newer epoch. It is rate-limited, so call it freely. */
   public void fetchEpoch() {
     if (loop.nanoTime() - nextFetchNanos < 0) {
@@ -155,11 +174,24 @@ public final class ControlLink {
   }
 
   private void onMessage(Peer sender, ControlMessage message) {
+    if (epoch.number() == 0 && !outsideNodeHeard && !isStoreNode(sender.id(), self.site())) {
+      outsideNodeHeard = true;
+      loop.schedule(WITNESS_TIMEOUT, () -> mapConfirmed = true);
+    }
     if (message instanceof Order received) {
-      acceptEpoch(resolveEpoch(received.epoch()));
-      acceptOrder(sender.id(), received);
+      if (epoch.number() > 0 || checkFirstOrder(received)) {
+        acceptEpoch(resolveEpoch(received.epoch()));
+        acceptOrder(sender.id(), received);
+      }
+    } else if (message instanceof ControlMessage.PositionMessage position) {
+      node.onPositionMessage(sender.id(), position);
     } else if (message instanceof Committed committed) {
-      acceptMap(committed.map());
+      // After a restore of this site, the other site's map is not one of the control log.
+      if (committed.map() != null
+          && (!isStoreNode(sender.id(), self.site().getOther())
+              || replacesSeveralReplicas(committed.map()))) {
+        acceptMap(committed.map());
+      }
       onCommittedEpoch(sender.id(), resolveEpoch(committed.epoch()));
     } else if (message instanceof Fetch fetch) {
       onFetch(sender.id(), fetch);
@@ -174,6 +206,34 @@ public final class ControlLink {
       }
       planPreloader.onRequest(sender.id(), request);
     }
+  }
+
+  /**
+   * Returns whether {@code received} may let this node serve. The control nodes may run on the same
+   * backup as this node, so the other site answers first if it can.
+   */
+  private boolean checkFirstOrder(Order received) {
+    if (received.mapVersion() > map.version()) {
+      fetchEpoch();
+      return false;
+    }
+    mapConfirmed = true;
+    return otherSiteEmpty
+        || otherSiteOverdue
+        || (received.epoch() != null && received.epoch().epoch().primarySite() != self.site());
+  }
+
+  /** Returns whether {@code later} replaces two or more replicas of one of this node's shards. */
+  private boolean replacesSeveralReplicas(ShardMap later) {
+    for (int shard = 0; shard < map.getShardCount(); shard++) {
+      List<Integer> nodeIds = map.getReplicas(self.site(), shard);
+      List<Integer> laterIds = later.getReplicas(self.site(), shard);
+      if (nodeIds.contains(self.id())
+          && nodeIds.stream().filter(id -> !laterIds.contains(id)).count() > 1) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -208,19 +268,25 @@ public final class ControlLink {
   }
 
   private void onFetch(int senderId, Fetch fetch) {
+    if (senderId == controlLeaderId) {
+      network.send(senderId, ControlMessage.PROTOCOL, new Committed(null, map));
+      return;
+    }
+    ShardMap laterMap = fetch.epoch() == 0 && fetch.mapVersion() < map.version() ? map : null;
     if (fetch.epoch() > 0 || isStoreNode(senderId, self.site())) {
       if (epoch.number() > fetch.epoch()) {
         network.send(
             senderId,
             ControlMessage.PROTOCOL,
-            new Committed(published.findUpdate(fetch.epoch()), null));
+            new Committed(published.findUpdate(fetch.epoch()), laterMap));
       }
     } else if (!node.getLeaderStatuses().isEmpty()) {
       // Only a leader knows whether its site has become the primary. Another node would return the
       // epoch that it got from the sender's site.
       Epoch stored = node.findNewestLeaderEpoch();
       Epoch newest = stored.number() > epoch.number() ? stored : epoch;
-      network.send(senderId, ControlMessage.PROTOCOL, new Committed(EpochUpdate.of(newest), null));
+      network.send(
+          senderId, ControlMessage.PROTOCOL, new Committed(EpochUpdate.of(newest), laterMap));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.twoshape.store.control;
 
 import io.twoshape.core.cluster.BrokenLink;
+import io.twoshape.core.cluster.Site;
 import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.codec.Tag;
 import io.twoshape.core.driver.DiskStatus;
@@ -37,12 +38,17 @@ public sealed interface ControlMessage {
    */
   @Tag(1)
   record Order(
-      long term, long sequence, long refreshId, @Nullable EpochUpdate epoch, WorkOrder work)
+      long term,
+      long sequence,
+      long refreshId,
+      long mapVersion,
+      @Nullable EpochUpdate epoch,
+      WorkOrder work)
       implements ControlMessage {}
 
   /**
    * Asks any control node for what it has committed beyond these versions, and the leader for its
-   * order. A store node answers with its epoch.
+   * order. A store node answers a peer with its epoch, and the control leader with its map.
    */
   @Tag(2)
   record Fetch(long epoch, long mapVersion, long orderTerm) implements ControlMessage {}
@@ -82,6 +88,24 @@ public sealed interface ControlMessage {
   /** A committed map, for a node that has a recent one. */
   @Tag(7)
   record MapChange(MapDelta delta) implements ControlMessage {}
+
+  /** A message of a {@link TrustCheck}. */
+  sealed interface PositionMessage extends ControlMessage {
+    int shard();
+  }
+
+  /** Asks a replica or the control leader how far the shard at {@code site} has come. */
+  @Tag(8)
+  record PositionQuery(int shard, Site site) implements PositionMessage {}
+
+  /**
+   * Answers {@link PositionQuery}.
+   *
+   * @param required true if the shard has committed {@code position}; false if the sender, which is
+   *     one of its replicas, can supply it
+   */
+  @Tag(9)
+  record PositionReply(int shard, long position, boolean required) implements PositionMessage {}
 
   /** One shard, as its leader sees it. */
   record ShardReport(ShardStatus status, ReplicaSet replicas, long requestsPerSecond) {}

@@ -71,6 +71,7 @@ final class InboundCopy {
     if (partial != null
         && partialImage != null
         && isNewer(partialImage)
+        && image.continuesFrom(partialImage)
         && partialImage.position() >= header.basePositionMin()
         && partial.getBase().acceptsRowsFrom(image.position(), image.rewritePosition())) {
       image = partialImage;

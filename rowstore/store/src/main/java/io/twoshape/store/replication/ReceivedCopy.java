@@ -41,7 +41,7 @@ public final class ReceivedCopy {
 
   /** Accepts the copy at {@code image} from the standby's leader, or returns null. */
   public FileTransfer.@Nullable Acceptance acceptRelay(ShardImage image, CopyHeader.Relay relay) {
-    CopyImport current = findImportAt(image.position());
+    CopyImport current = findImportAt(image);
     CopyCursor cursor = current == null ? CopyCursor.START : current.getCursor();
     return isReceiving() || cursor.isBefore(relay.start())
         ? null
@@ -80,7 +80,7 @@ public final class ReceivedCopy {
 
   /** Continues the copy at the position of {@code image}, or replaces another with it. */
   ChunkSink openSink(ShardImage image, long leaderPosition) {
-    if (findImportAt(image.position()) == null) {
+    if (findImportAt(image) == null) {
       copies.beginImport(CopyKind.SITE_COPY, createBase(image));
       decodedImage = image;
     }
@@ -118,8 +118,10 @@ public final class ReceivedCopy {
     listener = onStaged;
   }
 
-  private @Nullable CopyImport findImportAt(long position) {
-    CopyImport current = findImport();
-    return current != null && current.getBase().position() == position ? current : null;
+  private @Nullable CopyImport findImportAt(ShardImage image) {
+    ShardImage current = findImage();
+    return current != null && current.position() == image.position() && image.continuesFrom(current)
+        ? findImport()
+        : null;
   }
 }

@@ -13,4 +13,9 @@ public interface EpochSource {
 
   /** Asks the control nodes for a newer epoch. */
   void fetchEpoch();
+
+  /** Returns false while the shard map may be as old as the disk. */
+  default boolean isMapConfirmed() {
+    return true;
+  }
 }

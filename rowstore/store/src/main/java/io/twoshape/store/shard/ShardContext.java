@@ -63,8 +63,8 @@ public record ShardContext(
   }
 
   /**
-   * Returns whether the replica is the primary by its own state, and lacks the read flip of a
-   * migration that has contracted. Its rows may then lack the new shape's values.
+   * Returns whether the replica is the primary by its own state, and lacks the read flip of an
+   * attempt that has contracted. Its rows may then lack the new shape's values.
    */
   public boolean hasMissedContract() {
     Epoch latest = epochs.getAnnouncedEpoch();
@@ -74,20 +74,22 @@ public record ShardContext(
     }
     for (Table table : committed.tables()) {
       Table later = latest.findTable(table.name());
-      if (later != null
-          && countContracts(later)
-              > countContracts(table) + (hasStage(table, Stage.FLIPPED) ? 1 : 0)) {
+      if (later != null && !hasValuesOf(table, later.finishMigration())) {
         return true;
       }
     }
     return false;
   }
 
-  private static int countContracts(Table table) {
-    return table.retiredShapes().size() + (hasStage(table, Stage.CONTRACTED) ? 1 : 0);
-  }
-
-  private static boolean hasStage(Table table, Stage stage) {
-    return table.migration() != null && table.migration().stage() == stage;
+  /** Returns whether the rows of {@code own} have the values of {@code later}'s source shape. */
+  private static boolean hasValuesOf(Table own, Table later) {
+    boolean flipped = own.migration() != null && own.migration().stage() == Stage.FLIPPED;
+    Table finished = own.finishMigration();
+    if (later.retiredShapes().size() <= finished.retiredShapes().size()) {
+      return true;
+    }
+    Table contracted = flipped ? own.withStage(Stage.CONTRACTED).finishMigration() : finished;
+    return contracted.shape().equals(later.shape())
+        && later.shapeAttempt() <= contracted.shapeAttempt();
   }
 }

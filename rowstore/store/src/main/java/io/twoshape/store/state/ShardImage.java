@@ -40,6 +40,11 @@ public record ShardImage(
           LossState.NONE,
           Timelines.NONE);
 
+  /** Returns false if a restore from a backup has discarded the state {@code earlier}. */
+  public boolean continuesFrom(ShardImage earlier) {
+    return !timelines.contradicts(earlier.position, earlier.timelines.findId(earlier.position));
+  }
+
   /** Describes a copy that begins at this state, which {@code metadata} encodes. */
   public CopyBase toCopyBase(byte[] metadata) {
     return new CopyBase(position, rewritePosition, epoch, metadata);

@@ -12,6 +12,7 @@ import io.twoshape.raft.FileTransfer;
 import io.twoshape.simruntime.SimDisk;
 import io.twoshape.simruntime.SimWorld;
 import io.twoshape.store.state.Catalog;
+import io.twoshape.store.state.ShardChange;
 import io.twoshape.store.state.ShardImage;
 import io.twoshape.store.state.ShardState;
 import io.twoshape.store.storage.CopyCompression;
@@ -28,6 +29,7 @@ final class ReceivedCopyTest {
   private final ShardState state =
       new ShardState(ShardImage.EMPTY, createStorage(1), new Catalog.Cache());
   private final ReceivedCopy received = new ReceivedCopy(state, null);
+  private ShardImage image = createImage(1);
 
   @Test
   void followerWithoutACopyAcceptsOnlyARelayFromTheStart() {
@@ -55,8 +57,24 @@ final class ReceivedCopyTest {
     assertThat(offerRelay(CopyCursor.START)).isNull();
   }
 
+  @Test
+  void copyFromBeforeARestoreOfThePrimaryIsNotContinued() {
+    storeInterruptedCopy("b");
+
+    image = createImage(2);
+
+    assertThat(offerRelay(createCursor(1, "b"))).isNull();
+    assertThat(offerRelay(CopyCursor.START)).isNotNull();
+  }
+
+  private ShardImage createImage(long timelineId) {
+    var primary = new ShardState(ShardImage.EMPTY, state.getStorage(), new Catalog.Cache());
+    primary.applyChange(new ShardChange.BeginTimeline(timelineId));
+    return primary.createImage();
+  }
+
   private FileTransfer.Acceptance offerRelay(CopyCursor start) {
-    return received.acceptRelay(ShardImage.EMPTY, new CopyHeader.Relay(0, start));
+    return received.acceptRelay(image, new CopyHeader.Relay(0, start));
   }
 
   private void storeInterruptedCopy(String lastKey) {

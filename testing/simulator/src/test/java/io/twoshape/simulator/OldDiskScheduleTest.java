@@ -1,0 +1,251 @@
+package io.twoshape.simulator;
+
+import static io.twoshape.simulator.ScriptedCluster.createPut;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.expectedfailure.ExpectedFailure;
+import io.twoshape.orchestrator.api.Command;
+import io.twoshape.protocol.Result;
+import io.twoshape.simruntime.SimDisk;
+import io.twoshape.simruntime.SimWorld;
+import io.twoshape.simulator.cluster.Group;
+import io.twoshape.simulator.cluster.SimCluster;
+import io.twoshape.simulator.cluster.SimNode;
+import io.twoshape.simulator.workload.AppClient;
+import io.twoshape.simulator.workload.Shipments;
+import io.twoshape.store.StoreNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Voters return on old disks, and only a node outside their quorum knows better. */
+class OldDiskScheduleTest {
+  private static final String KEY = ScriptedCluster.findKey(0);
+  private static final String ADDRESS = "2 Elm St, Portland, OR 97201";
+
+  private final SimWorld world = new SimWorld(1);
+  private final Harness harness = new Harness(world, ScriptedCluster.SETTINGS);
+  private final SimCluster cluster = harness.cluster;
+  private final AppClient client = harness.startClient(Site.A);
+  private final List<SimNode> storesAtA = cluster.getNodes(NodeInfo.Role.STORE, Site.A);
+  private final List<SimNode> storesAtB = cluster.getNodes(NodeInfo.Role.STORE, Site.B);
+
+  @Test
+  @ExpectedFailure("restored site serves as the primary")
+  void isolatedSiteRestoredWithItsFormerControlVotersServesNothing() {
+    restoreFormerPrimary(cluster.getNodes(Site.B));
+  }
+
+  @ParameterizedTest
+  @EnumSource(NodeInfo.Role.class)
+  void nodesOfEitherRoleVetoARestoredFormerPrimary(NodeInfo.Role stoppedRole) {
+    restoreFormerPrimary(cluster.getNodes(stoppedRole, Site.B));
+  }
+
+  @Test
+  void oneControlNodeVetoesARestoredFormerPrimary() {
+    SimNode witness = cluster.getNodes(NodeInfo.Role.CONTROL, Site.B).getLast();
+    restoreFormerPrimary(
+        cluster.getNodes(Site.B).stream().filter(node -> !node.equals(witness)).toList());
+    assertThat(cluster.findLeader(Group.CONTROL)).isNull();
+
+    cluster.restoreDisks(cluster.copyDisks(cluster.getNodes(Site.B)));
+    finishMigration();
+  }
+
+  @Test
+  void replacedReplicasOnOldDisksElectNoLeader() {
+    advanceTo(Phase.DUAL_SHAPE);
+    Map<SimNode, SimDisk> backup = cluster.copyDisks(storesAtA);
+    for (SimNode replaced : storesAtA) {
+      SimNode added = cluster.startNewNode(NodeInfo.Role.STORE, Site.A);
+      harness.runCommand(new Command.AddNode(added.getInfo()));
+      harness.runCommand(new Command.DrainNode(replaced.getId()));
+    }
+    writeStatuses(5);
+    List<Integer> replacedIds = storesAtA.stream().map(SimNode::getId).toList();
+    List<Integer> otherIds =
+        cluster.getNodes().stream()
+            .map(SimNode::getId)
+            .filter(id -> !replacedIds.contains(id))
+            .toList();
+
+    world.getNetwork().partition(replacedIds, otherIds);
+    cluster.restoreDisks(backup);
+    runSeconds(5);
+    assertThat(storesAtA).allMatch(node -> node.findStore().getLeaderStatuses().isEmpty());
+    world.getNetwork().heal();
+
+    finishMigration();
+  }
+
+  /** The abandoned log ends before or after the group's, in the same or a higher term. */
+  @ParameterizedTest
+  @CsvSource({"1, 5, 10", "1, 10, 1", "3, 5, 10"})
+  void standbyDiskFromAnAbandonedLogIsReplaced(
+      int restartCount, int abandonedCount, int laterCount) {
+    advanceTo(Phase.READ_FLIP);
+    Map<SimNode, SimDisk> backup = cluster.copyDisks(storesAtB);
+    Runnable restoreHistories =
+        harness.raft.saveHistories(cluster.listGroups(storesAtB.getFirst()));
+    for (int index = 0; index < restartCount; index++) {
+      cluster.restoreDisks(cluster.copyDisks(storesAtB));
+      runSeconds(3);
+    }
+    writeStatuses(abandonedCount);
+    runSeconds(1);
+    Map<SimNode, SimDisk> abandoned = cluster.copyDisks(List.of(storesAtB.getLast()));
+    storesAtB.forEach(SimNode::losePower);
+    runSeconds(1);
+    restoreHistories.run();
+    cluster.restoreDisks(backup);
+    runSeconds(5);
+    writeStatuses(laterCount);
+
+    cluster.restoreDisks(abandoned);
+    if (restartCount > 1) {
+      cluster.restoreDisks(cluster.copyDisks(storesAtB));
+    }
+
+    finishMigration();
+  }
+
+  /** Only the control leader, or only the standby, knows of the missing writes. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void trustedOldDiskLosesNoAcknowledgedWrite(boolean standbyKnows) {
+    advanceTo(Phase.READ_FLIP);
+    SimNode trusted = storesAtA.get(1);
+    Map<SimNode, SimDisk> backup = cluster.copyDisks(List.of(trusted));
+    writeWithoutLastReplica();
+    List<SimNode> stopped = standbyKnows ? cluster.getNodes(NodeInfo.Role.CONTROL) : storesAtB;
+    cluster.restoreDisks(cluster.copyDisks(storesAtB));
+    stopped.forEach(SimNode::losePower);
+
+    trusted.trustDisk();
+    cluster.restoreDisks(backup);
+    runSeconds(5);
+    Optional<String> reason = trusted.findStore().findUnreadyReason();
+    cluster.restartNode(storesAtA.getFirst());
+    stopped.forEach(cluster::restartNode);
+
+    finishMigration();
+    assertThat(reason.orElseThrow()).contains("the trusted disk is old");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void trustedIntactDiskResumesTheShardEvenIfItLags(int trustedIndex) {
+    advanceTo(Phase.READ_FLIP);
+    writeWithoutLastReplica();
+    SimNode trusted = storesAtA.get(trustedIndex);
+    trusted.losePower();
+
+    trusted.trustDisk();
+    cluster.restartNode(trusted);
+    runSeconds(3);
+
+    writeStatuses(1);
+  }
+
+  @Test
+  void learnersVetoATrustedOldControlDisk() {
+    advanceTo(Phase.EXPAND);
+    List<SimNode> voters = cluster.getNodes(NodeInfo.Role.CONTROL, Site.A);
+    Map<SimNode, SimDisk> backup = cluster.copyDisks(voters.subList(1, 2));
+    world.getNetwork().isolate(voters.getLast().getId());
+    harness.runCommand(new Command.Advance(Phase.DUAL_SHAPE, true));
+    runSeconds(1);
+    voters.getFirst().losePower();
+    world.getNetwork().heal();
+
+    voters.get(1).trustDisk();
+    cluster.restoreDisks(backup);
+    runSeconds(5);
+
+    assertThat(cluster.findLeader(Group.CONTROL)).isNull();
+    cluster.restartNode(voters.getFirst());
+    finishMigration();
+  }
+
+  /** Restores site A from before a cutover, while {@code stoppedNodes} of site B are down. */
+  private void restoreFormerPrimary(List<SimNode> stoppedNodes) {
+    advanceTo(Phase.READ_FLIP);
+    Map<SimNode, SimDisk> controlBackup =
+        cluster.copyDisks(cluster.getNodes(NodeInfo.Role.CONTROL, Site.A));
+    Map<SimNode, SimDisk> storeBackup = cluster.copyDisks(storesAtA);
+    Runnable restoreHistories =
+        harness.raft.saveHistories(List.of(new Group(Site.A, 0), new Group(Site.A, 1)));
+    Runnable restoreControlHistory = harness.raft.saveHistories(List.of(Group.CONTROL));
+    harness.runCommand(new Command.Advance(Phase.SITE_CUTOVER, true));
+    runSeconds(10);
+    cluster.getNodes(Site.A).forEach(SimNode::losePower);
+    stoppedNodes.forEach(SimNode::losePower);
+    runSeconds(1);
+
+    restoreHistories.run();
+    if (stoppedNodes.containsAll(cluster.getNodes(NodeInfo.Role.CONTROL, Site.B))) {
+      restoreControlHistory.run();
+    }
+    cluster.restoreDisks(controlBackup);
+    runSeconds(4);
+    cluster.restoreDisks(storeBackup);
+
+    assertThat(world.tryRunUntil(this::isSiteAAnnouncedPrimary, Duration.ofSeconds(6)))
+        .as("restored site serves as the primary")
+        .isFalse();
+  }
+
+  /** Leaves the writes on the second replica, and on the first, which is down. */
+  private void writeWithoutLastReplica() {
+    world.getNetwork().isolate(storesAtA.getLast().getId());
+    writeStatuses(5);
+    runSeconds(1);
+    storesAtA.getFirst().losePower();
+    runSeconds(1);
+    world.getNetwork().heal();
+  }
+
+  private void finishMigration() {
+    harness.finishMigrations(1);
+    harness.checkFinalState();
+  }
+
+  private void advanceTo(Phase phase) {
+    harness.loadRows(List.of(createPut(KEY, "address", ADDRESS)));
+    harness.runCommand(Shipments.createStart(0));
+    harness.runCommand(new Command.Advance(phase, true));
+    runSeconds(2);
+  }
+
+  private void writeStatuses(int writeCount) {
+    for (int index = 0; index < writeCount; index++) {
+      String status = "status-" + index;
+      Result result =
+          harness.awaitCallback(
+              onResult -> client.write("v1", createPut(KEY, "status", status), onResult));
+      assertThat(result).isInstanceOf(Result.Written.class);
+    }
+  }
+
+  private boolean isSiteAAnnouncedPrimary() {
+    return storesAtA.stream()
+        .flatMap(node -> Stream.ofNullable(node.findStore()))
+        .map(StoreNode::getAnnouncedEpoch)
+        .anyMatch(epoch -> epoch.number() > 0 && epoch.primarySite() == Site.A);
+  }
+
+  private void runSeconds(int seconds) {
+    world.runFor(Duration.ofSeconds(seconds));
+  }
+}
