@@ -238,6 +238,9 @@ paths:
       responses: &plainResponses
         "200": {description: Success.}
         default: {$ref: "#/components/responses/Error"}
+  /v1/control-recovery:
+    get: {operationId: getControlLogEnd, tags: [operator], summary: For cluster recover-control only; may change between releases, responses: *plainResponses}
+    post: {operationId: forceControlRecovery, tags: [operator], summary: For cluster recover-control only; may change between releases, responses: *plainResponses}
   /metrics:
     get: {operationId: getMetrics, tags: [health], summary: Prometheus metrics; needs monitor.token or operator.token, responses: *plainResponses}
   /healthz:

@@ -1,14 +1,14 @@
 # Limits on availability that remain
 
-None of these loses data or gives a wrong answer. `AvailabilityLimitsScheduleTest` and `StatusScheduleTest` force each one that can be forced, as an expected failure.
+None of these loses data or gives a wrong answer. Each has an expected failure.
 
-| Limit | Why it remains |
-| --- | --- |
-| A link cut or a stall of the target at the decision, or the loss of the control majority during a seal, pauses writes for over 2 s | The source cannot tell a lost decision from one that was never made. Reopening on a timer would allow two writable sites. |
-| One dead and one restarted replica stop a primary shard or the control log | The restarted disk may be an old copy ([restart-recovery.md](restart-recovery.md)). A standby can now be [recreated](standby-machine-replacement.md). |
-| A site that is lost for good while it holds a needed control majority leaves no control log | By default that is now only the [joint configuration](joint-consensus.md). A forced recovery needs the operator to vouch that the other site is gone. It was not built. |
-| A node that restarts faster than a shard verifies keeps `verification` closed | Each start may be on another disk. Excluding that replica from the cutover would fix it, and was not attempted. |
-| Status reports a queued link as broken, an erasure with nothing to erase, or too few requests after a crash | Not attempted. |
+- [One dead and one restarted replica](dead-and-restarted-replica.md)
+- [A link cut at the decision](link-cut-at-decision.md)
+- [No control majority behind a seal or a loss fence](seal-and-fence-without-control.md)
+- [A target that stalls](overload-breaks-pause-bound.md)
+- [The wait for a direct route](relay-wait-after-heal.md)
+- [A source that needs over 1.5 s to commit](slow-disk-rollback-pause.md)
+- [Request counts after a crash](request-counts-after-crash.md)
 
 ## The unexplained pauses
 
@@ -23,9 +23,3 @@ None of these loses data or gives a wrong answer. `AvailabilityLimitsScheduleTes
 | They lose those links at the seal | 504 ms |
 
 The faults were not repeated on many real nodes, since other work overloaded the only machine.
-
-## Raft seeds that end with another leader
-
-In 2,500 seeds of `RaftSimulationTest`, 11 did not converge within 30 s, against 7 in release 0.2.0. Given more time, each converged 0.1 to 1.9 s later.
-A node that was slow [gets no group back for 30 s](half-broken-machines.md), while the test requires the preferred leader 33 s after the heal. That leaves 3 s for the node's average to decay, and for the transfer.
-In an experiment with a hold of 20 s, all 2,500 passed. The hold is documented, so neither it nor the test was changed. The default seeds are not among the 11.

@@ -1,7 +1,7 @@
 # Schedules for the unexplained pauses
 
 The logs of these runs on real machines were not kept. A schedule below gives the same symptom in the simulator, which does not prove that it was the cause.
-Simulated tasks take no CPU time, and there is no TCP. `PauseCausesScheduleTest` has each schedule that fails, as an expected failure. None is fixed.
+Simulated tasks take no CPU time, and there is no TCP. `PauseCausesScheduleTest` has each schedule that failed. The [replication connection](replication-connection-fault.md) and the [compilation](missed-plan-stalls-node.md) have since been fixed.
 
 | Symptom | Schedule | Result |
 | --- | --- | --- |

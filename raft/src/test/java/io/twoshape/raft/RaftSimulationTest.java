@@ -27,7 +27,8 @@ class RaftSimulationTest {
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("listSeeds")
-  @ValueSource(longs = 1365) // It elects a leader that needs a snapshot and cannot commit.
+  // 358 ends with a slow preferred leader. 1365 elects one that needs a snapshot and cannot commit.
+  @ValueSource(longs = {358, 1365})
   void staysSafeAndConvergesAfterRandomFaults(long seed) {
     runSimulation(seed);
   }
