@@ -6,7 +6,7 @@ import io.twoshape.core.runtime.Peer;
 import io.twoshape.core.runtime.Protocol;
 
 /** The messages of a {@link BootstrapGuard}. A nonce identifies one process. */
-sealed interface BootstrapMessage {
+public sealed interface BootstrapMessage {
   Protocol<BootstrapMessage> PROTOCOL =
       new Protocol<>(
           9,

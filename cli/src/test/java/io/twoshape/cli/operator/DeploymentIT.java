@@ -10,6 +10,7 @@ import io.twoshape.cli.support.HttpCaller;
 import io.twoshape.cli.support.TestCluster;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.runtime.Peer;
 import io.twoshape.rpc.emulation.LinkConditions;
 import io.twoshape.server.config.NodeEntry;
 import io.twoshape.server.launcher.LocalCluster;
@@ -32,7 +33,7 @@ class DeploymentIT {
   @Test
   void anInitializedClusterMigratesOverTls() throws IOException {
     // Like a noexec directory, /proc cannot hold a native library.
-    // The 8 nodes use exactly the block of 16 ports that the allocator leases.
+    // The nodes stay within the block of 16 ports that the allocator leases.
     Path topology =
         Files.writeString(
             root.resolve("topology.yaml"),
@@ -43,7 +44,7 @@ class DeploymentIT {
         settings: {memory_mib: 1024, jvm_options: "-Djava.io.tmpdir=/proc"}
         sites:
           a: {control: [localhost], store: [localhost, localhost, localhost]}
-          b: {control: [localhost], store: [localhost, localhost, localhost]}
+          b: {control: [localhost], store: [127.0.0.2, 127.0.0.2, 127.0.0.2]}
         """
                 .formatted(
                     new PortAllocator(root).allocateNode(1, NodeInfo.Role.CONTROL, Site.A).port()));
@@ -52,18 +53,32 @@ class DeploymentIT {
     CommandRun.runTwoshape(master, "cluster init " + topology).assertExitStatus(1);
     Path path = master.resolve("hosts/localhost");
 
-    try (TestCluster cluster = new TestCluster(LocalCluster.attach(path))) {
+    try (TestCluster cluster = new TestCluster(LocalCluster.attach(path));
+        TestCluster storeHost =
+            new TestCluster(LocalCluster.attach(master.resolve("hosts/127.0.0.2")))) {
       Process foreground =
           new ProcessBuilder(CommandRun.createCommandLine(path, "node run --id 1"))
               .redirectError(root.resolve("node-1.log").toFile())
               .start();
       Awaitility.await().atMost(TestCluster.TIMEOUT).until(() -> cluster.nodes().isRunning(1));
       cluster.runCommand(0, "node start --host localhost");
+      storeHost.runCommand(0, "node start --host 127.0.0.2");
       cluster.nodes().awaitReady(TestCluster.TIMEOUT);
       assertThat(cluster.nodes().findProcess(1)).contains(foreground.toHandle());
 
       NodeHttpClient https = new NodeHttpClient(cluster.getDirectory());
-      NodeEntry store = cluster.getDirectory().getConfig().getNode(2);
+      NodeEntry store = cluster.getDirectory().getConfig().getNode(6);
+      storeHost.runCommand(1, "migrate pause");
+      assertThatThrownBy(
+              () ->
+                  new NodeHttpClient(storeHost.getDirectory(), Peer.Role.NODE)
+                      .sendRequest(
+                          cluster.getDirectory().getConfig().getNode(1),
+                          "GET",
+                          "/v1/status",
+                          null,
+                          JsonNode.class))
+          .hasMessageContaining("needs the operator token");
       https.sendRequest(
           store,
           "PUT",

@@ -7,11 +7,16 @@ package io.twoshape.core.runtime;
  * @param name what a client calls itself, such as its app server's host name
  */
 public record Peer(int id, Role role, String name) {
-  /** Privilege levels, lowest first. */
+  /** What a token allows. */
   public enum Role {
     APP,
     OPERATOR,
-    NODE
+    NODE;
+
+    /** Every role may use rows. A node runs no command, and an operator sends no node traffic. */
+    public boolean includesRole(Role required) {
+      return this == required || required == APP;
+    }
   }
 
   public static Peer createNode(int nodeId) {

@@ -19,6 +19,7 @@ import io.twoshape.protocol.Result;
 import io.twoshape.protocol.ShardMap;
 import io.twoshape.rpc.loop.NettyEventLoop;
 import io.twoshape.rpc.security.NodeCredentials;
+import io.twoshape.rpc.security.Tokens;
 import io.twoshape.rpc.transport.NettyNetwork;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -75,7 +76,9 @@ class TwoshapeClientTest {
     Epoch epoch = new Epoch(3, Phase.BASELINE, Site.A, 0, false, false, Phase.BASELINE, List.of());
     NettyNetwork network =
         NettyNetwork.listen(
-            serverLoop, node, new NodeCredentials("cluster", "node", "operator", "app", null));
+            serverLoop,
+            node,
+            new NodeCredentials("cluster", "node", Tokens.computeDigest("operator"), "app", null));
     serverLoop.execute(
         () ->
             network.register(

@@ -1,21 +1,23 @@
 package io.twoshape.storenode;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.contentOf;
 
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.runtime.Peer;
-import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.rpc.security.NodeCredentials;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.ClusterInitializer;
+import io.twoshape.server.config.CredentialFiles;
 import io.twoshape.server.config.NodeEntry;
 import io.twoshape.server.config.TopologyFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -78,18 +80,56 @@ final class HostBundlesTest {
   }
 
   @Test
-  @ExpectedFailure("tokens that can change a phase")
-  void bundleOfAStoreHostCannotChangeAPhase() throws IOException {
-    NodeCredentials credentials =
-        cluster.getCredentials().loadNodeCredentials(cluster.getConfig(), "a2.test");
-    try (Stream<Path> files = Files.list(cluster.getBundleDirectory("a2.test"))) {
+  void bundleOfAStoreHostVerifiesTheOperatorTokenWithoutHoldingIt() throws IOException {
+    String operatorToken = cluster.getCredentials().readToken(Peer.Role.OPERATOR);
+    NodeCredentials credentials = loadCredentials("a2.test");
+
+    assertThat(credentials.findRole(operatorToken)).isEqualTo(Peer.Role.OPERATOR);
+    try (Stream<Path> files = Files.walk(cluster.getBundleDirectory("a2.test"))) {
       assertThat(
               files
-                  .filter(file -> file.toString().endsWith(".token"))
-                  .map(file -> credentials.findRole(contentOf(file.toFile()).strip())))
-          .as("tokens that can change a phase")
-          .doesNotContain(Peer.Role.OPERATOR, Peer.Role.NODE);
+                  .filter(Files::isRegularFile)
+                  .map(file -> credentials.findRole(contentOf(file.toFile()).strip()))
+                  .filter(Objects::nonNull))
+          .containsExactlyInAnyOrder(Peer.Role.APP, Peer.Role.NODE);
     }
+    assertThatThrownBy(() -> openBundle("a2.test").deriveControlKey())
+        .hasMessageContaining("control host's bundle");
+    assertThat(openBundle("a1.test").deriveControlKey())
+        .isEqualTo(openBundle("b1.test").deriveControlKey());
+  }
+
+  @Test
+  void operatorTokenFollowsTheControlNodes() {
+    cluster.addNode(new NodeInfo(9, NodeInfo.Role.CONTROL, Site.A, "a2.test", 7402, 7403));
+    cluster.removeNode(1);
+
+    assertThat(cluster.getBundleDirectory("a1.test").toFile().list())
+        .contains("operator.sha256")
+        .doesNotContain("operator.token");
+    assertThat(cluster.getBundleDirectory("a2.test").toFile().list())
+        .contains("operator.token")
+        .doesNotContain("operator.sha256");
+  }
+
+  @Test
+  void outdatedOperatorTokenBesideANewDigestIsRefused() throws IOException {
+    Path tokenFile = cluster.getBundleDirectory("a2.test").resolve("operator.token");
+    String operatorToken = cluster.getCredentials().readToken(Peer.Role.OPERATOR);
+    Files.writeString(tokenFile, operatorToken + "\n");
+    assertThat(loadCredentials("a2.test").findRole(operatorToken)).isEqualTo(Peer.Role.OPERATOR);
+
+    Files.writeString(tokenFile, "outdated");
+    assertThatThrownBy(() -> loadCredentials("a2.test"))
+        .hasMessageContaining("Delete the outdated one");
+  }
+
+  private CredentialFiles openBundle(String host) {
+    return ClusterDirectory.open(cluster.getBundleDirectory(host)).getCredentials();
+  }
+
+  private NodeCredentials loadCredentials(String host) {
+    return openBundle(host).loadNodeCredentials(cluster.getConfig(), host);
   }
 
   private List<String> listKeyFiles(String host) throws IOException {

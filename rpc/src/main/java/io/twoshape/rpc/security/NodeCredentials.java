@@ -9,48 +9,58 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a node needs to authenticate itself and its peers.
  *
+ * @param operatorTokenDigest see {@link Tokens#computeDigest}; a store host lacks the token
  * @param tls null for plaintext, which is allowed on loopback only
  */
 public record NodeCredentials(
     String clusterId,
     String nodeToken,
-    String operatorToken,
+    String operatorTokenDigest,
     String appToken,
     @Nullable TlsIdentity tls) {
   public NodeCredentials {
-    if (Stream.of(nodeToken, operatorToken, appToken)
-            .filter(token -> !token.isBlank())
+    if (Stream.concat(
+                Stream.of(nodeToken, appToken, "").map(String::strip).map(Tokens::computeDigest),
+                Stream.of(operatorTokenDigest))
             .distinct()
             .count()
-        != 3) {
+        != 4) {
       throw new IllegalArgumentException(
-          "nodeToken, operatorToken and appToken must be distinct and not blank");
+          "the node, operator and app tokens must be distinct and not blank");
     }
   }
 
-  public String getToken(Peer.Role role) {
-    return switch (role) {
-      case APP -> appToken;
-      case OPERATOR -> operatorToken;
-      case NODE -> nodeToken;
-    };
+  public String getTokenDigest(Peer.Role role) {
+    return role == Peer.Role.OPERATOR ? operatorTokenDigest : Tokens.computeDigest(getToken(role));
   }
 
   /** Returns the role that {@code token} grants, or null. Comparisons take constant time. */
   public Peer.@Nullable Role findRole(String token) {
-    for (Peer.Role role : Peer.Role.values()) {
-      if (MessageDigest.isEqual(
-          token.getBytes(StandardCharsets.UTF_8),
-          getToken(role).getBytes(StandardCharsets.UTF_8))) {
-        return role;
-      }
+    if (isEqual(token, appToken)) {
+      return Peer.Role.APP;
     }
-    return null;
+    if (isEqual(token, nodeToken)) {
+      return Peer.Role.NODE;
+    }
+    return isEqual(Tokens.computeDigest(token), operatorTokenDigest) ? Peer.Role.OPERATOR : null;
   }
 
   /** Returns the credentials with which this node connects to others as {@code role}. */
   public ClientCredentials toClientCredentials(Peer.Role role) {
     return new ClientCredentials(getToken(role), tls == null ? null : tls.caCertificate());
+  }
+
+  private String getToken(Peer.Role role) {
+    return switch (role) {
+      case APP -> appToken;
+      case NODE -> nodeToken;
+      case OPERATOR -> throw new IllegalArgumentException("a node has no token of role " + role);
+    };
+  }
+
+  private static boolean isEqual(String left, String right) {
+    return MessageDigest.isEqual(
+        left.getBytes(StandardCharsets.UTF_8), right.getBytes(StandardCharsets.UTF_8));
   }
 
   /** Omits the tokens. */

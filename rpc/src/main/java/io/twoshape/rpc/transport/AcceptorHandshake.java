@@ -39,13 +39,13 @@ final class AcceptorHandshake extends Handshake {
               self.processId(),
               nonce,
               new Transcript(Step.WELCOME, claims, self.processId(), nonce)
-                  .computeProof(credentials.getToken(role))));
+                  .computeProof(credentials.getTokenDigest(role))));
       return null;
     }
     if (candidate != null
         && message instanceof TransportMessage.Confirm confirm
         && new Transcript(Step.CONFIRM, candidate.claims, self.processId(), nonce)
-            .isProofValid(credentials.getToken(candidate.role), confirm.proof())) {
+            .isProofValid(credentials.getTokenDigest(candidate.role), confirm.proof())) {
       return createRemote(candidate.claims, candidate.role);
     }
     throw new RefusalException(ErrorCode.UNAUTHENTICATED, "invalid handshake message");
@@ -67,7 +67,7 @@ final class AcceptorHandshake extends Handshake {
   private Peer.Role findRole(TransportMessage.Hello hello) {
     for (Peer.Role role : Peer.Role.values()) {
       if (Transcript.ofHello(hello.claims())
-          .isProofValid(credentials.getToken(role), hello.proof())) {
+          .isProofValid(credentials.getTokenDigest(role), hello.proof())) {
         return role;
       }
     }

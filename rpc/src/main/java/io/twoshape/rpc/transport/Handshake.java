@@ -2,22 +2,18 @@ package io.twoshape.rpc.transport;
 
 import io.twoshape.core.codec.Codec;
 import io.twoshape.core.codec.Codecs;
+import io.twoshape.rpc.security.Tokens;
 import io.twoshape.rpc.transport.TransportMessage.Claims;
-import java.nio.charset.StandardCharsets;
-import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.function.Consumer;
-import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One side of a mutual challenge and response on a shared token. The token is never sent, so a
- * process that takes over a stopped node's port learns nothing.
+ * One side of a mutual challenge and response on a token's digest. That is never sent, so a process
+ * that takes over a stopped node's port learns nothing.
  */
 abstract class Handshake {
-  private static final String MAC_ALGORITHM = "HmacSHA256";
   private static final Codec<Transcript> TRANSCRIPT_CODEC = Codecs.derive(Transcript.class);
   static final SecureRandom RANDOM = new SecureRandom();
 
@@ -34,18 +30,12 @@ abstract class Handshake {
       return new Transcript(Step.HELLO, claims, 0, new byte[0]);
     }
 
-    byte[] computeProof(String token) {
-      try {
-        Mac mac = Mac.getInstance(MAC_ALGORITHM);
-        mac.init(new SecretKeySpec(token.getBytes(StandardCharsets.UTF_8), MAC_ALGORITHM));
-        return mac.doFinal(TRANSCRIPT_CODEC.encode(this));
-      } catch (GeneralSecurityException e) {
-        throw new IllegalStateException(MAC_ALGORITHM + " is unavailable", e);
-      }
+    byte[] computeProof(String tokenDigest) {
+      return Tokens.computeMac(tokenDigest, TRANSCRIPT_CODEC.encode(this));
     }
 
-    boolean isProofValid(String token, byte[] proof) {
-      return MessageDigest.isEqual(computeProof(token), proof);
+    boolean isProofValid(String tokenDigest, byte[] proof) {
+      return MessageDigest.isEqual(computeProof(tokenDigest), proof);
     }
   }
 

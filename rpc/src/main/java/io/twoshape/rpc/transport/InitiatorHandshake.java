@@ -5,18 +5,19 @@ import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.core.runtime.Protocol;
+import io.twoshape.rpc.security.Tokens;
 import io.twoshape.rpc.transport.TransportMessage.Claims;
 import java.util.function.Consumer;
 
 /** The connecting side of a handshake. */
 final class InitiatorHandshake extends Handshake {
-  private final String token;
+  private final String tokenDigest;
   private final NodeInfo target;
   private final Claims claims;
 
   InitiatorHandshake(LocalIdentity self, NodeInfo target, Protocol.TrafficClass trafficClass) {
     this.target = target;
-    token = self.credentials().token();
+    tokenDigest = Tokens.computeDigest(self.credentials().token());
     int targetNodeId = Seeds.isSeed(target) ? NodeInfo.NO_NODE : target.id();
     claims =
         new Claims(
@@ -33,21 +34,21 @@ final class InitiatorHandshake extends Handshake {
   @Override
   void start(Consumer<TransportMessage> output) {
     output.accept(
-        new TransportMessage.Hello(claims, Transcript.ofHello(claims).computeProof(token)));
+        new TransportMessage.Hello(claims, Transcript.ofHello(claims).computeProof(tokenDigest)));
   }
 
   @Override
   Remote onMessage(TransportMessage message, Consumer<TransportMessage> output) {
     if (!(message instanceof TransportMessage.Welcome welcome)
         || !new Transcript(Step.WELCOME, claims, welcome.processId(), welcome.nonce())
-            .isProofValid(token, welcome.proof())) {
+            .isProofValid(tokenDigest, welcome.proof())) {
       throw new RefusalException(
           ErrorCode.UNAUTHENTICATED, "the listener is not a node of this cluster");
     }
     output.accept(
         new TransportMessage.Confirm(
             new Transcript(Step.CONFIRM, claims, welcome.processId(), welcome.nonce())
-                .computeProof(token)));
+                .computeProof(tokenDigest)));
     return new Remote(
         Peer.createNode(target.id()),
         target.site(),

@@ -13,7 +13,7 @@ import java.util.function.BiConsumer;
 final class ProtocolRegistry {
   private record Registration<M>(Protocol<M> protocol, BiConsumer<Peer, M> handler) {
     Runnable decodeDelivery(Peer sender, Frame frame) {
-      if (sender.role().compareTo(protocol.requiredRole()) < 0) {
+      if (!sender.role().includesRole(protocol.requiredRole())) {
         throw new RefusalException(
             ErrorCode.FORBIDDEN,
             "protocol %d requires role %s, but the token has role %s"

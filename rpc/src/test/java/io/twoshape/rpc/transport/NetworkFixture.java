@@ -16,6 +16,7 @@ import io.twoshape.rpc.loop.NettyEventLoop;
 import io.twoshape.rpc.security.ClientCredentials;
 import io.twoshape.rpc.security.NodeCredentials;
 import io.twoshape.rpc.security.TlsIdentity;
+import io.twoshape.rpc.security.Tokens;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -100,7 +101,8 @@ abstract class NetworkFixture {
   }
 
   static NodeCredentials createCredentials(String clusterId, TlsIdentity tls) {
-    return new NodeCredentials(clusterId, "node-token", "operator-token", "app-token", tls);
+    return new NodeCredentials(
+        clusterId, "node-token", Tokens.computeDigest("operator-token"), "app-token", tls);
   }
 
   static ServerSocket openServerSocket() throws IOException {

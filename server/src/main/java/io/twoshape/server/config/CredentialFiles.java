@@ -4,8 +4,11 @@ import io.twoshape.core.runtime.Peer;
 import io.twoshape.rpc.security.ClientCredentials;
 import io.twoshape.rpc.security.NodeCredentials;
 import io.twoshape.rpc.security.TlsIdentity;
+import io.twoshape.rpc.security.Tokens;
+import io.twoshape.server.ClusterException;
 import io.twoshape.server.disk.FileTrees;
 import io.twoshape.server.disk.UncheckedIo;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -21,6 +24,7 @@ import java.util.stream.Stream;
 /** The tokens and certificates of a cluster directory. */
 public final class CredentialFiles {
   private static final String MONITOR_TOKEN_FILE = "monitor.token";
+  private static final String OPERATOR_DIGEST_FILE = "operator.sha256";
 
   private final Path directory;
 
@@ -29,7 +33,13 @@ public final class CredentialFiles {
   }
 
   public String readToken(Peer.Role role) {
-    return readTokenFile(getTokenFile(role));
+    Path file = getTokenFile(role);
+    if (role == Peer.Role.OPERATOR && Files.notExists(file)) {
+      throw new ClusterException(
+          file
+              + " is missing. Commands and control nodes need it: use the master directory, or a control host's bundle.");
+    }
+    return readTokenFile(file);
   }
 
   /** Returns the token that opens only the dashboard and the metrics. */
@@ -46,9 +56,15 @@ public final class CredentialFiles {
     return new NodeCredentials(
         config.clusterId(),
         readToken(Peer.Role.NODE),
-        readToken(Peer.Role.OPERATOR),
+        readOperatorDigest(),
         readToken(Peer.Role.APP),
         config.tls() ? getIdentity(host) : null);
+  }
+
+  /** Returns the key of the control log's messages, which a store host cannot derive. */
+  public String deriveControlKey() {
+    // HMAC replaces a long key with its digest, which for the token alone is on every host.
+    return "control log " + readToken(Peer.Role.OPERATOR);
   }
 
   /** Issues a certificate to each of {@code hosts} that has none. */
@@ -65,17 +81,30 @@ public final class CredentialFiles {
     }
   }
 
-  /** Returns the credentials that the nodes of {@code host} need. */
-  List<Path> listHostFiles(String host) {
+  /** Returns the files that the nodes of {@code host} need. */
+  List<Path> listHostFiles(String host, boolean hasControlNode) {
     TlsIdentity identity = getIdentity(host);
     return Stream.concat(
-            Arrays.stream(Peer.Role.values()).map(this::getTokenFile),
+            Arrays.stream(Peer.Role.values())
+                .filter(role -> hasControlNode || role != Peer.Role.OPERATOR)
+                .map(this::getTokenFile),
             Stream.of(
                 directory.resolve(MONITOR_TOKEN_FILE),
                 getAuthorityCertificate(),
                 identity.certificate(),
                 identity.privateKey()))
         .toList();
+  }
+
+  /** Gives the bundle of a host without a control node the operator token's digest instead. */
+  void updateOperatorDigest(Path bundle, boolean hasControlNode) throws IOException {
+    Path digestFile = bundle.resolve(OPERATOR_DIGEST_FILE);
+    if (hasControlNode) {
+      Files.deleteIfExists(digestFile);
+    } else {
+      writePrivateFile(digestFile, readOperatorDigest());
+      Files.deleteIfExists(new CredentialFiles(bundle).getTokenFile(Peer.Role.OPERATOR));
+    }
   }
 
   void generateTokens() {
@@ -94,6 +123,21 @@ public final class CredentialFiles {
     byte[] bytes = new byte[byteCount];
     new SecureRandom().nextBytes(bytes);
     return HexFormat.of().formatHex(bytes);
+  }
+
+  private String readOperatorDigest() {
+    Path digestFile = directory.resolve(OPERATOR_DIGEST_FILE);
+    Path tokenFile = getTokenFile(Peer.Role.OPERATOR);
+    if (Files.exists(digestFile) && Files.notExists(tokenFile)) {
+      return readTokenFile(digestFile);
+    }
+    String digest = Tokens.computeDigest(readToken(Peer.Role.OPERATOR));
+    // A bundle that is copied over an older one deletes neither file.
+    if (Files.exists(digestFile) && !readTokenFile(digestFile).equals(digest)) {
+      throw new ConfigurationException(
+          "%s is not the digest of %s. Delete the outdated one.".formatted(digestFile, tokenFile));
+    }
+    return digest;
   }
 
   private static String readTokenFile(Path file) {

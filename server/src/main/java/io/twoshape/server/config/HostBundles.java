@@ -1,5 +1,6 @@
 package io.twoshape.server.config;
 
+import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.server.disk.DataDirectory;
 import io.twoshape.server.disk.FileTrees;
 import io.twoshape.server.disk.UncheckedIo;
@@ -31,7 +32,10 @@ final class HostBundles {
   private static void writeBundle(ClusterDirectory cluster, String host, List<NodeEntry> nodes) {
     Path root = cluster.getPath();
     Path bundle = FileTrees.createPrivateDirectory(cluster.getBundleDirectory(host));
-    List<Path> files = new ArrayList<>(cluster.getCredentials().listHostFiles(host));
+    CredentialFiles credentials = cluster.getCredentials();
+    boolean hasControlNode = nodes.stream().anyMatch(node -> node.role() == NodeInfo.Role.CONTROL);
+    UncheckedIo.run(() -> credentials.updateOperatorDigest(bundle, hasControlNode));
+    List<Path> files = new ArrayList<>(credentials.listHostFiles(host, hasControlNode));
     files.add(root.resolve(ClusterDirectory.CONFIG_FILE));
     files.add(root.resolve(ClusterDirectory.SEEDS_FILE));
     files.add(cluster.getSchemaFile());

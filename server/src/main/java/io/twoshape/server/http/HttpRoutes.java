@@ -115,7 +115,7 @@ public final class HttpRoutes {
           ErrorCode.UNAUTHENTICATED,
           "send a token of this cluster as 'Authorization: Bearer TOKEN'");
     }
-    if (role.compareTo(requiredRole) < 0) {
+    if (!role.includesRole(requiredRole)) {
       throw new RefusalException(ErrorCode.FORBIDDEN, "this request needs the operator token");
     }
   }

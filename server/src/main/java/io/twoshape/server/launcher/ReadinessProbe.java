@@ -1,5 +1,6 @@
 package io.twoshape.server.launcher;
 
+import io.twoshape.core.runtime.Peer;
 import io.twoshape.orchestrator.api.Status;
 import io.twoshape.server.ClusterException;
 import io.twoshape.server.Deadline;
@@ -27,7 +28,7 @@ final class ReadinessProbe {
   ReadinessProbe(ClusterDirectory directory, NodeProcesses processes) {
     this.directory = directory;
     this.processes = processes;
-    http = new NodeHttpClient(directory);
+    http = new NodeHttpClient(directory, Peer.Role.APP);
   }
 
   /** Waits until the node listens. It need not have reached its peers. */

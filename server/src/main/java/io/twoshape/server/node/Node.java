@@ -111,6 +111,10 @@ public final class Node {
         bootstrap,
         trustDisk);
     RaftSettings raftSettings = config.settings().toRaftSettings(trustDisk);
+    Network raftNetwork =
+        self.role() == NodeInfo.Role.CONTROL
+            ? new SignedNetwork(nodeId, directory.getCredentials().deriveControlKey(), network)
+            : network;
     MultiRaft raft =
         loop.call(
             () -> {
@@ -119,7 +123,7 @@ public final class Node {
                   nodeId,
                   raftSettings,
                   loop,
-                  network,
+                  raftNetwork,
                   new FileDisk(data.createSubdirectory("log")));
             });
     loop.execute(

@@ -23,7 +23,7 @@ import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
-/** Sends JSON requests to nodes with the operator token. It is thread-safe. */
+/** Sends JSON requests to nodes, by default with the operator token. It is thread-safe. */
 public final class NodeHttpClient {
   // A frozen node accepts connections and never answers.
   private static final int TIMEOUT_MILLIS = 3000;
@@ -32,8 +32,11 @@ public final class NodeHttpClient {
   private final @Nullable SSLSocketFactory tlsSockets;
 
   public NodeHttpClient(ClusterDirectory directory) {
-    ClientCredentials credentials =
-        directory.getCredentials().loadClientCredentials(Peer.Role.OPERATOR);
+    this(directory, Peer.Role.OPERATOR);
+  }
+
+  public NodeHttpClient(ClusterDirectory directory, Peer.Role role) {
+    ClientCredentials credentials = directory.getCredentials().loadClientCredentials(role);
     token = credentials.token();
     tlsSockets =
         credentials.caCertificate() == null ? null : createTlsSockets(credentials.caCertificate());

@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.rpc.loop.NettyEventLoop;
 import io.twoshape.rpc.security.NodeCredentials;
+import io.twoshape.rpc.security.Tokens;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
@@ -44,7 +45,7 @@ class HttpMemoryTest {
     routes.add(HttpMethod.PUT, "/fast", null, exchange -> exchange.sendJson(1));
     new HttpServer(
             routes,
-            new NodeCredentials("cluster", "node", "operator", "app", null),
+            new NodeCredentials("cluster", "node", Tokens.computeDigest("operator"), "app", null),
             onEpoch -> onEpoch.accept(Epoch.INITIAL),
             BUDGET_BYTES)
         .listen(LOOPBACK.getHostAddress(), port, List.of(loop));

@@ -11,6 +11,7 @@ import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.runtime.Peer.Role;
 import io.twoshape.rpc.loop.NettyEventLoop;
 import io.twoshape.rpc.security.NodeCredentials;
+import io.twoshape.rpc.security.Tokens;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -65,7 +66,8 @@ class HttpServerTest {
     try (ServerSocket socket = new ServerSocket(0, 1, LOOPBACK)) {
       port = socket.getLocalPort();
     }
-    NodeCredentials credentials = new NodeCredentials("cluster", "node", "operator", "app", null);
+    NodeCredentials credentials =
+        new NodeCredentials("cluster", "node", Tokens.computeDigest("operator"), "app", null);
     new HttpServer(routes, credentials, onEpoch -> onEpoch.accept(Epoch.INITIAL))
         .listen(LOOPBACK.getHostAddress(), port, List.of(loop));
   }
@@ -105,7 +107,7 @@ class HttpServerTest {
     "Basic operator, 401",
     "Bearer app, 403",
     "bearer operator, 200",
-    "Bearer node, 200"
+    "Bearer node, 403"
   })
   void runsHandlerOnlyForSufficientRole(String authorization, int status) throws IOException {
     assertThat(sendRequests(formatGet("/operator/a", "Authorization: " + authorization + "\r\n")))

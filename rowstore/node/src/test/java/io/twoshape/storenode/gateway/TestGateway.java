@@ -11,6 +11,7 @@ import io.twoshape.protocol.ClientMessage;
 import io.twoshape.protocol.ShardMap;
 import io.twoshape.rpc.loop.NettyEventLoop;
 import io.twoshape.rpc.security.NodeCredentials;
+import io.twoshape.rpc.security.Tokens;
 import io.twoshape.rpc.transport.NettyNetwork;
 import io.twoshape.server.Json;
 import io.twoshape.server.http.EpochSource;
@@ -31,7 +32,7 @@ import java.util.function.Function;
 final class TestGateway implements AutoCloseable {
   private static final String HOST = "127.0.0.1";
   private static final NodeCredentials CREDENTIALS =
-      new NodeCredentials("cluster", "node", "operator", "app", null);
+      new NodeCredentials("cluster", "node", Tokens.computeDigest("operator"), "app", null);
 
   private final NettyEventLoop loop = new NettyEventLoop("test", Throwable::printStackTrace);
   private final HttpClient http =
