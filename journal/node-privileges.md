@@ -1,12 +1,18 @@
-# Every node has the operator's privileges
+# Every node had the operator's privileges
 
-Found by a review of the project's own records, and still open (`HostBundlesTest.bundleOfAStoreHostCannotChangeAPhase`, an expected failure).
+**Found by** a review of the project's own records.
 
-Each host's bundle has all tokens. These options were examined, and none was built:
+**How it showed.** Each host's bundle had `operator.token`, and `node.token` ran commands too.
 
-| Option | Why not |
-| --- | --- |
-| Omit `operator.token` from store hosts | `node.token` includes the operator's role |
-| Also refuse commands that carry `node.token` | Its holder can still connect under an unknown node id, and send control traffic |
-| Refuse unknown node ids | A node that was down learns of an added node from that node |
-| A credential for each node, which names its id and role | The only fix. It changes the handshake, the bundles and `node add`, and every cluster's credentials at the upgrade |
+**Cause.** A node needs a token to verify it, and the roles were ordered with the node's highest.
+
+**Fix.** A host without a control node gets the token's SHA-256 digest. It verifies a bearer token, and keys the binary handshake, which carries no command. The node's role no longer includes the operator's.
+The control log's messages carry an HMAC over both ids, with a key from the token. It is end to end, because any node can relay and can connect under an unknown id. Such an id therefore gains nothing that the node's own lacks.
+
+**Test.** `HostBundlesTest`, `HttpServerTest`, `SignedNetworkTest`, and `DeploymentIT`, in which one site's store nodes run from such a bundle.
+
+**Rejected.** A credential for each node would change `node add` and every cluster's files at the upgrade. It would also not contain a store node that lies: its HTTP gateway serves every row, and Raft believes each voter.
+The bare token as the control log's key fails for a token over 64 bytes, which HMAC replaces with the digest that every host has.
+
+**Cost.** One HMAC for each message of the control log, not measured. Control nodes with different operator tokens ignore each other, so replacing that token interrupts commands until most of them have restarted.
+Tokens for each table or user, and rotation, are features that the product does not have.
