@@ -20,5 +20,9 @@ The quota also limits their bytes, committed or not, to a fifth of the table.
 
 ## Alternatives and cost
 
-It remains that the watermark moves ahead if most of a site's clocks and the callers' are fast together (`ClockSkewScheduleTest`, an expected failure).
-The site cannot tell that from a correct time, must evict to stay bounded, and [cannot lower the watermark](client-sessions.md) afterwards. Sampling the other site's clocks too would narrow it; that was not built.
+The watermark still moved ahead if a whole site's clocks and the callers' jumped together, as they do with a bad time server. `MedianClock` now also samples three nodes of the other site,
+and takes the middle of both medians and its own previous value, which the monotonic clock carries forward (`ClockSkewScheduleTest.correctedClocksOfAWholeSiteExpireNoNewSession`).
+The lower of the two medians was rejected, since a slow standby would then limit the primary's keys. The cost: while the site is fast, its fast callers are held to the quota.
+
+It remains if both sites jump, the other is silent, or a leader starts after the jump (an expected failure in that test). Nothing then distinguishes the wrong time from a correct one.
+A shard must evict to stay bounded, and [cannot lower the watermark](client-sessions.md) afterwards, so no fix exists that applies each key once.

@@ -25,7 +25,8 @@ public sealed interface ClientMessage {
    * @param callerName the client on whose behalf a gateway sends this; null for the sender itself
    * @param ageMillis the time since the first attempt. Held writes resume oldest first.
    * @param deadlineNanos the time on the receiver's monotonic clock after which it must not apply
-   *     this write, or 0 for none
+   *     this write, or 0 if the sender has no reading of that clock
+   * @param deadlineMillis in that case, the same time on the sender's wall clock; otherwise 0
    */
   @Tag(1)
   record Request(
@@ -38,7 +39,8 @@ public sealed interface ClientMessage {
       Operation operation,
       @Nullable String callerName,
       int ageMillis,
-      long deadlineNanos)
+      long deadlineNanos,
+      long deadlineMillis)
       implements ClientMessage {
     public Request(
         long callId,
@@ -60,6 +62,7 @@ public sealed interface ClientMessage {
           operation,
           callerName,
           ageMillis,
+          0,
           0);
     }
   }

@@ -81,6 +81,7 @@ final class ShardLeader {
             node.network(),
             node.settings(),
             node.clock(),
+            node.sessionPressure()::isHigh,
             node.epochs(),
             log,
             deferredCalls);

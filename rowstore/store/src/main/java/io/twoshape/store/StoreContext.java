@@ -11,6 +11,7 @@ import io.twoshape.store.control.PlanPreloader;
 import io.twoshape.store.pacing.LatencyGovernor;
 import io.twoshape.store.shard.EpochSource;
 import io.twoshape.store.shard.MedianClock;
+import io.twoshape.store.shard.SessionPressure;
 import io.twoshape.store.shard.StatusReporter;
 import io.twoshape.store.shard.StoreSettings;
 import io.twoshape.store.state.Catalog;
@@ -30,6 +31,7 @@ record StoreContext(
     Catalog.Cache catalogs,
     PlanPreloader plans,
     MedianClock clock,
+    SessionPressure sessionPressure,
     LatencyGovernor governor,
     EpochSource epochs,
     Supplier<WorkOrder> workOrders,

@@ -24,6 +24,7 @@ import io.twoshape.store.pacing.LatencyGovernor;
 import io.twoshape.store.serving.TrafficMeter;
 import io.twoshape.store.shard.EpochSource;
 import io.twoshape.store.shard.MedianClock;
+import io.twoshape.store.shard.SessionPressure;
 import io.twoshape.store.shard.ShardContext;
 import io.twoshape.store.shard.StoreSettings;
 import io.twoshape.store.state.Catalog;
@@ -94,6 +95,13 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
             new Catalog.Cache(),
             controlLink.getPlanPreloader(),
             clock,
+            new SessionPressure(
+                config.self,
+                config.settings,
+                loop,
+                network,
+                mapFile::getMap,
+                this::sumSessionBytes),
             new LatencyGovernor(
                 config.settings.speedThreadShare(), config.settings.backgroundTaskCount()),
             this,
@@ -354,6 +362,12 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
       return Optional.of("a cutover is undecided, and no control leader has answered");
     }
     return Optional.empty();
+  }
+
+  private long sumSessionBytes() {
+    return getReplicas().stream()
+        .mapToLong(replica -> replica.getContext().state().getSessions().estimateBytes())
+        .sum();
   }
 
   private void tick() {

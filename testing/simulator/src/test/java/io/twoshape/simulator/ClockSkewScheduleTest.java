@@ -80,17 +80,45 @@ final class ClockSkewScheduleTest extends ScriptedCluster {
   }
 
   @Test
-  @ExpectedFailure("the request id has expired")
   void correctedClocksOfAWholeSiteExpireNoNewSession() {
-    jumpStoreClocks(Duration.ofSeconds(20));
+    assertWritableAfterCorrection(Site.A);
+  }
+
+  @Test
+  @ExpectedFailure("the request id has expired")
+  void correctedClocksOfBothSitesExpireNoNewSession() {
+    assertWritableAfterCorrection(Site.values());
+  }
+
+  @Test
+  void stepOfBothSitesIsFollowed() {
+    jumpStoreClocks(Duration.ofSeconds(20), Site.values());
+
+    assertThat(writeInNewSessions(fastClient, SESSION_COUNT))
+        .hasOnlyElementsOfType(Result.Written.class);
+  }
+
+  @Test
+  void slowClocksOfTheOtherSiteRefuseNoSession() {
+    jumpStoreClocks(Duration.ofHours(-3), Site.B);
+
+    assertThat(writeInNewSessions(client, SESSION_COUNT))
+        .hasOnlyElementsOfType(Result.Written.class);
+  }
+
+  private void assertWritableAfterCorrection(Site... sites) {
+    jumpStoreClocks(Duration.ofSeconds(20), sites);
     writeInNewSessions(fastClient, SESSION_COUNT);
-    jumpStoreClocks(Duration.ofSeconds(-20));
+    jumpStoreClocks(Duration.ofSeconds(-20), sites);
 
     assertThat(writeInNewSessions(client, 1)).hasOnlyElementsOfType(Result.Written.class);
   }
 
-  private void jumpStoreClocks(Duration offset) {
-    getStoreNodes(Site.A).forEach(node -> node.getProcess().getLoop().jumpWallClock(offset));
+  private void jumpStoreClocks(Duration offset, Site... sites) {
+    runMillis(2_000);
+    for (Site site : sites) {
+      getStoreNodes(site).forEach(node -> node.getProcess().getLoop().jumpWallClock(offset));
+    }
     runMillis(2_000);
   }
 

@@ -3,6 +3,7 @@ package io.twoshape.client.routing;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.row.ErrorCode;
+import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.protocol.ClientMessage;
 import io.twoshape.protocol.Operation;
 import io.twoshape.protocol.Result;
@@ -248,7 +249,13 @@ final class Call extends IntrusiveList.Element<Call> implements CallHandle {
     return attempt;
   }
 
-  ClientMessage.Request createRequest(Attempt attempt) {
+  ClientMessage.Request createRequest(Attempt attempt, EventLoop loop) {
+    long nodeDeadlineNanos = attempt.node.convertDeadline(deadlineNanos);
+    long deadlineMillis =
+        nodeDeadlineNanos != 0
+            ? 0
+            : loop.currentTimeMillis()
+                + TimeUnit.NANOSECONDS.toMillis(deadlineNanos - attempt.sentNanos);
     int ageMillis = (int) TimeUnit.NANOSECONDS.toMillis(attempt.sentNanos - firstSentNanos);
     return new ClientMessage.Request(
         attempt.callId(),
@@ -260,7 +267,8 @@ final class Call extends IntrusiveList.Element<Call> implements CallHandle {
         payload.createOperation(),
         options.callerName(),
         ageMillis,
-        attempt.node.convertDeadline(deadlineNanos));
+        nodeDeadlineNanos,
+        deadlineMillis);
   }
 
   /** Builds a read at epoch 0, which no replica defers. */

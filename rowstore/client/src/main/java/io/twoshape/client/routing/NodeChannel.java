@@ -95,6 +95,8 @@ final class NodeChannel {
   }
 
   void onDisconnect() {
+    // A reboot resets the monotonic clock.
+    clockOffsetNanos = 0;
     if (!isRelayed()) {
       failureConfirmed = true;
       transitionToSuspected();

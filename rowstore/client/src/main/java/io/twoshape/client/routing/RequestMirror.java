@@ -146,7 +146,7 @@ final class RequestMirror {
       sourceLatencies.addLatency(firstAttempt.node, latencyNanos, latencyMaxNanos, null);
       return;
     }
-    ClientMessage.Request request = call.createRequest(firstAttempt);
+    ClientMessage.Request request = call.createRequest(firstAttempt, loop);
     int replyBytes =
         result instanceof Result.Found found ? found.columns().measureEncodedBytes() : 0;
     batcher.addCopy(

@@ -166,7 +166,7 @@ final class ShardRouter {
     if (due) {
       Attempt attempt = call.addAttempt(rpcClient.allocateCallId(), leader, requestEpoch, nowNanos);
       detector.addAttempt(attempt);
-      rpcClient.sendAttempt(attempt, call.createRequest(attempt));
+      rpcClient.sendAttempt(attempt, call.createRequest(attempt, loop));
       if (leader.getMirrorLatencyMaxMillis() > 0 && !awaitsDecision) {
         startMirrorSample(attempt);
       }

@@ -35,7 +35,7 @@ public final class MirrorHandler {
     log = logFactory.get();
     // A closed log proposes nothing.
     log.close();
-    writes = new WriteHandler(shard, loop, settings, clock, log, () -> {});
+    writes = new WriteHandler(shard, loop, settings, clock, () -> false, log, () -> {});
     reads = new ReadHandler(shard, loop, network);
   }
 

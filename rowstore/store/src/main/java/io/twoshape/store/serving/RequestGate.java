@@ -16,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,7 @@ public final class RequestGate {
       Network network,
       StoreSettings settings,
       MedianClock clock,
+      BooleanSupplier sessionPressure,
       EpochSource epochs,
       LeaderLog log,
       DeferredCalls deferredCalls) {
@@ -57,7 +59,9 @@ public final class RequestGate {
     this.epochs = epochs;
     this.log = log;
     this.deferredCalls = deferredCalls;
-    this.writes = new WriteHandler(shard, loop, settings, clock, log, this::releaseDeferredCalls);
+    this.writes =
+        new WriteHandler(
+            shard, loop, settings, clock, sessionPressure, log, this::releaseDeferredCalls);
     this.reads = new ReadHandler(shard, loop, network);
     this.parallelReads = new ParallelReads(shard, loop, network, settings, log, this::repeatRead);
   }
@@ -122,7 +126,7 @@ public final class RequestGate {
     }
     // After its timeout, a write could overwrite what another client has written since.
     if (log.isOverloaded()
-        || call.isExpired(loop.nanoTime())
+        || call.isExpired(loop)
         || write.sequence() - write.completedBelow() > Limits.SESSION_WINDOW_MAX) {
       refuseAttempt(call, ErrorCode.OVERLOADED);
     } else {

@@ -2,6 +2,7 @@ package io.twoshape.store.serving;
 
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
+import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.protocol.ClientMessage;
 import io.twoshape.protocol.Operation;
@@ -61,8 +62,10 @@ public record ServerCall(
     return request.operation() instanceof Operation.Write;
   }
 
-  boolean isExpired(long nowNanos) {
-    return request.deadlineNanos() != 0 && nowNanos - request.deadlineNanos() >= 0;
+  boolean isExpired(EventLoop loop) {
+    return request.deadlineNanos() != 0
+        ? loop.nanoTime() - request.deadlineNanos() >= 0
+        : request.deadlineMillis() != 0 && loop.currentTimeMillis() >= request.deadlineMillis();
   }
 
   /** Returns when the first attempt would have arrived here. */

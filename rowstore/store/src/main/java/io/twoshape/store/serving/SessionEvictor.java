@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /**
  * Selects the sessions that a shard's leader evicts. A full table evicts at once. One that only
@@ -20,8 +21,11 @@ import java.util.Set;
  * shard fails no write.
  */
 final class SessionEvictor {
+  /** Covers a call's default timeout, and a retry after it. */
+  private static final Duration GRACE_PERIOD = Duration.ofMinutes(1);
+
   /** Longer than the idle time after which a client starts a new session. */
-  private static final Duration GRACE_PERIOD = Duration.ofSeconds(5);
+  private static final Duration PRESSURE_GRACE_PERIOD = Duration.ofSeconds(5);
 
   private static final long SHARE_BYTES_MIN = 16 << 10;
 
@@ -29,12 +33,19 @@ final class SessionEvictor {
   private final EventLoop loop;
   private final StoreSettings settings;
   private final MedianClock clock;
+  private final BooleanSupplier pressure;
   private final Set<SessionId> candidates = new LinkedHashSet<>();
   private long selectionNanos;
   private long mapVersion = -1;
   private long shareBytes;
 
-  SessionEvictor(ShardContext shard, EventLoop loop, StoreSettings settings, MedianClock clock) {
+  SessionEvictor(
+      ShardContext shard,
+      EventLoop loop,
+      StoreSettings settings,
+      MedianClock clock,
+      BooleanSupplier pressure) {
+    this.pressure = pressure;
     this.shard = shard;
     this.clock = clock;
     this.loop = loop;
@@ -50,7 +61,8 @@ final class SessionEvictor {
       return selectExcess(settings.sessionBytesMax());
     }
     candidates.remove(usedSession);
-    if (!loop.hasElapsed(GRACE_PERIOD, selectionNanos)) {
+    Duration gracePeriod = pressure.getAsBoolean() ? PRESSURE_GRACE_PERIOD : GRACE_PERIOD;
+    if (!loop.hasElapsed(gracePeriod, selectionNanos)) {
       return List.of();
     }
     List<SessionId> unusedSessions = List.copyOf(candidates);

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 
 /** Logs each admitted write, or its final refusal, exactly once. */
 final class WriteHandler {
@@ -41,10 +42,11 @@ final class WriteHandler {
       EventLoop loop,
       StoreSettings settings,
       MedianClock clock,
+      BooleanSupplier sessionPressure,
       LeaderLog log,
       Runnable onSessionsExpired) {
     this.shard = shard;
-    evictor = new SessionEvictor(shard, loop, settings, clock);
+    evictor = new SessionEvictor(shard, loop, settings, clock, sessionPressure);
     this.log = log;
     this.onSessionsExpired = onSessionsExpired;
     futureSessionQuota = new FutureSessionQuota(shard, settings, clock);

@@ -8,7 +8,6 @@ import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.runtime.Network;
 import io.twoshape.core.runtime.Peer;
-import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.protocol.ClientMessage;
 import io.twoshape.protocol.Operation;
 import io.twoshape.protocol.Result;
@@ -37,6 +36,7 @@ final class RequestGateTest implements ServerCall.Origin {
 
   private final TestShard shard = new TestShard();
   private final Network network = shard.process.getNetwork();
+  private boolean sessionPressure;
   private final RequestGate gate =
       new RequestGate(
           shard.context,
@@ -44,6 +44,7 @@ final class RequestGateTest implements ServerCall.Origin {
           network,
           StoreSettings.forHardware(HEAP_BYTES, 4, 4),
           new MedianClock(shard.context.self(), shard.loop, network, shard.context.shardMaps()),
+          () -> sessionPressure,
           shard,
           shard.log,
           new DeferredCalls(shard.loop));
@@ -183,7 +184,6 @@ final class RequestGateTest implements ServerCall.Origin {
   }
 
   @Test
-  @ExpectedFailure("answer to the retry.*OUTCOME_UNKNOWN")
   void busyShardOfASmallNodeRemembersAKeyForTheDefaultTimeout() {
     IntFunction<Operation> createWrite =
         index ->
@@ -209,6 +209,7 @@ final class RequestGateTest implements ServerCall.Origin {
 
   @Test
   void sessionsStayWithinTheirShareOfTheHeapAndABusyOneSurvives() {
+    sessionPressure = true;
     List<Mutation> mutations = ((Operation.Write) WRITE).mutations();
     long startMillis = shard.loop.currentTimeMillis();
     sendRequest(1, new Operation.Write(new SessionId(startMillis + 3_600_000, 0), 1, 1, mutations));
