@@ -189,9 +189,16 @@ final class CsvRowReader implements RowReader {
     return false;
   }
 
-  /** A larger number may be data, such as a postal code. */
-  private static boolean isRowNumber(String text, long line) {
-    return ROW_NUMBER.matcher(text).matches() && Long.parseLong(text) < line;
+  /** Refuses a number that is too large for its line. It may be data, such as a postal code. */
+  private boolean isRowNumber(String text, long line) {
+    if (columns.findColumn(0, true) != null || !ROW_NUMBER.matcher(text).matches()) {
+      return false;
+    }
+    if (Long.parseLong(text) >= line) {
+      throw FileColumns.createRefusal(
+          "the first column has no name, and its numbers may be data or the row numbers of a filtered or sorted data frame; name or remove that column (pandas: index=False; R: row.names=FALSE)");
+    }
+    return true;
   }
 
   private Row decodeRow(List<Cell> cells, long line) {

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
@@ -12,7 +11,6 @@ import io.twoshape.core.row.Row;
 import io.twoshape.core.schema.Column;
 import io.twoshape.core.schema.ColumnType;
 import io.twoshape.core.schema.Shape;
-import io.twoshape.expectedfailure.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.text.NumberFormat;
@@ -82,10 +80,9 @@ class ImportOptionsTest {
   }
 
   @Test
-  @ExpectedFailure("name or remove that column")
-  void skipsTheRowNumbersOfAFilteredDataFrame() {
-    assertThatCode(() -> readRows("f.csv", ",id\n0,a\n3,b\n".getBytes(UTF_8)))
-        .doesNotThrowAnyException();
+  void namesTheAmbiguityOfAFilteredDataFrame() {
+    assertThatThrownBy(() -> readRows("f.csv", ",id\n0,a\n3,b\n".getBytes(UTF_8)))
+        .hasMessageContainingAll("may be data or the row numbers", "index=False");
   }
 
   @Test
