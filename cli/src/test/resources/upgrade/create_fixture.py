@@ -1,8 +1,10 @@
 #!/usr/bin/env python3
-"""Writes cluster-0.1.0.zip for UpgradeIT. Usage: create_fixture.py LAUNCHER_OF_RELEASE_0.1.0
+"""Writes cluster-RELEASE.zip for UpgradeIT. Usage: create_fixture.py LAUNCHER RELEASE
 
-The archive holds a local cluster that was stopped in the middle of a backfill, without its tokens.
-rows-v1.json and rows-v2.json hold every row, with its version, as that release served it.
+The archive holds a stopped local cluster, without its tokens.
+0.1.0: in the middle of a backfill. rows-v1.json and rows-v2.json hold every row, with its version,
+as that release served it.
+0.2.0: rolled back, after an amendment that fails on one row.
 """
 
 import json
@@ -14,7 +16,8 @@ import time
 import urllib.request
 import zipfile
 
-ARCHIVE = pathlib.Path(__file__).with_name("cluster-0.1.0.zip")
+RELEASE = sys.argv[2]
+ARCHIVE = pathlib.Path(__file__).with_name(f"cluster-{RELEASE}.zip")
 LAUNCHER = pathlib.Path(sys.argv[1]).resolve()
 PLAN = LAUNCHER.parent / "examples/split-address.yaml"
 ROW_COUNT = 240
@@ -77,17 +80,44 @@ def run_half_of_backfill():
     run_command("migrate", "pause")
     write_new_shape_rows(["a-during", "z-during"])
     assert get_status()["work"]["backfill"]["completed_count"] < ROW_COUNT * 0.8
+    for shape_name in ("v1", "v2"):
+        archive.writestr(f"rows-{shape_name}.json", json.dumps(list(scan_rows(shape_name))))
+
+
+def write_file(name, content):
+    file = pathlib.Path(parent, name)
+    file.write_text(json.dumps(content))
+    return file
+
+
+def write_weight_plan(down):
+    return write_file("plan.yaml", {
+        "name": "grams", "table": "shipments", "from": "v1", "to": "v2",
+        "operations": [{"transform": {
+            "columns": ["weight"], "into": [{"name": "grams", "type": "text"}],
+            "up": {"grams": "string(weight)"}, "down": {"weight": down}}}]})
+
+
+def roll_back_failing_amendment():
+    run_command("migrate", "start", write_weight_plan("size(grams)"))
+    run_command("migrate", "advance")
+    epoch = get_status()["epoch"]
+    for key, grams in (("readable-row", "750"), ("unreadable-row", "12 kg")):
+        send_request("PUT", f"/{key}?shape=v2&epoch={epoch}", {"grams": grams})
+    run_command("migrate", "amend", write_weight_plan("int(grams)"))
+    run_command("migrate", "rollback", "--to", "baseline", "--force")
 
 
 with tempfile.TemporaryDirectory() as parent, zipfile.ZipFile(
         ARCHIVE, "w", zipfile.ZIP_DEFLATED) as archive:
     directory = pathlib.Path(parent, "cluster")
-    run_command("cluster", "start", "--shards", "2", "--set", "memory_mib=1024",
+    schema = () if RELEASE == "0.1.0" else ("--schema", write_file("schema.yaml", {
+        "table": "shipments", "shape": "v1", "key": {"name": "id", "type": "text"},
+        "columns": [{"name": "weight", "type": "integer"}]}))
+    run_command("cluster", "start", *schema, "--shards", "2", "--set", "memory_mib=1024",
                 "--set", "jvm_options=-Dtwoshape.rehearsal=false")
     try:
-        run_half_of_backfill()
-        for shape_name in ("v1", "v2"):
-            archive.writestr(f"rows-{shape_name}.json", json.dumps(list(scan_rows(shape_name))))
+        {"0.1.0": run_half_of_backfill, "0.2.0": roll_back_failing_amendment}[RELEASE]()
     finally:
         run_command("cluster", "stop")
     config = json.loads((directory / "cluster.json").read_text())

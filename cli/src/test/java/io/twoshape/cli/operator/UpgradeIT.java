@@ -27,9 +27,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Opens a cluster that release 0.1.0 stopped in mid-backfill. create_fixture.py describes it. */
+/** Opens clusters that earlier releases stopped. create_fixture.py describes them. */
 class UpgradeIT {
-  private static final Path ARCHIVE = Path.of("src/test/resources/upgrade/cluster-0.1.0.zip");
   private static final int RESTORED_NODE_ID = 6;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -37,7 +36,7 @@ class UpgradeIT {
 
   @Test
   void migrationKeepsItsTranslatorUntilItIsAmended() throws IOException {
-    extractArchive();
+    extractArchive("0.1.0");
     Map<String, JsonNode> releasedV1 = readReleasedRows("v1");
     Map<String, JsonNode> releasedV2 = readReleasedRows("v2");
     assertThat(releasedV1).hasSize(244);
@@ -97,6 +96,26 @@ class UpgradeIT {
         .contains("shard 0, whose files are from release 0.1.0");
   }
 
+  @Test
+  void discardIsRefusedWhileAnEarlierAmendmentHidesAWrittenValue() throws IOException {
+    extractArchive("0.2.0");
+    LocalCluster.attach(directory).readdress(false);
+
+    try (TestCluster cluster = TestCluster.start(directory)) {
+      assertThat(cluster.runCommand(1, "migrate discard --force").errors())
+          .contains("outdated value", "unreadable-row");
+      assertThat(cluster.runCommand(0, "migrate rows --failed --table shipments").output())
+          .contains("unreadable-row");
+
+      HttpCaller app = cluster.createAppCaller(Site.A);
+      app.writeRow("PUT", "unreadable-row", "v1", "{'weight':12}").assertOk();
+      cluster.runCommand(0, "migrate discard --force");
+
+      assertThat(Maps.transformValues(scanRows(app, "v1"), row -> row.at("/row/weight").asInt()))
+          .isEqualTo(Map.of("readable-row", 750, "unreadable-row", 12));
+    }
+  }
+
   private static void assertCorrected(JsonNode released, JsonNode amended) {
     ObjectNode expected = released.get("row").deepCopy();
     if (expected.path("unit").asText().equals("#35")) {
@@ -125,8 +144,9 @@ class UpgradeIT {
     return Maps.uniqueIndex(rows, row -> row.get("key").asText());
   }
 
-  private void extractArchive() throws IOException {
-    try (FileSystem archive = FileSystems.newFileSystem(ARCHIVE);
+  private void extractArchive(String release) throws IOException {
+    Path archiveFile = Path.of("src/test/resources/upgrade/cluster-" + release + ".zip");
+    try (FileSystem archive = FileSystems.newFileSystem(archiveFile);
         Stream<Path> entries = Files.walk(archive.getPath("/"))) {
       for (Path entry : entries.filter(Files::isRegularFile).toList()) {
         Path file = directory.resolve(entry.toString().substring(1));

@@ -152,22 +152,24 @@ public final class Transitions {
     return createSuccessor(current, phase, replicating, substituteTable(current, table));
   }
 
+  /** Returns the table that a discard of {@code tableName} applies to. */
+  public static Table selectRetainedTable(Epoch current, @Nullable String tableName) {
+    return current.tables().stream()
+        .filter(Table::hasTwoReadableShapes)
+        .filter(table -> tableName == null || table.name().equals(tableName))
+        .max(Comparator.comparingLong(table -> Objects.requireNonNull(table.migration()).attempt()))
+        .orElseThrow(
+            () ->
+                new IllegalTransitionException(
+                    current,
+                    "no rolled-back migration has left a shape to discard"
+                        + (tableName == null ? "" : " in table " + tableName)));
+  }
+
   private static Epoch discardRetainedShape(Epoch current, @Nullable String tableName) {
     requireIdle(current);
-    Table retained =
-        current.tables().stream()
-            .filter(Table::hasTwoReadableShapes)
-            .filter(table -> tableName == null || table.name().equals(tableName))
-            .max(
-                Comparator.comparingLong(
-                    table -> Objects.requireNonNull(table.migration()).attempt()))
-            .orElseThrow(
-                () ->
-                    new IllegalTransitionException(
-                        current,
-                        "no rolled-back migration has left a shape to discard"
-                            + (tableName == null ? "" : " in table " + tableName)));
-    Table discarded = retained.withStage(Stage.DISCARDED, current.number() + 1);
+    Table discarded =
+        selectRetainedTable(current, tableName).withStage(Stage.DISCARDED, current.number() + 1);
     return replaceTables(current, substituteTable(current, discarded));
   }
 

@@ -68,6 +68,11 @@ public record Migration(
         timeZoneChecksum);
   }
 
+  /** Returns whether a release before 0.3.0 began this later attempt, and kept no earlier plan. */
+  public boolean lacksEarlierPlans() {
+    return floorEpoch == attempt && earlierAttempts.isEmpty();
+  }
+
   /** Returns the current attempt. */
   public Attempt describeAttempt() {
     return new Attempt(attempt, planName, planText, translatorVersions, timeZoneChecksum);
