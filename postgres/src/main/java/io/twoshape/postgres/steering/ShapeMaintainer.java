@@ -28,6 +28,13 @@ public final class ShapeMaintainer extends Reconciler {
   private static final Duration INTERVAL = Duration.ofMillis(500);
   private static final Duration STANDBY_INTERVAL = Duration.ofSeconds(2);
 
+  private static final String REQUIRE_OWNERSHIP =
+      """
+      SELECT twoshape.raise_if_present(format('role %I does not own partition %s, so the phase cannot change; run ALTER TABLE %2$s OWNER TO %s', current_user, relid, root.relowner::regrole))
+      FROM pg_class AS root, pg_partition_tree(root.oid) JOIN pg_class AS partition ON partition.oid = relid
+      WHERE root.oid = ?::regclass AND level > 0 AND NOT pg_has_role(partition.relowner, 'USAGE')
+      """;
+
   private final Site site;
   private boolean bypassed;
 
@@ -90,6 +97,7 @@ public final class ShapeMaintainer extends Reconciler {
 
   private void repairTable(
       ShapeRepairs repairs, Epoch epoch, long lossFenceId, Consumer<String> runScript) {
+    repairs.session().execute(REQUIRE_OWNERSHIP, repairs.layout().stored().quoteName());
     Table table = repairs.layout().table();
     boolean converts =
         epoch.primarySite() == site

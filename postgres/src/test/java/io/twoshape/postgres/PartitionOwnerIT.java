@@ -1,0 +1,23 @@
+package io.twoshape.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.epoch.Phase;
+import org.junit.jupiter.api.Test;
+
+final class PartitionOwnerIT extends ShapeFixture {
+  PartitionOwnerIT() throws Exception {}
+
+  @Test
+  void partitionOfASuperuserIsReportedWithARemedyThatWorks() {
+    migrateTo(Phase.DUAL_SHAPE, PARTITIONED_TABLE, GRAMS_PLAN);
+    executeAsAdmin("CREATE TABLE t_new PARTITION OF t FOR VALUES FROM (200) TO (300)");
+    newApp.execute("INSERT INTO t (id, grams) VALUES (200, 7000)");
+    String remedy = "ALTER TABLE public.t_new OWNER TO owner";
+    awaitProblem(remedy);
+    executeAsAdmin(remedy);
+    shard.rollBackTo(Phase.BASELINE);
+    discardShape();
+    assertThat(oldApp.queryLong("SELECT weight FROM t WHERE id = 200")).isEqualTo(7);
+  }
+}
