@@ -4,7 +4,9 @@ import com.google.common.collect.Iterables;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.DatabaseDriver;
 import io.twoshape.plan.input.YamlNode;
+import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.sql.DatabaseUrl;
+import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.term.Shard;
 import io.twoshape.server.config.ClusterConfig;
 import io.twoshape.server.config.ClusterDirectory;
@@ -98,6 +100,13 @@ public final class PostgresProvider implements DriverProvider {
   public RowSource openRowSource(ClusterDirectory directory) {
     return new PostgresRowSource(
         listShards(directory.getConfig()), new OperatorClient(directory).getEpochRecord());
+  }
+
+  @Override
+  public Optional<String> describeCleanup(String table, String shape) {
+    return Optional.of(
+        "Once no old version can return, move the table back in each database: CALL twoshape.move_table_back(%s)"
+            .formatted(Sql.quoteText(ShapeLayout.quoteShapeName(table, shape))));
   }
 
   private static List<String> readUrls(YamlNode site) {

@@ -95,6 +95,24 @@ final class TableLockIT extends ShapeFixture {
         .containsExactly("500");
   }
 
+  @Test
+  void moveContinuesAfterARollbackWithoutTheLock() {
+    migrateTo(
+        Phase.READ_FLIP,
+        WEIGHT_TABLE + "; ALTER TABLE t DROP note, ADD due timestamptz DEFAULT '2020-01-01'",
+        "target_site: b\n" + GRAMS_PLAN);
+    owner.execute("BEGIN; TABLE t");
+    shard.rollBackTo(Phase.EXPAND);
+    shard.awaitEpoch(Site.B);
+    owner.execute("COMMIT");
+    shard.advanceTo(Phase.SITE_CUTOVER);
+    assertThat(
+            shard
+                .connect(Site.B, "app", "t_v2, public")
+                .queryTexts("UPDATE t SET due = DEFAULT RETURNING (grams, due::date)"))
+        .containsExactly("(5000,2020-01-01)");
+  }
+
   private void assertFirstProbeClosesTheGate() {
     shard.startNextTerm();
     shard.waitUntil(

@@ -5,13 +5,15 @@ import io.twoshape.cli.Terminal;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.orchestrator.api.GatedStep;
 import io.twoshape.orchestrator.api.Status;
+import io.twoshape.server.driver.DriverProvider;
 import java.io.Console;
 
 /** Asks before a step that cannot be undone. */
 final class Confirmation {
   private Confirmation() {}
 
-  static void confirmContract(Status status, Status.MigrationInfo migration, boolean confirmed) {
+  static void confirmContract(
+      Status status, Status.MigrationInfo migration, DriverProvider provider, boolean confirmed) {
     StringBuilder warning = new StringBuilder("Contract cannot be rolled back.");
     if (migration.changesShape()) {
       long unparsedCount = status.work().unparsedCount();
@@ -34,6 +36,9 @@ final class Confirmation {
           "%nLossy rows, whose old value cannot be recovered: %s."
               .formatted(
                   lossyCount == Status.UNKNOWN ? "not counted yet" : "%,d".formatted(lossyCount)));
+      provider
+          .describeCleanup(migration.table(), migration.targetShape())
+          .ifPresent(text -> warning.append("%n%s".formatted(text)));
     }
     requireAnswer(warning.toString(), "contract", confirmed);
   }

@@ -28,6 +28,7 @@ import io.twoshape.orchestrator.api.HistoryEntry;
 import io.twoshape.orchestrator.api.Status;
 import io.twoshape.plan.Plan;
 import io.twoshape.server.Json;
+import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.ConfigurationException;
 import io.twoshape.server.driver.RowSource;
 import io.twoshape.server.operator.OperatorClient;
@@ -281,7 +282,11 @@ public final class MigrateCommand {
     Status status = session.getClient().getStatus();
     Status.MigrationInfo migration = status.migration();
     if (migration != null && entersContract(goal, status.phase())) {
-      Confirmation.confirmContract(status, migration, confirmed);
+      Confirmation.confirmContract(
+          status,
+          migration,
+          ClusterDirectory.open(directory.getPath()).getConfig().loadProvider(),
+          confirmed);
     } else if (goal instanceof Discard discard) {
       // The discarded shape may belong to another table than the latest migration's.
       Confirmation.confirmDiscard(session.planSteps(goal).getFirst(), confirmed);

@@ -93,7 +93,8 @@ final class PostgresIT {
     await()
         .atMost(Duration.ofMinutes(1))
         .until(() -> assertDone("migrate clients").contains("all writers"));
-    assertDone("migrate advance --to contract --force");
+    assertThat(runCommand("migrate advance --to contract --force").assertExitStatus(0).errors())
+        .contains("CALL twoshape.move_table_back('\"orders_v2\".\"orders\"')");
     assertDone("migrate detach");
     assertThat(assertDone("migrate status")).contains("contract");
     try (SqlSession app = serverB.connect(targets.getLast(), "app");

@@ -100,7 +100,11 @@ public record ShapeLayout(Table table, Migration migration, Plan plan, CatalogTa
   }
 
   static String getUnqualifiedName(Table table) {
-    return table.name().substring(table.name().indexOf('.') + 1);
+    return removeSchema(table.name());
+  }
+
+  private static String removeSchema(String tableName) {
+    return tableName.substring(tableName.indexOf('.') + 1);
   }
 
   public TranslationFunctions createFunctions(Translation translation) {
@@ -140,7 +144,14 @@ public record ShapeLayout(Table table, Migration migration, Plan plan, CatalogTa
   }
 
   public String quoteViewName() {
-    return Sql.quoteName(getViewSchema()) + "." + Sql.quoteName(getUnqualifiedName(table));
+    return quoteShapeName(table.name(), migration.target().name());
+  }
+
+  /** Returns the qualified name of a shape's view, which its table gets at contract. */
+  public static String quoteShapeName(String tableName, String shapeName) {
+    return Sql.quoteName(formatShapeSchema(tableName, shapeName))
+        + "."
+        + Sql.quoteName(removeSchema(tableName));
   }
 
   public List<Translation> listTranslations() {

@@ -85,6 +85,14 @@ public interface DriverProvider {
   /** Connects a command to the database of the cluster in {@code directory}. It may block. */
   RowSource openRowSource(ClusterDirectory directory);
 
+  /**
+   * Returns what the operator must do later, once contract has given {@code table} the shape {@code
+   * shape}.
+   */
+  default Optional<String> describeCleanup(String table, String shape) {
+    return Optional.empty();
+  }
+
   /** Starts the service of a node whose role is {@code store}. */
   default NodeService createStoreService(NodeRuntime runtime) {
     throw new ConfigurationException("database '" + getName() + "' has no store nodes");
