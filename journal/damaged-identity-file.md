@@ -10,4 +10,4 @@
 
 **Tests:** `DataDirectoryTest`.
 
-Damage that a running node finds in a row file or in the log still stops it once. It may have applied part of a command by then, and the start is the one tested path back to a consistent state.
+Damage that a running node finds in a row file or in the log [restarts it](damage-stops-running-node.md).

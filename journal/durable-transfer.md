@@ -71,6 +71,6 @@ A rewrite restarts a transfer only if it is also interrupted, and then once: `Re
 
 ## Limits
 
-- A transfer must end within the log's retention, because the receiver applies no entry before it has all rows. One that cannot is cancelled, so an inconsistent copy never replaces an older consistent state.
+- A transfer must end within the log's retention, because the receiver applies no entry before it has all rows. One that cannot is cancelled, so an inconsistent copy never replaces an older consistent state. The next one [tracks writes](transfer-outlasts-log.md).
 - Rows are still decoded at both ends. Moving blocks unchanged needs a relocatable run format.
 - A standby follower that lacks a part of the copy when it is activated takes a whole snapshot.

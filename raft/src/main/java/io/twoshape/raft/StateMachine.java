@@ -2,6 +2,7 @@ package io.twoshape.raft;
 
 import io.twoshape.core.runtime.ChunkSink;
 import io.twoshape.core.runtime.ChunkSource;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +58,23 @@ public interface StateMachine {
   void checkpoint(byte[] raftMetadata, Runnable onDurable);
 
   Snapshot createSnapshot();
+
+  /**
+   * As {@link #createSnapshot}, with chunks that {@link ChunkSource#isTrackingWrites track writes}
+   * if possible. Near their end, they call {@code baseMover}, which moves the snapshot to the last
+   * applied command and returns its {@code raftMetadata}.
+   */
+  default Snapshot createTrackingSnapshot(Supplier<byte[]> baseMover) {
+    return createSnapshot();
+  }
+
+  /**
+   * Returns the metadata of the snapshot whose last chunk has been written. It differs from {@code
+   * offeredMetadata} if the sender has moved the snapshot.
+   */
+  default byte[] getReceivedMetadata(byte[] offeredMetadata) {
+    return offeredMetadata;
+  }
 
   /**
    * Returns the interrupted snapshot that the chunks of a later one, with {@code header}, can

@@ -1,5 +1,6 @@
 package io.twoshape.server;
 
+import io.twoshape.server.disk.FileTrees;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
@@ -19,13 +20,14 @@ import java.util.Map;
 
 /** The system calls that the JDK does not expose. */
 public final class Posix {
-  private static final boolean LINUX = System.getProperty("os.name").equals("Linux");
+  public static final boolean LINUX = System.getProperty("os.name").equals("Linux");
   public static final int SIGSTOP = LINUX ? 19 : 17;
   public static final int SIGCONT = LINUX ? 18 : 19;
 
   public static final int CURRENT_THREAD = 0;
   private static final int CORE_COUNT_MAX = 8192;
   private static final int O_RDONLY = 0;
+  private static final long FIOCLEX = 0x5451;
   private static final int POSIX_FADV_DONTNEED = 4;
   private static final int PAGE_BYTES_MIN = 4096;
   private static final int PRIO_PROCESS = 0;
@@ -151,6 +153,15 @@ public final class Posix {
         linkFunction("mincore", ValueLayout.ADDRESS, ValueLayout.JAVA_LONG, ValueLayout.ADDRESS);
     return invokeFunction(mincore, mapping, mapping.byteSize(), residency) == 0
         && BitSet.valueOf(residency.asByteBuffer()).isEmpty();
+  }
+
+  /** Makes {@link #replaceProcess} close every descriptor but the standard streams. Needs Linux. */
+  public static void closeDescriptorsOnExec() {
+    MethodHandle ioctl = linkFunction("ioctl", ValueLayout.JAVA_INT, ValueLayout.JAVA_LONG);
+    FileTrees.listChildren(Path.of("/proc/self/fd")).stream()
+        .mapToInt(link -> Integer.parseInt(link.getFileName().toString()))
+        .filter(descriptor -> descriptor > 2)
+        .forEach(descriptor -> invokeFunction(ioctl, descriptor, FIOCLEX));
   }
 
   /** Replaces this process with {@code command}, keeping its pid and standard streams. */

@@ -105,21 +105,22 @@ class SelfRepairIT {
   }
 
   @Test
-  void aCorruptDataBlockStopsTheNodeAndOneRestartRepairsEveryShard() throws IOException {
+  void aCorruptDataBlockRestartsTheNodeOnceAndEveryShardIsRepaired() throws IOException {
     completeBackfill();
     cluster.nodes().killNode(nodeId);
     corruptFiles("rows", ".*\\.run", 64);
     cluster.nodes().startNode(nodeId);
+    Path logFile = cluster.getDirectory().getLogFile(nodeId);
     Awaitility.await()
         .atMost(TestCluster.TIMEOUT)
         .until(
             () -> {
               rows.assertReadable("v2");
-              return !cluster.nodes().isRunning(nodeId);
+              return Files.readString(logFile).matches("(?s).*restarting the node.* listens on .*");
             });
-    assertThat(cluster.getDirectory().getLogFile(nodeId)).content().contains("checksum mismatch");
+    assertThat(logFile).content().contains("checksum mismatch");
 
-    rows.runUnderLoad(cluster.nodes()::startStoppedNodes);
+    rows.runUnderLoad(this::waitUntilNodeLeads);
 
     assertNodeServesAllRows("v2");
   }

@@ -16,6 +16,11 @@ public interface ChunkSource {
     return false;
   }
 
+  /** Returns whether the source repeats later writes itself, and so needs no retained log yet. */
+  default boolean isTrackingWrites() {
+    return false;
+  }
+
   /**
    * Releases the snapshot. It may be called while a read is outstanding, whose callback is then
    * dropped.

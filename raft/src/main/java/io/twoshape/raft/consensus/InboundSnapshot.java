@@ -2,13 +2,14 @@ package io.twoshape.raft.consensus;
 
 import io.twoshape.core.runtime.ChunkSink;
 import io.twoshape.raft.log.LogSummary;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A snapshot that is being received. After {@link #abort} it discards the remaining chunks. */
 final class InboundSnapshot implements ChunkSink {
   private final long leaderTerm;
   private final long offeredIndex;
-  private final LogSummary base;
+  private final Supplier<LogSummary> base;
   private final ChunkSink sink;
   private final Applier applier;
   private final Runnable onEnded;
@@ -22,7 +23,11 @@ final class InboundSnapshot implements ChunkSink {
   }
 
   InboundSnapshot(
-      SnapshotHeader header, LogSummary base, ChunkSink sink, Applier applier, Runnable onEnded) {
+      SnapshotHeader header,
+      Supplier<LogSummary> base,
+      ChunkSink sink,
+      Applier applier,
+      Runnable onEnded) {
     leaderTerm = header.term();
     offeredIndex = header.summary().position().index();
     this.base = base;
@@ -58,7 +63,7 @@ final class InboundSnapshot implements ChunkSink {
     }
     state = State.INSTALLING;
     applier.installSnapshot(
-        base,
+        base.get(),
         sink,
         () -> {
           endSnapshot();

@@ -41,9 +41,15 @@ final class SnapshotReceiver {
       }
     }
     ChunkSink sink = stateMachine.installSnapshot(metadata, header.stateMachineHeader());
+    byte[] offeredMetadata = metadata;
     // The sink references its buffers and the snapshot's decoded header.
     InboundSnapshot inbound =
-        new InboundSnapshot(header, base, sink, applier, () -> current = null);
+        new InboundSnapshot(
+            header,
+            () -> LogSummary.decodeMetadata(stateMachine.getReceivedMetadata(offeredMetadata)),
+            sink,
+            applier,
+            () -> current = null);
     current = inbound;
     return new FileTransfer.Acceptance(
         inbound, SnapshotReply.CODEC.encode(new SnapshotReply(base.position(), cursor)));

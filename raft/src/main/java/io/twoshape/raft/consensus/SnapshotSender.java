@@ -26,7 +26,9 @@ final class SnapshotSender {
   private final int followerId;
   private FileTransfer.@Nullable Handle transfer;
   private long snapshotIndex;
+  private @Nullable ChunkSource source;
   private boolean baseRejected;
+  private boolean outlastedLog;
 
   /** Lets replies from before the last transfer's end drain, and spaces out retries. */
   private int delayTicks;
@@ -44,7 +46,15 @@ final class SnapshotSender {
 
   void onTick() {
     delayTicks = Math.max(0, delayTicks - 1);
-    if (snapshotIndex != 0 && snapshotIndex < retained.getBaseIndex()) {
+    if (source != null
+        && snapshotIndex != 0
+        && snapshotIndex < retained.getBaseIndex()
+        && !source.isTrackingWrites()) {
+      LOG.warn(
+          "the snapshot of group {} to node {} has outlasted the retained log; the next one includes later writes",
+          replica.groupId,
+          followerId);
+      outlastedLog = true;
       cancel(); // The follower would need another snapshot after this one.
     }
   }
@@ -60,7 +70,11 @@ final class SnapshotSender {
       return;
     }
     snapshotIndex = 0;
-    StateMachine.Snapshot snapshot = replica.stateMachine.createSnapshot();
+    StateMachine.Snapshot snapshot =
+        outlastedLog
+            ? replica.stateMachine.createTrackingSnapshot(this::moveBase)
+            : replica.stateMachine.createSnapshot();
+    source = snapshot.chunks();
     SnapshotHeader header =
         new SnapshotHeader(
             replica.groupId,
@@ -76,7 +90,7 @@ final class SnapshotSender {
             SnapshotHeader.CODEC.encode(header),
             snapshot.chunks(),
             reply -> onAccepted(SnapshotReply.CODEC.decode(reply), snapshot.chunks()),
-            _ -> onDone(headerBytes));
+            succeeded -> onDone(succeeded, headerBytes));
   }
 
   void cancel() {
@@ -107,7 +121,13 @@ final class SnapshotSender {
         followerId);
   }
 
-  private void onDone(int headerBytes) {
+  private byte[] moveBase() {
+    snapshotIndex = replica.applier.getAppliedIndex();
+    return replica.log.getSummary(snapshotIndex).encodeMetadata();
+  }
+
+  private void onDone(boolean succeeded, int headerBytes) {
+    outlastedLog &= !succeeded;
     endTransfer();
     if (snapshotIndex == 0) {
       delayTicks *= 1 + headerBytes / REFUSED_HEADER_BYTES_MAX;
@@ -116,6 +136,7 @@ final class SnapshotSender {
 
   private void endTransfer() {
     transfer = null;
+    source = null;
     delayTicks = replica.node.timing.electionTicks();
     replica.node.releaseSnapshotPermit();
   }

@@ -1,8 +1,7 @@
 package io.twoshape.raft.log;
 
+import io.twoshape.core.runtime.CorruptFileException;
 import io.twoshape.core.runtime.Disk;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -61,12 +60,11 @@ record SegmentRead(List<Segment> segments, long[] locations, int[] lengths) {
         instanceof LogRecord.EntryStored stored) {
       return stored.entry();
     }
-    throw new UncheckedIOException(
-        new IOException(
-            "%s is %s at offset %d; restart the node to repair it from peers"
-                .formatted(
-                    Segment.formatFileName(sequence),
-                    readableLength < offset + lengths[entryNumber] ? "unreadable" : "corrupt",
-                    Segment.getOffset(locations[entryNumber]))));
+    throw new CorruptFileException(
+        "%s is %s at offset %d; the next start repairs it from peers"
+            .formatted(
+                Segment.formatFileName(sequence),
+                readableLength < offset + lengths[entryNumber] ? "unreadable" : "corrupt",
+                Segment.getOffset(locations[entryNumber])));
   }
 }

@@ -2,6 +2,7 @@ package io.twoshape.lsm;
 
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.row.Bytes;
+import io.twoshape.core.runtime.CorruptFileException;
 import io.twoshape.core.runtime.Disk;
 import java.util.ArrayList;
 import java.util.List;

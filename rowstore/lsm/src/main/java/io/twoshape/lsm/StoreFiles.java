@@ -1,5 +1,6 @@
 package io.twoshape.lsm;
 
+import io.twoshape.core.runtime.CorruptFileException;
 import io.twoshape.plan.record.RecordSplitter;
 import java.util.ArrayList;
 import java.util.List;

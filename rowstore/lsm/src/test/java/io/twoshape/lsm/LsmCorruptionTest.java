@@ -7,6 +7,7 @@ import static io.twoshape.lsm.Entries.writeValue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twoshape.core.runtime.CorruptFileException;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.simruntime.SimDisk;
 import java.util.List;

@@ -33,6 +33,7 @@ import io.twoshape.store.state.ShardChange;
 import io.twoshape.store.state.ShardCommand;
 import io.twoshape.store.state.ShardImage;
 import io.twoshape.store.state.ShardState;
+import io.twoshape.store.storage.CopyBase;
 import io.twoshape.store.storage.CopyCompression;
 import io.twoshape.store.storage.CopyCursor;
 import io.twoshape.store.storage.CopyImport;
@@ -43,6 +44,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of one shard: the state machine of its Raft group. */
@@ -50,7 +52,7 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
   record Checkpoint(
       byte[] raftMetadata, ShardImage image, @Since(2) RetainedChanges.Image retained) {}
 
-  record SnapshotImage(ShardImage image, RetainedChanges.Image retained) {}
+  record SnapshotImage(ShardImage image, RetainedChanges.Image retained, boolean trackingWrites) {}
 
   private static final Codec<Checkpoint> CHECKPOINT_CODEC =
       Codec.addEscapedVersion(Codecs.derive(Checkpoint.class), ShardImage.FORMAT_VERSION);
@@ -103,6 +105,9 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
             node.raft().openGroup(index, this, bootstrap),
             node.epochs(),
             node.shardMaps());
+    if (storage.hasDiscardedRows()) {
+      shard.group().requireSnapshot();
+    }
     this.retained = new RetainedChanges(shard.group().getCommittedLog(), node.loop()::nanoTime);
     retained.restoreImage(
         checkpoint == null ? RetainedChanges.Image.EMPTY : checkpoint.retained,
@@ -272,10 +277,35 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
   @Override
   public Snapshot createSnapshot() {
     return new Snapshot(
-        SNAPSHOT_CODEC.encode(new SnapshotImage(state.createImage(), retained.createImage())),
+        encodeSnapshotHeader(false),
         storage
             .getCopies()
             .exportTables(CopyKind.SNAPSHOT, state::getPosition, () -> CopyCompression.NONE));
+  }
+
+  @Override
+  public Snapshot createTrackingSnapshot(Supplier<byte[]> baseMover) {
+    if (storage.hasPendingRewrite()) {
+      return createSnapshot();
+    }
+    return new Snapshot(
+        encodeSnapshotHeader(true),
+        storage
+            .getCopies()
+            .exportTrackingWrites(
+                CopyKind.SNAPSHOT,
+                state::getPosition,
+                () -> CopyCompression.NONE,
+                () ->
+                    createBase(
+                        new Checkpoint(
+                            baseMover.get(), state.createImage(), retained.createImage()))));
+  }
+
+  @Override
+  public byte[] getReceivedMetadata(byte[] offeredMetadata) {
+    CopyImport received = storage.getCopies().findImport(CopyKind.SNAPSHOT);
+    return received == null ? offeredMetadata : decodeBase(received).raftMetadata;
   }
 
   @Override
@@ -284,8 +314,10 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
     if (partial == null) {
       return null;
     }
-    ShardImage offered = SNAPSHOT_CODEC.decode(header).image;
-    return partial.getBase().acceptsRowsFrom(offered.position(), offered.rewritePosition())
+    SnapshotImage snapshot = SNAPSHOT_CODEC.decode(header);
+    ShardImage offered = snapshot.image;
+    return !snapshot.trackingWrites
+            && partial.getBase().acceptsRowsFrom(offered.position(), offered.rewritePosition())
         ? new PartialSnapshot(
             decodeBase(partial).raftMetadata, CopyCursor.CODEC.encode(partial.getCursor()))
         : null;
@@ -294,25 +326,30 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
   @Override
   public ChunkSink installSnapshot(byte[] raftMetadata, byte[] header) {
     CopyImport partial = storage.getCopies().findImport(CopyKind.SNAPSHOT);
-    if (partial == null || !Arrays.equals(decodeBase(partial).raftMetadata, raftMetadata)) {
-      SnapshotImage snapshot = SNAPSHOT_CODEC.decode(header);
+    SnapshotImage snapshot = SNAPSHOT_CODEC.decode(header);
+    if (partial == null
+        || snapshot.trackingWrites
+        || !Arrays.equals(decodeBase(partial).raftMetadata, raftMetadata)) {
       Checkpoint offered = new Checkpoint(raftMetadata, snapshot.image, snapshot.retained);
-      partial =
-          storage
-              .getCopies()
-              .beginImport(
-                  CopyKind.SNAPSHOT, offered.image.toCopyBase(CHECKPOINT_CODEC.encode(offered)));
+      partial = storage.getCopies().beginImport(CopyKind.SNAPSHOT, createBase(offered));
+    }
+    if (state.discardRowsIfRewriting()) {
+      shard.group().requireSnapshot();
+      worker.onRestored();
+      uploader.cancel();
     }
     Checkpoint base = decodeBase(partial);
+    CopyImport received = partial;
     // A crash just after the snapshot is durable would skip the request in restoreImage.
     eraseLogIfPurged(state.getCommittedEpoch(), base.image.epoch());
     return storage
         .getCopies()
         .installSnapshot(
             () -> {
-              eraseSkippedEntries(base.image.epoch());
-              restoreImage(base.image);
-              retained.restoreImage(base.retained, base.image.position());
+              Checkpoint installed = decodeBase(received);
+              eraseSkippedEntries(installed.image.epoch());
+              restoreImage(installed.image);
+              retained.restoreImage(installed.retained, installed.image.position());
             });
   }
 
@@ -399,7 +436,7 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
       return leader == null ? null : leader.acceptCopy(header);
     }
     return senderId == shard.group().getLeaderId()
-        ? receivedCopy.acceptRelay(header.image(), header.relay())
+        ? receivedCopy.acceptRelay(header.image(), header.trackingWrites(), header.relay())
         : null;
   }
 
@@ -489,6 +526,15 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
     if (next.number() > previous.number() && next.hasPurgedColumnSince(previous)) {
       node.raft().eraseLogHistory();
     }
+  }
+
+  private byte[] encodeSnapshotHeader(boolean trackingWrites) {
+    return SNAPSHOT_CODEC.encode(
+        new SnapshotImage(state.createImage(), retained.createImage(), trackingWrites));
+  }
+
+  private static CopyBase createBase(Checkpoint checkpoint) {
+    return checkpoint.image.toCopyBase(CHECKPOINT_CODEC.encode(checkpoint));
   }
 
   private static Checkpoint decodeBase(CopyImport snapshot) {

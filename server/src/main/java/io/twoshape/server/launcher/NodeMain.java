@@ -8,6 +8,7 @@ import io.twoshape.server.node.Node;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.List;
 
 /** The entry point of a node process. Its arguments come from {@link NodeCommandLine}. */
 public final class NodeMain {
@@ -26,7 +27,8 @@ public final class NodeMain {
   public static void main(String[] arguments) throws IOException, InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler((_, error) -> FatalErrors.haltNode(error));
     Lifetime lifetime = Lifetime.valueOf(arguments[2]);
-    if (lifetime == Lifetime.DAEMON) {
+    FatalErrors.setCorruptionHandler(new NodeRestarter(List.of(arguments))::restartNode);
+    if (lifetime == Lifetime.DAEMON && !NodeRestarter.hasRestarted()) {
       Posix.createSession();
     }
     ClusterDirectory directory = ClusterDirectory.open(Path.of(arguments[0]));

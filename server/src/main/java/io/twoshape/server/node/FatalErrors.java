@@ -1,5 +1,6 @@
 package io.twoshape.server.node;
 
+import io.twoshape.core.runtime.CorruptFileException;
 import io.twoshape.server.ClusterException;
 import io.twoshape.server.config.ConfigurationException;
 import java.io.UncheckedIOException;
@@ -11,7 +12,14 @@ import org.slf4j.LoggerFactory;
 public final class FatalErrors {
   private static final Logger LOG = LoggerFactory.getLogger(FatalErrors.class);
 
+  private static volatile Runnable corruptionHandler = () -> {};
+
   private FatalErrors() {}
+
+  /** {@code handler} runs before a corrupt file stops the node, and may replace the process. */
+  public static void setCorruptionHandler(Runnable handler) {
+    corruptionHandler = handler;
+  }
 
   /**
    * Logs {@code error} and exits with status 1. Nothing is flushed or retried: after a failed fsync
@@ -28,6 +36,9 @@ public final class FatalErrors {
         return;
       }
       LOG.error("fatal error", error);
+      if (error instanceof CorruptFileException) {
+        corruptionHandler.run();
+      }
       if (error instanceof UncheckedIOException) {
         LOG.error(
             "node stopped after an I/O failure; free or replace its disk, then start it again: {}",

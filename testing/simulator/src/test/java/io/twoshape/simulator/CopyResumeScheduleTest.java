@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.row.Mutation;
 import io.twoshape.orchestrator.api.Status;
+import io.twoshape.protocol.Result;
 import io.twoshape.simruntime.Envelope;
 import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simulator.cluster.SimNode;
+import io.twoshape.simulator.workload.AppClient;
 import io.twoshape.store.state.ShardChange;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -93,6 +96,27 @@ class CopyResumeScheduleTest extends LargeShardCluster {
   }
 
   @Test
+  void copyEndsAlthoughItsUpdatesExceedTheRetainedLog() {
+    load.stop();
+    limitRate(SHARD_BYTES / 8);
+    AppClient writer = harness.startClient(Site.A);
+
+    // 4 MB per attempt, against a budget of 1 MiB.
+    for (int round = 0; round < 24 && getShardEpoch(Site.B, 0).number() == 0; round++) {
+      for (int index = 0; index < 10; index++) {
+        Mutation put = createPut(findKey(0), "notes", index + "x".repeat(50_000));
+        awaitResult(startWrite(writer, put), Result.Written.class);
+        runMillis(90);
+      }
+      changeRowsAndRun(0);
+    }
+
+    assertThat(getShardEpoch(Site.B, 0).number()).isPositive();
+    limitRate(0);
+    finishCopy();
+  }
+
+  @Test
   void copyStartsAgainIfABackfillHasBegunSinceItsPosition() {
     waitUntil(() -> linkBytes > SHARD_BYTES * 0.8);
     SimNode leader = waitForLeader(Site.A, 0);
@@ -163,6 +187,11 @@ class CopyResumeScheduleTest extends LargeShardCluster {
       cluster.restartNode(leader);
     }
     changeRowsAndRun(0);
+  }
+
+  private void limitRate(long bytesPerSecond) {
+    getStoreNodes(Site.A)
+        .forEach(node -> node.getRaftHost().getFileTransfer().limitRate(bytesPerSecond));
   }
 
   private void cutLink(long millis) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
-import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.protocol.Result;
 import io.twoshape.simruntime.Envelope;
@@ -157,7 +156,6 @@ class RebuildScheduleTest extends LargeShardCluster {
   }
 
   @Test
-  @ExpectedFailure("rebuilt under updates")
   void transferEndsAlthoughItsUpdatesExceedTheRetainedLog() {
     wipeNode(Duration.ofSeconds(8));
     runMillis(1000);
@@ -177,8 +175,31 @@ class RebuildScheduleTest extends LargeShardCluster {
   }
 
   @Test
-  @ExpectedFailure("generations on disk")
   void snapshotDuringABackfillKeepsAtMostTwoGenerationsOnDisk() {
+    sendHalfASnapshotDuringABackfill();
+    List<String> generations = wiped.getStores().listNames();
+    finishRebuild();
+
+    assertThat(generations)
+        .filteredOn(name -> name.startsWith("shard-0-"))
+        .as("generations on disk")
+        .hasSizeLessThanOrEqualTo(2);
+  }
+
+  @Test
+  void replicaThatDiscardedItsRowsNeedsASnapshotAfterARestart() {
+    sendHalfASnapshotDuringABackfill();
+
+    restartNode(wiped);
+    waitUntil(() -> wiped.findReplica(0) != null);
+    assertThat(wiped.findReplica(0).state().isReadable()).isFalse();
+    restartSender();
+
+    finishRebuild();
+    assertThat(wiped.findReplica(0).state().isReadable()).isTrue();
+  }
+
+  private void sendHalfASnapshotDuringABackfill() {
     startSlowBackfill();
     waitUntil(() -> getTable(wiped).hasRewriteCursor());
     network.isolate(wiped.getId());
@@ -192,13 +213,6 @@ class RebuildScheduleTest extends LargeShardCluster {
     limitRate(SHARD_BYTES / 5);
     network.heal();
     runUntilSent(0.5);
-    List<String> generations = wiped.getStores().listNames();
-    finishRebuild();
-
-    assertThat(generations)
-        .filteredOn(name -> name.startsWith("shard-0-"))
-        .as("generations on disk")
-        .hasSizeLessThanOrEqualTo(2);
   }
 
   private void wipeNode(Duration transferDuration) {

@@ -256,7 +256,8 @@ public final class ReplicaWorker {
   }
 
   private boolean needsRewriteStep(TableStorage table, boolean permitted) {
-    if (!shard.state().isReadable()) {
+    if (!shard.state().isReadable()
+        || shard.state().getStorage().getCopies().isReceivingSnapshot()) {
       return false;
     }
     // Nobody polls for a rewrite that finished while this replica was away.

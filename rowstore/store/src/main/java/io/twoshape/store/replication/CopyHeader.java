@@ -11,9 +11,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param image the sender's state
  * @param basePositionMin the earliest interrupted copy that the sender can complete instead
+ * @param trackingWrites whether the chunks may move the base, for which the import must be empty
  * @param relay null from the primary to the standby's leader
  */
-public record CopyHeader(int shard, ShardImage image, long basePositionMin, @Nullable Relay relay) {
+public record CopyHeader(
+    int shard,
+    ShardImage image,
+    long basePositionMin,
+    boolean trackingWrites,
+    @Nullable Relay relay) {
   /**
    * Describes a transfer from the standby's leader, at {@code leaderPosition}, to a follower.
    *

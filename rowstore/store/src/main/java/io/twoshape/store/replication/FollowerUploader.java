@@ -58,6 +58,7 @@ public final class FollowerUploader {
               services,
               order.receiverId(),
               order.basePositionMin(),
+              false,
               progress -> {
                 if (progress.state() != UploadProgress.State.RUNNING) {
                   sendReport(leaderId, progress);

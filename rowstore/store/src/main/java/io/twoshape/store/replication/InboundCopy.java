@@ -65,6 +65,9 @@ final class InboundCopy {
     if (isRunning() || !isNewer(image)) {
       return null;
     }
+    if (header.trackingWrites()) {
+      received.deleteThrough(image.position());
+    }
     CopyCursor start = CopyCursor.START;
     CopyImport partial = received.findImport();
     ShardImage partialImage = received.findImage();
@@ -80,7 +83,8 @@ final class InboundCopy {
     stagedFollowerIds.clear();
     ForwardingSink sink = new ForwardingSink(received.openSink(image, shard.state().getPosition()));
     for (int nodeId : listFollowerIds()) {
-      startRelay(nodeId, image, start, sink.addBranch(() -> cancelRelay(nodeId)));
+      startRelay(
+          nodeId, image, start, header.trackingWrites(), sink.addBranch(() -> cancelRelay(nodeId)));
     }
     return ReceivedCopy.createAcceptance(sink, image, start);
   }
@@ -110,16 +114,18 @@ final class InboundCopy {
               ? null
               : shard.state().getStorage().getCopies().exportStagedCopy(image.position());
       if (source != null) {
-        startRelay(nodeId, image, CopyCursor.START, source);
+        startRelay(nodeId, image, CopyCursor.START, false, source);
       }
     }
     proposeIfStaged();
   }
 
-  private void startRelay(int nodeId, ShardImage image, CopyCursor start, ChunkSource source) {
+  private void startRelay(
+      int nodeId, ShardImage image, CopyCursor start, boolean trackingWrites, ChunkSource source) {
     var relay = new CopyHeader.Relay(shard.state().getPosition(), start);
     byte[] header =
-        CopyHeader.CODEC.encode(new CopyHeader(shard.index(), image, image.position(), relay));
+        CopyHeader.CODEC.encode(
+            new CopyHeader(shard.index(), image, image.position(), trackingWrites, relay));
     FileTransfer transfers = fileTransfer;
     acceptingFollowerIds.remove(nodeId);
     relaysByNodeId.put(

@@ -6,9 +6,11 @@ import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.raft.FileTransfer;
 import io.twoshape.store.shard.ShardContext;
 import io.twoshape.store.state.ShardState;
+import io.twoshape.store.storage.CopyBase;
 import io.twoshape.store.storage.CopyCompression;
 import io.twoshape.store.storage.CopyCursor;
 import io.twoshape.store.storage.CopyKind;
+import io.twoshape.store.storage.ShardCopies;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -24,6 +26,7 @@ final class LocalUpload {
   private final ShardContext shard;
   private final ReplicationServices services;
   private final Consumer<UploadProgress> onProgress;
+  private final ChunkSource source;
   private final FileTransfer.Handle transfer;
   private UploadProgress progress = UploadProgress.STARTED;
 
@@ -37,6 +40,7 @@ final class LocalUpload {
       ReplicationServices services,
       int receiverId,
       long basePositionMin,
+      boolean trackWrites,
       Consumer<UploadProgress> onProgress) {
     this.shard = shard;
     this.services = services;
@@ -45,11 +49,13 @@ final class LocalUpload {
       throw new IllegalStateException("no copy permit is free for shard " + shard.index());
     }
     ShardState state = shard.state();
-    ChunkSource source =
-        state
-            .getStorage()
-            .getCopies()
-            .exportTables(CopyKind.SITE_COPY, state::getPosition, this::selectCompression);
+    ShardCopies copies = state.getStorage().getCopies();
+    boolean tracking = trackWrites && !state.getStorage().hasPendingRewrite();
+    source =
+        tracking
+            ? copies.exportTrackingWrites(
+                CopyKind.SITE_COPY, state::getPosition, this::selectCompression, this::moveBase)
+            : copies.exportTables(CopyKind.SITE_COPY, state::getPosition, this::selectCompression);
     transfer =
         services
             .fileTransfer()
@@ -57,9 +63,10 @@ final class LocalUpload {
                 receiverId,
                 CopyHeader.TRANSFER_KIND,
                 CopyHeader.CODEC.encode(
-                    new CopyHeader(shard.index(), state.createImage(), basePositionMin, null)),
+                    new CopyHeader(
+                        shard.index(), state.createImage(), basePositionMin, tracking, null)),
                 new DelayedChunkSource(source, loop, this::reserveChunk),
-                reply -> onAccepted(CopyHeader.Reply.CODEC.decode(reply), source, receiverId),
+                reply -> onAccepted(CopyHeader.Reply.CODEC.decode(reply), receiverId),
                 this::onTransferDone);
   }
 
@@ -73,12 +80,17 @@ final class LocalUpload {
         shard.state().getRewrite().id() == order.rewriteId()
             && !shard.state().getStorage().hasPendingRewrite();
     return !order.paused()
+        && !shard.state().getStorage().hasDiscardedRows()
         && (order.rewriteId() == 0 || rewritten)
         && services.copyPermits().availablePermits() > 0;
   }
 
   UploadProgress getProgress() {
     return progress;
+  }
+
+  boolean isTrackingWrites() {
+    return source.isTrackingWrites();
   }
 
   void cancel() {
@@ -89,7 +101,7 @@ final class LocalUpload {
     }
   }
 
-  private void onAccepted(CopyHeader.Reply reply, ChunkSource source, int receiverId) {
+  private void onAccepted(CopyHeader.Reply reply, int receiverId) {
     boolean resumed = CopyCursor.START.isBefore(CopyCursor.CODEC.decode(reply.cursor()));
     LOG.info(
         "{} shard {} to node {}",
@@ -99,6 +111,16 @@ final class LocalUpload {
     source.seek(reply.cursor());
     reportProgress(
         new UploadProgress(UploadProgress.State.RUNNING, reply.basePosition(), resumed, 0));
+  }
+
+  private CopyBase moveBase() {
+    reportProgress(
+        new UploadProgress(
+            UploadProgress.State.RUNNING,
+            shard.state().getPosition(),
+            false,
+            progress.sentBytes()));
+    return ReceivedCopy.createBase(shard.state().createImage());
   }
 
   private void onTransferDone(boolean succeeded) {
@@ -122,7 +144,7 @@ final class LocalUpload {
   private Duration reserveChunk(int byteCount) {
     reportProgress(progress.addBytes(byteCount));
     // A copy that outlasts the retained changes would have to be repeated.
-    return services.diskStatus().get().isLogHalfFull()
+    return isTrackingWrites() || services.diskStatus().get().isLogHalfFull()
         ? Duration.ZERO
         : services.copyRate().reserveChunk(byteCount);
   }

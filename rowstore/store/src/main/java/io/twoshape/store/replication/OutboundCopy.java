@@ -51,6 +51,9 @@ final class OutboundCopy {
   /** The follower may be cut off from the standby, so the leader makes the next attempt. */
   private boolean delegationFailed;
 
+  /** The next attempts track writes, which only the leader does. */
+  private boolean outlastedLog;
+
   private long uploadStartNanos;
   private long earlierBytes;
   private long position;
@@ -80,8 +83,11 @@ final class OutboundCopy {
   void startIfPossible(int standbyLeaderId, boolean reachable) {
     if (stage == Stage.UNNEEDED) {
       startWaiting(START_DELAY);
-    } else if (stage == Stage.SENDING && !retained.covers(position)) {
-      LOG.warn("the copy of shard {} has outlasted the retained changes", shard.index());
+    } else if (stage == Stage.SENDING && !hasProgress()) {
+      LOG.warn(
+          "the copy of shard {} has outlasted the retained changes; the next one includes later writes",
+          shard.index());
+      outlastedLog = true;
       cancelTransfer();
       startWaiting(RETRY_DELAY);
     }
@@ -116,7 +122,9 @@ final class OutboundCopy {
 
   /** Returns whether the standby has rows of a copy that the retained changes can follow. */
   boolean hasProgress() {
-    return isRunning() ? retained.covers(position) : isStandbyCopyUsable();
+    return isRunning()
+        ? retained.covers(position) || (upload != null && upload.isTrackingWrites())
+        : isStandbyCopyUsable();
   }
 
   /**
@@ -161,18 +169,28 @@ final class OutboundCopy {
   void cancel() {
     cancelTransfer();
     stage = Stage.UNNEEDED;
+    outlastedLog = false;
     standby = CopyStatus.NONE;
   }
 
   private boolean tryStartUpload(int standbyLeaderId) {
     position = isStandbyCopyUsable() ? standby.position() : shard.state().getPosition();
     boolean leaderCanStart = LocalUpload.canStart(shard, services);
-    if (!delegationFailed && delegator.tryDelegate(leaderCanStart, standbyLeaderId, position)) {
+    if (!delegationFailed
+        && !outlastedLog
+        && delegator.tryDelegate(leaderCanStart, standbyLeaderId, position)) {
       return true;
     }
     if (leaderCanStart) {
       upload =
-          new LocalUpload(shard, loop, services, standbyLeaderId, position, this::onUploadProgress);
+          new LocalUpload(
+              shard,
+              loop,
+              services,
+              standbyLeaderId,
+              position,
+              outlastedLog,
+              this::onUploadProgress);
     }
     return leaderCanStart;
   }

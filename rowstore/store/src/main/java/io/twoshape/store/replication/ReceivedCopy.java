@@ -40,7 +40,11 @@ public final class ReceivedCopy {
   }
 
   /** Accepts the copy at {@code image} from the standby's leader, or returns null. */
-  public FileTransfer.@Nullable Acceptance acceptRelay(ShardImage image, CopyHeader.Relay relay) {
+  public FileTransfer.@Nullable Acceptance acceptRelay(
+      ShardImage image, boolean trackingWrites, CopyHeader.Relay relay) {
+    if (trackingWrites) {
+      deleteThrough(image.position());
+    }
     CopyImport current = findImportAt(image);
     CopyCursor cursor = current == null ? CopyCursor.START : current.getCursor();
     return isReceiving() || cursor.isBefore(relay.start())
@@ -102,7 +106,7 @@ public final class ReceivedCopy {
     if (current == null) {
       return null;
     }
-    if (decodedImage == null) {
+    if (decodedImage == null || decodedImage.position() != current.getBase().position()) {
       decodedImage = IMAGE_CODEC.decode(current.getBase().metadata());
     }
     return decodedImage;

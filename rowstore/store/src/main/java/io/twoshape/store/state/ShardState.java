@@ -50,6 +50,13 @@ public final class ShardState {
     timelines = image.timelines();
   }
 
+  /** See {@link ShardStorage#discardRowsIfRewriting}. */
+  public boolean discardRowsIfRewriting() {
+    boolean discarded = storage.discardRowsIfRewriting();
+    readable = storage.isReadable();
+    return discarded;
+  }
+
   public ShardImage createImage() {
     return new ShardImage(
         position,
@@ -168,6 +175,9 @@ public final class ShardState {
     }
     sessions.addEntry(write.deduplicationEntry());
     List<ShardChange.RowChange> rows = write.rows();
+    for (ShardChange.RowChange row : rows) {
+      storage.getCopies().trackWrite(write.tableId(), row.key());
+    }
     if (rows.size() == 1) {
       storage.getTable(write.tableId()).writeSlice(rows.getFirst().key(), rows.getFirst().record());
     } else if (rows.size() > 1) {

@@ -42,4 +42,15 @@ sealed interface CopyChunk {
   /** A batch whose newer entries, unless there are none, are a Zstandard frame. */
   @Tag(5)
   record Sections(int newerEntriesLength, SectionBatch batch) implements CopyChunk {}
+
+  /** A row's current record, or null if the row is deleted. */
+  record UpdatedRow(byte[] key, @Nullable ByteSlice record) {}
+
+  /** Rows of earlier ranges in key order, none from after {@code position}. It ends the range. */
+  @Tag(6)
+  record Updates(int tableId, long position, List<UpdatedRow> rows) implements CopyChunk {}
+
+  /** Replaces the copy's base with a later one, which every row so far has reached. */
+  @Tag(7)
+  record Base(CopyBase base) implements CopyChunk {}
 }

@@ -27,8 +27,10 @@ public final class CopyImport {
   /** A standby's leader forwards each chunk to its followers at most 17 chunks late. */
   private static final int REWIND_CHUNK_COUNT = 20;
 
+  /** Keeps a fast sender's updates from filling the node's memtables. */
+  private static final int UPDATE_CHUNKS_PER_FLUSH = 16;
+
   private final CopyKind kind;
-  private final CopyBase base;
   private final GenerationRegistry registry;
   private final ManifestWriter manifest;
   private final EventLoop loop;
@@ -38,7 +40,9 @@ public final class CopyImport {
   /** Where the transfer's last chunks end. Another sender's chunks may have had other sizes. */
   private final Deque<CopyCursor> recentCursors = new ArrayDeque<>();
 
+  private CopyBase base;
   private CopyCursor cursor;
+  private int updateChunkCount;
   private long consistentPosition;
   private @Nullable RangeLoader loader;
   private int unsavedChunkCount;
@@ -152,6 +156,24 @@ public final class CopyImport {
         });
   }
 
+  /** No bulk load may be open. */
+  private void applyUpdates(CopyChunk.Updates updates, Runnable onApplied) {
+    Generation generation =
+        registry.get(TableLayout.getLayout(tables, updates.tableId()).generation());
+    boolean flushDue = ++updateChunkCount % UPDATE_CHUNKS_PER_FLUSH == 0;
+    consistentPosition = Math.max(consistentPosition, updates.position());
+    // The bulk load of a resumed transfer must follow the rows inserted at the table's end.
+    moveCursor(new CopyCursor(updates.tableId(), updates.rows().getLast().key()));
+    worker.offload(
+        () -> {
+          updates.rows().forEach(row -> generation.getStore().writeSlice(row.key(), row.record()));
+          if (flushDue) {
+            generation.getStore().flush();
+          }
+        },
+        onApplied);
+  }
+
   private void endRange(Runnable onCommitted) {
     RangeLoader ended = loader;
     loader = null;
@@ -248,6 +270,12 @@ public final class CopyImport {
             loadChunk(target -> target.loadEntries(compressor.decompress(data)), onWritten);
         case CopyChunk.Sections sections ->
             loadChunk(target -> target.loadSections(compressor.decompress(sections)), onWritten);
+        case CopyChunk.Updates updates -> endRange(() -> applyUpdates(updates, onWritten));
+        case CopyChunk.Base(CopyBase later) -> {
+          // After an abort, the next transfer may have been accepted for the earlier base.
+          base = aborted ? base : later;
+          onWritten.run();
+        }
       }
     }
 

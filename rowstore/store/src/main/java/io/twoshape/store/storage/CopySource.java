@@ -112,6 +112,19 @@ final class CopySource implements ChunkSource {
                 }));
   }
 
+  CopyCursor getCursor() {
+    return cursor;
+  }
+
+  /** Returns whether a range is open, and has delivered rows. */
+  boolean hasReadFromRange() {
+    return export != null && rangeChunkCount > 0;
+  }
+
+  Generation getGeneration(int tableId) {
+    return registry.get(TableLayout.getLayout(layouts, tableId).generation());
+  }
+
   private void openRange(Part part, Consumer<Optional<byte[]>> onChunk) {
     if (cursor.tableId() < part.table.tableId()) {
       cursor = new CopyCursor(part.table.tableId(), TableLayout.START);
@@ -205,7 +218,7 @@ final class CopySource implements ChunkSource {
     return output.toByteArray();
   }
 
-  private void closeExport() {
+  void closeExport() {
     if (export != null) {
       export.close();
       export = null;

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param checkpointIds the {@link SortedStore#checkpoint} that each generation must continue
  * @param imports the copies that are being received, one of each kind at most
  * @param consistentPosition no row of a complete copy is from a later position
+ * @param rowsDiscarded whether the checkpoint's rows have been deleted to make space for a snapshot
  */
 record Manifest(
     List<TableLayout> tables,
@@ -22,8 +23,10 @@ record Manifest(
     Map<Long, List<TableLayout>> stagedCopies,
     @Since(2) Map<String, Long> checkpointIds,
     @Since(2) List<CopyProgress> imports,
-    @Since(2) long consistentPosition) {
-  static final Manifest EMPTY = new Manifest(List.of(), null, Map.of(), Map.of(), List.of(), 0);
+    @Since(2) long consistentPosition,
+    @Since(3) boolean rowsDiscarded) {
+  static final Manifest EMPTY =
+      new Manifest(List.of(), null, Map.of(), Map.of(), List.of(), 0, false);
 
   /** Returns the layouts that the log may need, which excludes those of imports. */
   List<TableLayout> listLayouts() {
@@ -52,26 +55,40 @@ record Manifest(
    * Records a checkpoint at {@code position}, after which no copy up to that position can be
    * needed.
    */
-  Manifest withCheckpoint(long position, List<TableLayout> newTables, byte[] newMetadata) {
+  Manifest withCheckpoint(
+      long position, List<TableLayout> newTables, byte[] newMetadata, boolean discarded) {
     return new Manifest(
         newTables,
         newMetadata,
         new TreeMap<>(stagedCopies).tailMap(position, false),
         checkpointIds,
         imports,
-        consistentPosition);
+        consistentPosition,
+        discarded);
+  }
+
+  Manifest withoutRows() {
+    return new Manifest(
+        List.of(), metadata, stagedCopies, checkpointIds, imports, consistentPosition, true);
   }
 
   Manifest withStagedCopy(long position, List<TableLayout> copy, long keepThrough) {
     Map<Long, List<TableLayout>> copies = new TreeMap<>(stagedCopies);
     copies.keySet().removeIf(staged -> staged > keepThrough && staged < position);
     copies.put(position, copy);
-    return new Manifest(tables, metadata, copies, checkpointIds, imports, consistentPosition);
+    return new Manifest(
+        tables, metadata, copies, checkpointIds, imports, consistentPosition, rowsDiscarded);
   }
 
   Manifest withCheckpointIds(Map<String, Long> newCheckpointIds) {
     return new Manifest(
-        tables, metadata, stagedCopies, newCheckpointIds, imports, consistentPosition);
+        tables,
+        metadata,
+        stagedCopies,
+        newCheckpointIds,
+        imports,
+        consistentPosition,
+        rowsDiscarded);
   }
 
   Manifest withImport(CopyProgress progress) {
@@ -83,7 +100,8 @@ record Manifest(
         checkpointIds,
         Stream.concat(withoutImport(progress.kind()).imports.stream(), Stream.of(progress))
             .toList(),
-        Math.max(consistentPosition, complete ? progress.consistentPosition() : 0));
+        Math.max(consistentPosition, complete ? progress.consistentPosition() : 0),
+        rowsDiscarded);
   }
 
   Manifest withoutImport(CopyKind kind) {
@@ -93,6 +111,7 @@ record Manifest(
         stagedCopies,
         checkpointIds,
         imports.stream().filter(copy -> copy.kind() != kind).toList(),
-        consistentPosition);
+        consistentPosition,
+        rowsDiscarded);
   }
 }

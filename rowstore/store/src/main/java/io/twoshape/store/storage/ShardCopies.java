@@ -23,6 +23,7 @@ public final class ShardCopies {
   private final Consumer<List<TableLayout>> tableReplacer;
   private final Map<CopyKind, CopyImport> imports = new EnumMap<>(CopyKind.class);
   private final List<Long> exportRewritePositions = new ArrayList<>();
+  private final List<WrittenKeys> writeTrackers = new ArrayList<>();
   private boolean closed;
 
   ShardCopies(
@@ -45,6 +46,37 @@ public final class ShardCopies {
     return createSource(kind, currentLayouts.get(), position, nextCompression);
   }
 
+  /**
+   * As {@link #exportTables}, for a receiver that begins an empty import, while no rewrite is
+   * pending. See {@link TrackingCopySource}. {@code baseMover} returns the replica's current state,
+   * and retains the log after it.
+   */
+  public ChunkSource exportTrackingWrites(
+      CopyKind kind,
+      LongSupplier position,
+      Supplier<CopyCompression> nextCompression,
+      Supplier<CopyBase> baseMover) {
+    List<TableLayout> layouts = currentLayouts.get();
+    SerialWorker worker = new SerialWorker(loop, kind.pool);
+    WrittenKeys written = new WrittenKeys();
+    writeTrackers.add(written);
+    return new TrackingCopySource(
+        createSource(
+            layouts, position, nextCompression, worker, () -> writeTrackers.remove(written)),
+        written,
+        worker,
+        position,
+        () -> layouts.equals(currentLayouts.get()),
+        baseMover);
+  }
+
+  /** Must accompany every write of a row. */
+  public void trackWrite(int tableId, String key) {
+    for (WrittenKeys written : writeTrackers) {
+      written.addKey(tableId, key);
+    }
+  }
+
   /** Exports the copy staged at {@code position}, or returns null if there is none. */
   public @Nullable ChunkSource exportStagedCopy(long position) {
     List<TableLayout> layouts = manifest.getDurable().stagedCopies().get(position);
@@ -60,6 +92,11 @@ public final class ShardCopies {
 
   public @Nullable CopyImport findImport(CopyKind kind) {
     return imports.get(kind);
+  }
+
+  public boolean isReceivingSnapshot() {
+    CopyImport snapshot = imports.get(CopyKind.SNAPSHOT);
+    return snapshot != null && snapshot.isReceiving();
   }
 
   /** Replaces the import of {@code kind} with an empty one. */
@@ -143,7 +180,7 @@ public final class ShardCopies {
             current
                 .withImport(complete)
                 .withoutImport(CopyKind.SNAPSHOT)
-                .withCheckpoint(base.position(), complete.tables(), base.metadata()),
+                .withCheckpoint(base.position(), complete.tables(), base.metadata(), false),
         () -> {
           tableReplacer.accept(complete.tables());
           Objects.requireNonNull(imports.remove(CopyKind.SNAPSHOT)).delete();
@@ -178,6 +215,16 @@ public final class ShardCopies {
       List<TableLayout> layouts,
       LongSupplier position,
       Supplier<CopyCompression> nextCompression) {
+    return createSource(
+        layouts, position, nextCompression, new SerialWorker(loop, kind.pool), () -> {});
+  }
+
+  private CopySource createSource(
+      List<TableLayout> layouts,
+      LongSupplier position,
+      Supplier<CopyCompression> nextCompression,
+      SerialWorker worker,
+      Runnable onClosed) {
     Long rewritePosition = findLastRewritePosition(layouts);
     exportRewritePositions.add(rewritePosition);
     return new CopySource(
@@ -185,8 +232,11 @@ public final class ShardCopies {
         () -> Math.max(position.getAsLong(), getConsistentPosition()),
         nextCompression,
         registry,
-        new SerialWorker(loop, kind.pool),
-        () -> exportRewritePositions.remove(rewritePosition));
+        worker,
+        () -> {
+          exportRewritePositions.remove(rewritePosition);
+          onClosed.run();
+        });
   }
 
   private static long findLastRewritePosition(List<TableLayout> layouts) {

@@ -38,6 +38,7 @@ public final class ShardStorage {
   private @Nullable TableStorage lastTable;
 
   private int lastTableId;
+  private boolean rowsDiscarded;
 
   /**
    * Opens the shard at its last checkpoint. A corrupt one opens empty, and Raft then repairs it
@@ -73,6 +74,7 @@ public final class ShardStorage {
     this.copies = new ShardCopies(registry, manifest, loop, this::listLayouts, this::replaceTables);
     registry.deleteUnreferenced(stores.listNames());
     replaceTables(stored.tables());
+    rowsDiscarded = stored.rowsDiscarded();
   }
 
   /** Returns whether one of {@code storeNames} belongs to {@code shard}. */
@@ -104,16 +106,35 @@ public final class ShardStorage {
    * of an abandoned copy.
    */
   public boolean isFullyRewritten() {
-    return !hasPendingRewrite()
+    return !rowsDiscarded
+        && !hasPendingRewrite()
         && listLayouts().stream().allMatch(manifest.getDurable()::hasFinishedRewrites)
         && registry.getGenerationCount() == tables.size()
         && !registry.hasDeletedData()
         && !copies.hasOutdatedExport();
   }
 
-  /** Returns false if the rows must be replaced, since a rewrite's translator has been removed. */
+  /** Returns false if the rows must be replaced, since they are discarded or lack a translator. */
   public boolean isReadable() {
-    return tables.values().stream().allMatch(TableStorage::isReadable);
+    return !rowsDiscarded && tables.values().stream().allMatch(TableStorage::isReadable);
+  }
+
+  public boolean hasDiscardedRows() {
+    return rowsDiscarded;
+  }
+
+  /**
+   * Deletes the tables if a rewrite has one on disk twice, so that a snapshot does not add a third
+   * copy. Returns whether it did. The storage is then unreadable until a snapshot is installed.
+   */
+  public boolean discardRowsIfRewriting() {
+    if (tables.values().stream().noneMatch(TableStorage::hasRewriteCursor)) {
+      return false;
+    }
+    replaceTables(List.of());
+    rowsDiscarded = true;
+    manifest.update(List.of(), Manifest::withoutRows, () -> {});
+    return true;
   }
 
   public boolean hasPendingRewrite() {
@@ -148,8 +169,11 @@ public final class ShardStorage {
   /** Makes the writes up to {@code position} durable, and then {@code metadata}. */
   public void checkpoint(long position, byte[] metadata, Runnable onDurable) {
     List<TableLayout> layouts = listLayouts();
+    boolean discarded = rowsDiscarded;
     manifest.update(
-        layouts, current -> current.withCheckpoint(position, layouts, metadata), onDurable);
+        layouts,
+        current -> current.withCheckpoint(position, layouts, metadata, discarded),
+        onDurable);
   }
 
   /**
@@ -205,6 +229,7 @@ public final class ShardStorage {
     List<TableStorage> replaced = List.copyOf(tables.values());
     tables.clear();
     lastTable = null;
+    rowsDiscarded = false;
     layouts.forEach(
         layout -> tables.put(layout.tableId(), new TableStorage(layout, registry, loop)));
     replaced.forEach(TableStorage::close);

@@ -39,6 +39,10 @@ record TableLayout(
     return layouts.stream().flatMap(layout -> layout.listGenerations().stream()).toList();
   }
 
+  static TableLayout getLayout(List<TableLayout> layouts, int tableId) {
+    return layouts.stream().filter(layout -> layout.tableId == tableId).findFirst().orElseThrow();
+  }
+
   /** Returns how many rewrites the next step applies. A new pass takes all that are pending. */
   int countRewritesInPass() {
     return nextGeneration == null ? rewrites.size() : 1 + mergedCount;

@@ -4,6 +4,7 @@ import static io.twoshape.store.serving.TestCalls.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.simruntime.SimProcess;
 import io.twoshape.simruntime.SimWorld;
 import java.time.Duration;
@@ -62,6 +63,20 @@ class WriteSchedulerTest {
     scheduleWrites(0, 5);
 
     assertThat(handledShards).hasSize(BURST_COUNT + 5);
+  }
+
+  @Test
+  @ExpectedFailure("writes ahead of the neighbor")
+  void neighborOvertakesAHotShardThatHasFilledTheQueues() {
+    scheduleWrites(0, BURST_COUNT);
+    scheduler.trySchedule(createWrite(0, (int) WriteScheduler.QUEUED_BYTES_MAX), 1);
+    for (int index = 0; index < 1000; index++) {
+      scheduler.trySchedule(createWrite(0, 10), 1);
+    }
+
+    scheduleWrites(1, 1);
+
+    assertThat(handledShards.indexOf(1)).as("writes ahead of the neighbor").isEqualTo(BURST_COUNT);
   }
 
   @Test

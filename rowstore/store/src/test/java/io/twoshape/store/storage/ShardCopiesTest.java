@@ -181,6 +181,64 @@ final class ShardCopiesTest {
     }
   }
 
+  /** Half of the seeds interrupt the copy, which an ordinary export then completes. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void trackingCopyNeedsOnlyTheChangesAfterItsLastBase(int seed) {
+    random = new SplittableRandom(seed);
+    changeRows(200);
+    CopyImport copy = receiver.storage.getCopies().beginImport(CopyKind.SNAPSHOT, createBase());
+    ShardCopies copies = senders.getFirst().storage.getCopies();
+    ChunkSource source =
+        copies.exportTrackingWrites(
+            CopyKind.SNAPSHOT, changes::size, () -> CopyCompression.NONE, this::createBase);
+    List<byte[]> chunks = new ArrayList<>();
+    for (Optional<byte[]> chunk = awaitResult(world, source::readNext);
+        chunk.isPresent();
+        chunk = awaitResult(world, source::readNext)) {
+      chunks.add(chunk.get());
+      changeRows(random.nextInt(6));
+      if (random.nextInt(8) == 0) {
+        // Fills a batch with deleted rows at the end of the last table.
+        IntStream.range(0, 500).forEach(index -> copies.trackWrite(4, "z".repeat(1000) + index));
+      }
+    }
+    source.close();
+
+    if (seed % 2 == 1) {
+      writeAndAbort(
+          chunks.subList(0, chunks.size() - random.nextInt(seed) % chunks.size()),
+          receiver,
+          CopyKind.SNAPSHOT);
+      chunks = readChunks(copy.getCursor());
+    }
+    ChunkSink sink = openSink(receiver.storage, CopyKind.SNAPSHOT);
+    writeChunks(chunks, sink);
+    awaitCallback(world, sink::finish);
+
+    if (seed % 2 == 0) {
+      assertThat(copy.getBase().position()).isGreaterThan(200);
+    }
+    assertReplayEqualsSenders(receiver, copy.getBase());
+  }
+
+  @Test
+  void rewriteEndsTheTrackingOfWrites() {
+    changeRows(100);
+    ChunkSource source =
+        senders
+            .getFirst()
+            .storage
+            .getCopies()
+            .exportTrackingWrites(
+                CopyKind.SNAPSHOT, changes::size, () -> CopyCompression.NONE, this::createBase);
+    assertThat(source.isTrackingWrites()).isTrue();
+
+    beginRewrite(DUAL);
+
+    assertThat(source.isTrackingWrites()).isFalse();
+  }
+
   @Test
   void powerLossDuringATransferRepeatsABoundedPart() {
     limitSectionsToOneChunk();
@@ -323,6 +381,7 @@ final class ShardCopiesTest {
               ? null
               : RecordMappers.create(V1).put(null, "v1", row, changes.size() + 1L);
       applyChange(storage -> storage.getTable(tableId).write(key, record));
+      senders.forEach(sender -> sender.storage.getCopies().trackWrite(tableId, key));
     }
     runRewriteStep(senders.get(random.nextInt(2)), random.nextInt(1, 60));
   }

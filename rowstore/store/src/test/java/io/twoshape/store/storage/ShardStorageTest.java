@@ -326,7 +326,8 @@ final class ShardStorageTest {
     Manifest manifest = file.read();
     // Format version 1 has no checkpoint ids.
     file.write(
-        new Manifest(manifest.tables(), manifest.metadata(), Map.of(), Map.of(), List.of(), 0));
+        new Manifest(
+            manifest.tables(), manifest.metadata(), Map.of(), Map.of(), List.of(), 0, false));
 
     restartOnRowsOf(older);
 

@@ -3,6 +3,7 @@ package io.twoshape.simulator.cluster;
 import io.twoshape.core.runtime.ChunkSink;
 import io.twoshape.raft.StateMachine;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Passes every call on to {@code target}, and then reports it to {@code observers}. */
@@ -54,6 +55,16 @@ record ObservedStateMachine(
   @Override
   public StateMachine.Snapshot createSnapshot() {
     return target.createSnapshot();
+  }
+
+  @Override
+  public StateMachine.Snapshot createTrackingSnapshot(Supplier<byte[]> baseMover) {
+    return target.createTrackingSnapshot(baseMover);
+  }
+
+  @Override
+  public byte[] getReceivedMetadata(byte[] offeredMetadata) {
+    return target.getReceivedMetadata(offeredMetadata);
   }
 
   @Override
