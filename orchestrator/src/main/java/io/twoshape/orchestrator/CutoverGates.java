@@ -103,6 +103,14 @@ final class CutoverGates {
     return shard == blockingShard;
   }
 
+  /** Returns whether some shard's stream has yet to begin, which may need a site copy. */
+  boolean awaitsCopy() {
+    return context.listStatuses(context.getEpoch().primarySite()).stream()
+        .map(status -> status.replication().state())
+        .anyMatch(
+            state -> state == Replication.State.COPYING || state == Replication.State.CONNECTING);
+  }
+
   /** Returns whether some shard has measured a lag above the limit. */
   boolean isLagging() {
     return context.listStatuses(context.getEpoch().primarySite()).stream()

@@ -107,6 +107,7 @@ final class Gates {
   boolean awaitsWork(Step step, Command.PhaseChange command) {
     return evaluateGates(step, command).gates().stream()
             .anyMatch(gate -> !gate.open() && WORK_GATE_NAMES.contains(gate.name()))
+        || (step.to().sealed() && cutoverGates.awaitsCopy())
         || !listDriverGates(step, command).stream().allMatch(Gate::open);
   }
 

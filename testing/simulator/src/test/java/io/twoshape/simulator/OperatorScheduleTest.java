@@ -22,6 +22,19 @@ class OperatorScheduleTest extends ScriptedCluster {
   private static final String KEY = findKey(0);
 
   @Test
+  void rollbackAfterAPauseRunsTheSiteCopyThatItNeeds() {
+    advanceTo(Phase.SITE_CUTOVER);
+    harness.runCommand(new Command.Pause());
+    getStoreNodes(Site.A).forEach(SimNode::reprovision);
+    getStoreNodes(Site.A).forEach(cluster::restartNode);
+
+    rollBackTo(Phase.READ_FLIP);
+
+    assertThat(getEpoch().primarySite()).isEqualTo(Site.A);
+    harness.runCommand(new Command.Resume());
+  }
+
+  @Test
   void restartedNodeRewritesNoRowUntilItHasTheThrottle() {
     startSlowBackfill();
     SimNode follower = getStoreNodes(Site.A).getLast();
