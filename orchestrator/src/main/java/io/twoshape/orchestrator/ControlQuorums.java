@@ -9,8 +9,11 @@ import io.twoshape.raft.GroupStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Finds whether a site's control nodes could hold the voters. A node counts if it follows the
@@ -24,6 +27,8 @@ final class ControlQuorums {
 
   private final LeaderContext context;
   private final Map<Integer, Long> connectedNanosByNode = new HashMap<>();
+  private final Set<Integer> unconfirmedNodeIds = new HashSet<>();
+  private Runnable onConfirmed = () -> {};
   private long nextProbeNanos;
 
   ControlQuorums(LeaderContext context) {
@@ -42,14 +47,38 @@ final class ControlQuorums {
     nextProbeNanos = context.loop().nanoTime() + RETRY_INTERVAL.toNanos();
     for (Site site : Site.values()) {
       for (int nodeId : listNodeIds(site)) {
-        if (!hasConnectedWithin(PROBE_INTERVAL, nodeId)) {
-          context
-              .directory()
-              .probeConnection(
-                  nodeId, () -> connectedNanosByNode.put(nodeId, context.loop().nanoTime()));
+        if (unconfirmedNodeIds.contains(nodeId) || !hasConnectedWithin(PROBE_INTERVAL, nodeId)) {
+          context.directory().probeConnection(nodeId, () -> onConnected(nodeId));
         }
       }
     }
+  }
+
+  /**
+   * Calls back once a majority at each site has accepted another connection. A later call replaces
+   * the callback.
+   */
+  void confirmQuorums(Runnable callback) {
+    onConfirmed = callback;
+    for (Site site : Site.values()) {
+      unconfirmedNodeIds.addAll(listNodeIds(site));
+    }
+    unconfirmedNodeIds.remove(context.group().getLeaderId());
+    nextProbeNanos = context.loop().nanoTime();
+    probeNodesIfDue();
+  }
+
+  private void onConnected(int nodeId) {
+    connectedNanosByNode.put(nodeId, context.loop().nanoTime());
+    if (unconfirmedNodeIds.remove(nodeId) && Stream.of(Site.values()).allMatch(this::isConfirmed)) {
+      unconfirmedNodeIds.clear();
+      onConfirmed.run();
+    }
+  }
+
+  private boolean isConfirmed(Site site) {
+    List<Integer> nodeIds = listNodeIds(site);
+    return 2 * nodeIds.stream().filter(unconfirmedNodeIds::contains).count() < nodeIds.size();
   }
 
   boolean hasQuorum(Site site) {

@@ -10,6 +10,7 @@ import io.twoshape.core.epoch.Transitions;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandResult;
 import io.twoshape.orchestrator.api.CutoverTimeline;
+import io.twoshape.orchestrator.api.DecisionSite;
 import io.twoshape.orchestrator.api.GatedStep;
 import io.twoshape.orchestrator.log.Change;
 import io.twoshape.orchestrator.log.ControlState;
@@ -34,6 +35,7 @@ final class GoalRunner {
   private final Gates gates;
   private final CutoverGates cutoverGates;
   private final VoterMovePlanner voterMoves;
+  private final ControlQuorums quorums;
   private final CutoverTracer tracer;
   private final Preflight preflight;
   private final Consumer<String> requestPoll;
@@ -51,6 +53,7 @@ final class GoalRunner {
       Gates gates,
       CutoverGates cutoverGates,
       VoterMovePlanner voterMoves,
+      ControlQuorums quorums,
       CutoverTracer tracer,
       Runnable onProgress,
       Consumer<String> requestPoll) {
@@ -59,8 +62,9 @@ final class GoalRunner {
     this.gates = gates;
     this.cutoverGates = cutoverGates;
     this.voterMoves = voterMoves;
+    this.quorums = quorums;
     this.tracer = tracer;
-    preflight = new Preflight(context.shards(), tracer, onProgress);
+    preflight = new Preflight(context.shards(), this::confirmQuorums, tracer, onProgress);
     this.requestPoll = requestPoll;
     state = context.state();
     attachment = new CommandAttachment(context.loop());
@@ -82,6 +86,11 @@ final class GoalRunner {
           context.loop().nanoTime()
               + (RETRY_DELAY_MIN.toNanos() << Math.min(abortCount - 1, RETRY_DOUBLINGS_MAX));
     }
+  }
+
+  /** A probe can complete after the term has ended. */
+  void close() {
+    preflight.cancelRequest();
   }
 
   void recordPoll(String requestId) {
@@ -217,6 +226,16 @@ final class GoalRunner {
       tracer.recordEvent(CutoverTimeline.Event.SEAL_PROPOSED);
     }
     return takeStep(goal, step);
+  }
+
+  /** A rollback needs no second quorum, and a move of the voters has just used both. */
+  private void confirmQuorums(Runnable onConfirmed) {
+    if (Objects.requireNonNull(state.getGoal()).command() instanceof Command.Advance
+        && context.getDecisionSite() == DecisionSite.SOURCE) {
+      quorums.confirmQuorums(onConfirmed);
+    } else {
+      onConfirmed.run();
+    }
   }
 
   private void planNextStep(Goal goal) {

@@ -83,6 +83,7 @@ final class Orchestrator {
             gates,
             cutoverGates,
             voterMoves,
+            quorums,
             tracer,
             this::makeProgress,
             this::requestPoll);
@@ -116,6 +117,7 @@ final class Orchestrator {
   void endTerm() {
     tickTimer.cancel();
     seals.close();
+    goals.close();
     context.shards().endTerm();
     commands.answerAll(new CommandResult.NotLeader(context.group().getLeaderId()));
   }

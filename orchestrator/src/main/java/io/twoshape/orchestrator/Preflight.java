@@ -2,6 +2,7 @@ package io.twoshape.orchestrator;
 
 import io.twoshape.core.driver.ShardDriver;
 import io.twoshape.orchestrator.api.CutoverTimeline;
+import java.util.function.Consumer;
 
 /**
  * The round trip that precedes a step. Before a seal, it finds a node or a link that has failed
@@ -20,12 +21,19 @@ final class Preflight {
   private record Complete() implements State {}
 
   private final ShardDriver shards;
+  private final Consumer<Runnable> quorumCheck;
   private final CutoverTracer tracer;
   private final Runnable onComplete;
   private State state = new Idle();
 
-  Preflight(ShardDriver shards, CutoverTracer tracer, Runnable onComplete) {
+  /** {@code quorumCheck} runs its argument once a seal has the control quorums that it needs. */
+  Preflight(
+      ShardDriver shards,
+      Consumer<Runnable> quorumCheck,
+      CutoverTracer tracer,
+      Runnable onComplete) {
     this.shards = shards;
+    this.quorumCheck = quorumCheck;
     this.tracer = tracer;
     this.onComplete = onComplete;
   }
@@ -39,7 +47,7 @@ final class Preflight {
       state = new Requested(step);
       if (step.to().sealed()) {
         tracer.startTimeline(CutoverTimeline.Event.PREFLIGHT_STARTED);
-        shards.refreshStatuses(() -> completeRequest(step));
+        quorumCheck.accept(() -> refreshStatuses(step));
       } else {
         shards.prepareTable(step.getTable(), () -> completeRequest(step));
       }
@@ -53,6 +61,12 @@ final class Preflight {
 
   void cancelRequest() {
     state = new Idle();
+  }
+
+  private void refreshStatuses(Step step) {
+    if (state.equals(new Requested(step))) {
+      shards.refreshStatuses(() -> completeRequest(step));
+    }
   }
 
   private void completeRequest(Step step) {

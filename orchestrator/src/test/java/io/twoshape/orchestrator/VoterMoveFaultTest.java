@@ -93,6 +93,20 @@ class VoterMoveFaultTest {
     cluster.runCommand(new Command.Advance(Phase.CONTRACT, true));
   }
 
+  @Test
+  void noSealFollowsAControlQuorumThatWasLostJustBeforeTheCommand() {
+    ControlCluster cluster = startAtReadFlip();
+    cluster.runForSeconds(3);
+    cluster.members.subList(3, 5).forEach(member -> member.process.crash());
+
+    CommandRequest request =
+        cluster.assertBlocked(
+            new Command.Advance(Phase.SITE_CUTOVER, false, true, false), "control-quorum");
+
+    cluster.members.subList(3, 5).forEach(cluster::restartMember);
+    cluster.assertDone(request);
+  }
+
   private static ControlCluster startAtReadFlip() {
     ControlCluster cluster = new ControlCluster(9);
     cluster.migrateTo(Phase.READ_FLIP);
