@@ -1,6 +1,8 @@
 package io.twoshape.postaladdress;
 
 import static io.twoshape.postaladdress.TokenClass.DELIMITED;
+import static io.twoshape.postaladdress.TokenClass.DIRECTION;
+import static io.twoshape.postaladdress.TokenClass.QUADRANT;
 import static io.twoshape.postaladdress.TokenClass.ROAD;
 import static io.twoshape.postaladdress.TokenClass.US_COUNTRY;
 import static io.twoshape.postaladdress.TokenClass.WEAK_TYPE;
@@ -40,6 +42,7 @@ final class Ambiguities {
         || mayLackCity(tokens, line, cityEnd)
         || (country == US_COUNTRY && mayEndWithUnitLetter(tokens, line))
         || mayHaveLongerCity(tokens, line.getCityStart(), cityEnd, country)
+        || mayHaveShorterCity(tokens, line.getCityStart(), cityEnd, country)
         || !Gazetteer.confirmsCity(tokens, line.getCityStart(), cityEnd, country);
   }
 
@@ -100,6 +103,16 @@ final class Ambiguities {
       Tokens tokens, int cityStart, int cityEnd, TokenClass country) {
     return !tokens.hasClass(cityStart, DELIMITED)
         && Gazetteer.containsFurtherCity(tokens, cityStart - 1, cityEnd, country);
+  }
+
+  /** In "Suite 200 West Covina", the direction may end the unit or the street. */
+  private static boolean mayHaveShorterCity(
+      Tokens tokens, int cityStart, int cityEnd, TokenClass country) {
+    return cityStart + 1 < cityEnd
+        && tokens.hasClass(cityStart, DIRECTION)
+        && !tokens.hasClass(cityStart, DELIMITED)
+        && !tokens.hasClass(cityStart - 1, QUADRANT)
+        && Gazetteer.confirmsCity(tokens, cityStart + 1, cityEnd, country);
   }
 
   /** In "10 Royal Oak Park IL", the whole name may be the street's. */

@@ -1,0 +1,13 @@
+# A direction after a street or unit selected another city
+
+**Found by** an independent test of the row store's core.
+
+**How it showed.** `12 Main St West Orange NJ 07050` and `12 Main St Suite 200 West New York NY 10023` got the cities West Orange and West New York.
+
+**Cause.** The check for a city without the direction used only the older lists, and did not run after a unit.
+
+**Fix.** Version 4 declines any undelimited city that starts with a direction, if a list has the rest of its name.
+
+**Test.** `PostalAddressTranslatorTest.declinesTheSplitsOfVersion3ThatHaveASecondReading`. The four texts were split before the change.
+
+**Cost.** One more of 3,199 real addresses without commas stays unparsed, and three of the 1,534 model-labelled ones.
