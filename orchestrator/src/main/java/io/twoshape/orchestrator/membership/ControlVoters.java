@@ -8,6 +8,7 @@ import io.twoshape.raft.RaftGroup;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -29,10 +30,12 @@ public final class ControlVoters {
    * Starts the membership change that is due, if any. The caller keeps it outside a write pause.
    */
   public void moveVoters() {
-    computeTarget(group.getStatus())
-        .ifPresentOrElse(
-            target -> group.setTargetMembership(target, NodeInfo.NO_NODE),
-            group::clearTargetMembership);
+    // Without a target, the status reports only a change that has begun.
+    group.clearTargetMembership();
+    GroupStatus status = group.getStatus();
+    computeTarget(status)
+        .or(() -> computeLearnerChange(status))
+        .ifPresent(target -> group.setTargetMembership(target, NodeInfo.NO_NODE));
   }
 
   /** Returns whether the control log depends on no node of the other site. */
@@ -93,13 +96,25 @@ public final class ControlVoters {
             .limit(Math.max(previousCount, candidates.stream().filter(isPreferred).count()))
             .sorted()
             .toList();
-    List<Integer> learners =
-        state.getMembership().nodes().stream()
-            .filter(node -> node.role() == NodeInfo.Role.CONTROL)
-            .map(NodeInfo::id)
-            .filter(id -> !voters.contains(id) && !mustLeave(id, currentVoters))
-            .toList();
-    return Optional.of(new Membership(voters, learners));
+    return Optional.of(new Membership(voters, listLearners(voters, currentVoters)));
+  }
+
+  /** A node is healthy only as a member, so a site's majority may depend on adding a learner. */
+  private Optional<Membership> computeLearnerChange(GroupStatus status) {
+    List<Integer> voters = status.membership().voters();
+    List<Integer> learners = listLearners(voters, voters);
+    return status.changingMembership()
+            || Set.copyOf(learners).equals(Set.copyOf(status.membership().learners()))
+        ? Optional.empty()
+        : Optional.of(new Membership(voters, learners));
+  }
+
+  private List<Integer> listLearners(List<Integer> targetVoters, List<Integer> currentVoters) {
+    return state.getMembership().nodes().stream()
+        .filter(node -> node.role() == NodeInfo.Role.CONTROL)
+        .map(NodeInfo::id)
+        .filter(id -> !targetVoters.contains(id) && !mustLeave(id, currentVoters))
+        .toList();
   }
 
   private static boolean isHealthy(GroupStatus status, int nodeId) {
