@@ -124,7 +124,10 @@ final class PlanInspector {
         TableLock.findStartBlocker(session, trial.layout().stored())
             .ifPresent(text -> blockers.add(shard.locateMessage(site, text)));
       }
-      if (plan.targetSite() == site.getOther() && !epoch.replicating()) {
+      // An amendment starts no copy, even after a detach.
+      if (plan.targetSite() == site.getOther()
+          && !epoch.replicating()
+          && !Transitions.isMigrating(epoch)) {
         try {
           MoveChecks checks = new MoveChecks(shard, site, getSession);
           blockers.addAll(checks.listCopyBlockers(shards));

@@ -12,6 +12,7 @@ import io.twoshape.postgres.replication.StandbyGuard;
 import io.twoshape.postgres.replication.StreamMonitor;
 import io.twoshape.postgres.replication.StreamSetup;
 import io.twoshape.postgres.steering.BlockerMonitor;
+import io.twoshape.postgres.steering.ContractUpgrader;
 import io.twoshape.postgres.steering.EpochInstaller;
 import io.twoshape.postgres.steering.ShapeMaintainer;
 import io.twoshape.postgres.steering.TableLockMonitor;
@@ -83,6 +84,7 @@ final class ShardSteering {
     reconcilers =
         Streams.<Reconciler>concat(
                 term.shard().listSites().stream().map(site -> new ShapeMaintainer(workTerm, site)),
+                term.shard().listSites().stream().map(site -> new ContractUpgrader(term, site)),
                 installers.values().stream(),
                 Stream.of(streamSetup, bulkWorker, queueWorker, blockerMonitor, usageMonitor),
                 Stream.of(cutoverMonitor, standbyGuard, reverification, lockMonitor),

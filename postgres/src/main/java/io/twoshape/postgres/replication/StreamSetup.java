@@ -203,7 +203,7 @@ public final class StreamSetup extends Reconciler {
       if (!getPrimary(epoch).listPublishedTables().containsAll(uncopiedTables)) {
         getStandby(epoch).refreshSubscription(true);
       }
-      truncationRepair.suspendForeignKeys(getPrimary(epoch), getStandby(epoch));
+      truncationRepair.suspendConstraints(getPrimary(epoch), getStandby(epoch));
       return;
     }
     throttle.dropTriggers();

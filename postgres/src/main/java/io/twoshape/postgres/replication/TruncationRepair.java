@@ -3,7 +3,10 @@ package io.twoshape.postgres.replication;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.function.Supplier;
 
-/** Lets the stream pass a TRUNCATE of which the standby has copied only some tables. */
+/**
+ * Lets the stream pass a TRUNCATE of which the standby has copied only some tables, and a copy pass
+ * the rows that violate a NOT VALID constraint.
+ */
 final class TruncationRepair {
   /**
    * A file and a publication's entry take their numbers from one counter, which may wrap around.
@@ -18,7 +21,7 @@ final class TruncationRepair {
   private long lastErrorCount;
 
   /** Adding a key again scans its table, so none is dropped unless the stream has failed. */
-  void suspendForeignKeys(StreamEndpoint primary, StreamEndpoint standby) {
+  void suspendConstraints(StreamEndpoint primary, StreamEndpoint standby) {
     long errorCount =
         standby
             .session()
@@ -28,7 +31,7 @@ final class TruncationRepair {
       standby
           .session()
           .execute(
-              "SELECT twoshape.suspend_foreign_keys(?); " + standby.fence(),
+              "SELECT twoshape.suspend_constraints(?); " + standby.fence(),
               primary.session().queryTexts(TRUNCATED_TABLES));
     }
     lastErrorCount = errorCount;

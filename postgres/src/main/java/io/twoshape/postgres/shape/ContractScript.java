@@ -82,13 +82,8 @@ record ContractScript(SqlSession session, ShapeLayout layout) {
     for (Translation translation : layout.listTranslations()) {
       for (TargetCheck check : TargetCheck.listRequiredFieldChecks(translation)) {
         triggers.add(
-            "CREATE TRIGGER twoshape_required_%s_%s BEFORE UPDATE ON %s FOR EACH ROW WHEN (%s) EXECUTE FUNCTION twoshape.refuse_write(%s);\n"
-                .formatted(
-                    layout.migration().attempt(),
-                    triggers.size(),
-                    layout.stored().quoteName(),
-                    check.violation(),
-                    Sql.quoteText(check.message())));
+            check.formatTrigger(
+                layout.stored().quoteName(), layout.migration().attempt(), triggers.size()));
       }
     }
     return String.join("", triggers);

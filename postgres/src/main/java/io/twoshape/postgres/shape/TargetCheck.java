@@ -36,13 +36,21 @@ record TargetCheck(String violation, String message, String errorCode) {
   }
 
   static List<TargetCheck> listRequiredFieldChecks(Translation translation) {
-    List<CatalogColumn> targets = translation.targets();
-    List<String> names = translation.operation().getOutputNames(Direction.UP);
-    return translation.operation().getTranslator().stream()
-        .flatMap(
-            translator ->
-                translator.getRequiredFieldNames().stream()
-                    .map(translator.getFieldNames()::indexOf))
+    return listRequiredFieldChecks(
+        translation.targets(),
+        translation.operation().getOutputNames(Direction.UP),
+        translation.operation().getTranslator().stream()
+            .flatMap(
+                translator ->
+                    translator.getRequiredFieldNames().stream()
+                        .map(translator.getFieldNames()::indexOf))
+            .toList());
+  }
+
+  /** The last of {@code targets} and of {@code names} is the unparsed column. */
+  static List<TargetCheck> listRequiredFieldChecks(
+      List<CatalogColumn> targets, List<String> names, List<Integer> requiredIndexes) {
+    return requiredIndexes.stream()
         .map(
             index ->
                 new TargetCheck(
@@ -54,6 +62,15 @@ record TargetCheck(String violation, String message, String errorCode) {
                     "a write that clears " + names.getLast() + " must supply " + names.get(index),
                     "check_violation"))
         .toList();
+  }
+
+  /**
+   * Returns the DDL that enforces this check on {@code table} after the contract of {@code
+   * attempt}.
+   */
+  String formatTrigger(String table, long attempt, long index) {
+    return "CREATE TRIGGER twoshape_required_%s_%s BEFORE UPDATE ON %s FOR EACH ROW WHEN (%s) EXECUTE FUNCTION twoshape.refuse_write(%s);\n"
+        .formatted(attempt, index, table, violation, Sql.quoteText(message));
   }
 
   String formatStatement() {

@@ -8,7 +8,9 @@ import io.twoshape.postgres.shape.TranslationFunctions;
 import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.server.driver.RowSource;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -39,14 +41,38 @@ public final class ProblemRows {
     List<String> start = List.of();
     do {
       KeyRange range = KeyRange.findNext(session, layout.stored(), start, RANGE_ROW_COUNT);
-      onPage.accept(
+      List<RowSource.ProblemRow> rows =
           session.queryRows(
               "SELECT %s, %s %s AND %2$s IS NOT NULL"
                   .formatted(layout.stored().formatJsonKey("t"), reason, range.formatClauses()),
               row -> new RowSource.ProblemRow(row.getString(1), null, row.getString(2)),
-              range.listParameters()));
+              range.listParameters());
+      onPage.accept(
+          problem == RowProblem.FAILED
+              ? addRefinementMismatches(session, layout, range, rows)
+              : rows);
       start = range.end();
     } while (!start.isEmpty());
+  }
+
+  private static List<RowSource.ProblemRow> addRefinementMismatches(
+      SqlSession session, ShapeLayout layout, KeyRange range, List<RowSource.ProblemRow> rows) {
+    Map<Object, RowSource.ProblemRow> rowsByKey = new LinkedHashMap<>();
+    rows.forEach(row -> rowsByKey.put(row.key(), row));
+    for (Translation translation : layout.listTranslations()) {
+      if (translation.isDeferred()) {
+        String reason =
+            translation.operation().getInputNames(Direction.UP)
+                + " disagrees with the fields that were split from it";
+        RefinedRow.checkRows(session, layout, translation, range).stream()
+            .filter(row -> !row.valid())
+            .forEach(
+                row ->
+                    rowsByKey.putIfAbsent(
+                        row.key(), new RowSource.ProblemRow(row.key(), null, reason)));
+      }
+    }
+    return List.copyOf(rowsByKey.values());
   }
 
   private static String formatRejection(ShapeLayout layout) {

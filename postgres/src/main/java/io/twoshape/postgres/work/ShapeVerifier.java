@@ -1,13 +1,10 @@
 package io.twoshape.postgres.work;
 
-import io.twoshape.postgres.catalog.CatalogColumn;
 import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.shape.Translation;
 import io.twoshape.postgres.shape.TranslationFunctions;
 import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that the two shapes of each row agree, and counts the lossy and the unparsed rows. */
@@ -40,40 +37,19 @@ final class ShapeVerifier {
             .getFirst();
     return layout.listTranslations().stream()
         .filter(Translation::isDeferred)
-        .flatMap(translation -> checkRefinedRows(session, translation, range).stream())
+        .flatMap(translation -> RefinedRow.checkRows(session, layout, translation, range).stream())
+        .map(
+            row ->
+                new Findings(
+                    0, row.unparsed() ? 1 : 0, 0, describeMismatch(row.valid() ? null : row.key())))
         .reduce(findings, Findings::add);
   }
 
-  private static List<Findings> checkRefinedRows(
-      SqlSession session, Translation translation, KeyRange range) {
-    return session.queryRows(
-        "SELECT %s, t.%s < 0, %s, %s %s"
-            .formatted(
-                range.table().formatJsonKey("t"),
-                translation.origin().quoteName(),
-                CatalogColumn.formatReferences("t", translation.sources()),
-                CatalogColumn.formatReferences("t", translation.targets()),
-                range.formatClauses()),
-        row -> {
-          String text = row.getString(3);
-          List<@Nullable String> targets = new ArrayList<>();
-          for (int index = 0; index < translation.targets().size(); index++) {
-            targets.add(row.getString(4 + index));
-          }
-          boolean valid =
-              row.getBoolean(2)
-                  || targets.equals(translation.keepUnparsed(text))
-                  || targets.equals(translation.refineText(text));
-          return new Findings(
-              0,
-              targets.getLast() == null ? 0 : 1,
-              0,
-              describeMismatch(valid ? null : row.getString(1)));
-        },
-        range.listParameters());
-  }
-
   private static String describeMismatch(@Nullable String key) {
-    return key == null ? "" : "the shapes of row " + key + " disagree";
+    return key == null
+        ? ""
+        : "the shapes of row "
+            + key
+            + " disagree ('migrate rows --failed' lists such rows, and 'migrate amend' with the same plan, in phase expand, converts every row again)";
   }
 }

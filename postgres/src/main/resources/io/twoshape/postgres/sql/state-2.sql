@@ -6,6 +6,9 @@ ALTER TABLE twoshape.control ADD is_singleton boolean PRIMARY KEY DEFAULT true;
 -- How long a change of phase may make a table's clients wait. The operator may raise it.
 ALTER TABLE twoshape.control ADD lock_timeout_ms int NOT NULL DEFAULT 50 CHECK (lock_timeout_ms BETWEEN 1 AND 2000);
 
+-- Whether the contracted tables have been given the triggers that a contract in format 1 did not create.
+ALTER TABLE twoshape.control ADD has_required_triggers boolean NOT NULL DEFAULT false;
+
 -- The fields that a client had written before the edit that awaits refinement.
 ALTER TABLE twoshape.queue ADD written_fields jsonb;
 
@@ -30,7 +33,7 @@ CREATE TABLE twoshape.timeline (is_singleton boolean PRIMARY KEY DEFAULT true, i
 -- The nanoseconds that the copy waits for each row. Unlike a row, a running copy sees it change at any isolation level.
 CREATE SEQUENCE twoshape.copy_delay MINVALUE 0;
 
--- Not replicated. The foreign keys that the standby lacks until its copy is complete.
+-- Not replicated. The constraints that the standby lacks until its copy is complete.
 CREATE TABLE twoshape.suspended_constraints (id oid PRIMARY KEY, script text NOT NULL);
 
 -- As source_writes, for the queries that are planned in the old shape.

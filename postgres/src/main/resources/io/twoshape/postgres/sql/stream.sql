@@ -120,12 +120,15 @@ BEGIN
   RETURN coalesce(creation, '');
 END $$;
 
--- The standby leaves a table that it has not copied out of a TRUNCATE, which a foreign key then refuses.
-CREATE OR REPLACE FUNCTION twoshape.suspend_foreign_keys(truncated_tables text[]) RETURNS void LANGUAGE plpgsql SET lock_timeout = '500ms' AS $$
+-- The standby leaves a table that it has not copied out of a TRUNCATE, which a foreign key then refuses. And the rows that it copies may violate an unvalidated constraint.
+CREATE OR REPLACE FUNCTION twoshape.suspend_constraints(truncated_tables text[]) RETURNS void LANGUAGE plpgsql SET lock_timeout = '500ms' AS $$
 DECLARE
   id oid;
 BEGIN
-  FOR id IN SELECT oid FROM pg_constraint WHERE conparentid = 0 AND confrelid IN (SELECT to_regclass(unnest(truncated_tables))) LOOP
+  FOR id IN SELECT oid FROM pg_constraint WHERE conparentid = 0 AND confrelid IN (SELECT to_regclass(unnest(truncated_tables)))
+    OR oid IN (SELECT twoshape.list_unvalidated_constraints()) AND conrelid IN (
+      SELECT coalesce(relid, srrelid::regclass) FROM pg_subscription_rel LEFT JOIN pg_partition_ancestors(srrelid) ON true WHERE srsubstate <> 'r')
+  LOOP
     BEGIN
       INSERT INTO twoshape.suspended_constraints VALUES (id, twoshape.drop_constraints(ARRAY[id]));
     EXCEPTION WHEN lock_not_available OR deadlock_detected THEN

@@ -1,0 +1,64 @@
+package io.twoshape.postgres.steering;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.schema.Table;
+import io.twoshape.postgres.catalog.DriverSchema;
+import io.twoshape.postgres.shape.ContractUpgrade;
+import io.twoshape.postgres.sql.SqlSession;
+import io.twoshape.postgres.term.Orders;
+import io.twoshape.postgres.term.Reconciler;
+import io.twoshape.postgres.term.ShardTerm;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Applies {@link ContractUpgrade} to one database, once. DDL is not replicated, so each site has
+ * its own.
+ */
+public final class ContractUpgrader extends Reconciler {
+  private static final Duration INTERVAL = Duration.ofMillis(500);
+
+  private final Site site;
+  private boolean upgraded;
+
+  public ContractUpgrader(ShardTerm term, Site site) {
+    super(term, Duration.ofSeconds(30));
+    this.site = site;
+  }
+
+  @Override
+  protected Duration runStep(Orders orders) {
+    Epoch epoch = orders.epoch();
+    List<Table> tables =
+        epoch.tables().stream().filter(ContractUpgrade::hasContractedSplit).toList();
+    if (!upgraded
+        && !tables.isEmpty()
+        && !epoch.sealed()
+        && (epoch.primarySite() == site || epoch.replicating())) {
+      try (SqlSession session = getSession(site)) {
+        upgraded = tryUpgradeTables(session, epoch, tables);
+      }
+    }
+    return INTERVAL;
+  }
+
+  /** Returns false while the database lacks {@code epoch}. */
+  private boolean tryUpgradeTables(SqlSession session, Epoch epoch, List<Table> tables) {
+    if (DriverSchema.readControlRow(session, term.shard().formatIdentity(site)).isEmpty()
+        || session.queryLong("SELECT max(number) FROM twoshape.epochs") != epoch.number()) {
+      return false;
+    }
+    if (session.queryBoolean("SELECT has_required_triggers FROM twoshape.control")) {
+      return true;
+    }
+    for (Table table : tables) {
+      session.execute(
+          term.formatFence(epoch) + "SELECT twoshape.run_script(?)",
+          ContractUpgrade.planTriggers(session, table));
+    }
+    session.execute(
+        "UPDATE twoshape.control SET has_required_triggers = true; " + term.formatFence(epoch));
+    return true;
+  }
+}

@@ -1,0 +1,43 @@
+package io.twoshape.postgres.work;
+
+import io.twoshape.postgres.catalog.CatalogColumn;
+import io.twoshape.postgres.shape.ShapeLayout;
+import io.twoshape.postgres.shape.Translation;
+import io.twoshape.postgres.sql.SqlSession;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of a row's deferred operation, which SQL cannot check.
+ *
+ * @param valid false if this attempt's derived fields are not those of the row's text
+ */
+record RefinedRow(String key, boolean unparsed, boolean valid) {
+  static List<RefinedRow> checkRows(
+      SqlSession session, ShapeLayout layout, Translation translation, KeyRange range) {
+    return session.queryRows(
+        "SELECT %s, t.%s IS DISTINCT FROM %s, %s, %s %s"
+            .formatted(
+                range.table().formatJsonKey("t"),
+                translation.origin().quoteName(),
+                layout.migration().attempt(),
+                CatalogColumn.formatReferences("t", translation.sources()),
+                CatalogColumn.formatReferences("t", translation.targets()),
+                range.formatClauses()),
+        row -> {
+          String text = row.getString(3);
+          List<@Nullable String> targets = new ArrayList<>();
+          for (int index = 0; index < translation.targets().size(); index++) {
+            targets.add(row.getString(4 + index));
+          }
+          return new RefinedRow(
+              row.getString(1),
+              targets.getLast() != null,
+              row.getBoolean(2)
+                  || targets.equals(translation.keepUnparsed(text))
+                  || targets.equals(translation.refineText(text)));
+        },
+        range.listParameters());
+  }
+}
