@@ -21,7 +21,8 @@ The quota also limits their bytes, committed or not, to a fifth of the table.
 ## Alternatives and cost
 
 The watermark still moved ahead if a whole site's clocks and the callers' jumped together, as they do with a bad time server. `MedianClock` now also samples three nodes of the other site,
-and takes the middle of both medians and its own previous value, which the monotonic clock carries forward (`ClockSkewScheduleTest.correctedClocksOfAWholeSiteExpireNoNewSession`).
+and exceeds no offset from the monotonic clock that both sites have not reached (`ClockSkewScheduleTest.correctedClocksOfAWholeSiteExpireNoNewSession`).
+The first version took the middle of both medians and its previous value. An independent test of the fix showed that a slow standby then kept a corrected primary slow (`correctionIsFollowedWhileTheOtherSiteStaysSlow`).
 The lower of the two medians was rejected, since a slow standby would then limit the primary's keys. The cost: while the site is fast, its fast callers are held to the quota.
 
 It remains if both sites jump, the other is silent, or a leader starts after the jump (an expected failure in that test). Nothing then distinguishes the wrong time from a correct one.

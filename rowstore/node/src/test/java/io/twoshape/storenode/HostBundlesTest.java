@@ -8,6 +8,7 @@ import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.rpc.security.NodeCredentials;
+import io.twoshape.rpc.security.Tokens;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.ClusterInitializer;
 import io.twoshape.server.config.CredentialFiles;
@@ -113,15 +114,17 @@ final class HostBundlesTest {
   }
 
   @Test
-  void outdatedOperatorTokenBesideANewDigestIsRefused() throws IOException {
-    Path tokenFile = cluster.getBundleDirectory("a2.test").resolve("operator.token");
-    String operatorToken = cluster.getCredentials().readToken(Peer.Role.OPERATOR);
-    Files.writeString(tokenFile, operatorToken + "\n");
-    assertThat(loadCredentials("a2.test").findRole(operatorToken)).isEqualTo(Peer.Role.OPERATOR);
+  void fileOfAnOlderBundleIsIgnored() throws IOException {
+    Files.writeString(cluster.getBundleDirectory("a2.test").resolve("operator.token"), "outdated");
+    Files.writeString(
+        cluster.getBundleDirectory("a1.test").resolve("operator.sha256"),
+        Tokens.computeDigest("outdated"));
 
-    Files.writeString(tokenFile, "outdated");
-    assertThatThrownBy(() -> loadCredentials("a2.test"))
-        .hasMessageContaining("Delete the outdated one");
+    String operatorToken = cluster.getCredentials().readToken(Peer.Role.OPERATOR);
+    for (String host : List.of("a1.test", "a2.test")) {
+      assertThat(loadCredentials(host).findRole(operatorToken)).isEqualTo(Peer.Role.OPERATOR);
+      assertThat(loadCredentials(host).findRole("outdated")).isNull();
+    }
   }
 
   private CredentialFiles openBundle(String host) {

@@ -1,5 +1,6 @@
 package io.twoshape.server.config;
 
+import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.runtime.Peer;
 import io.twoshape.rpc.security.ClientCredentials;
 import io.twoshape.rpc.security.NodeCredentials;
@@ -56,7 +57,7 @@ public final class CredentialFiles {
     return new NodeCredentials(
         config.clusterId(),
         readToken(Peer.Role.NODE),
-        readOperatorDigest(),
+        readOperatorDigest(config, host),
         readToken(Peer.Role.APP),
         config.tls() ? getIdentity(host) : null);
   }
@@ -102,7 +103,7 @@ public final class CredentialFiles {
     if (hasControlNode) {
       Files.deleteIfExists(digestFile);
     } else {
-      writePrivateFile(digestFile, readOperatorDigest());
+      writePrivateFile(digestFile, computeOperatorDigest());
       Files.deleteIfExists(new CredentialFiles(bundle).getTokenFile(Peer.Role.OPERATOR));
     }
   }
@@ -125,19 +126,20 @@ public final class CredentialFiles {
     return HexFormat.of().formatHex(bytes);
   }
 
-  private String readOperatorDigest() {
+  /** A bundle that is copied over an older one can leave the other kind of file, outdated. */
+  private String readOperatorDigest(ClusterConfig config, String host) {
     Path digestFile = directory.resolve(OPERATOR_DIGEST_FILE);
-    Path tokenFile = getTokenFile(Peer.Role.OPERATOR);
-    if (Files.exists(digestFile) && Files.notExists(tokenFile)) {
-      return readTokenFile(digestFile);
-    }
-    String digest = Tokens.computeDigest(readToken(Peer.Role.OPERATOR));
-    // A bundle that is copied over an older one deletes neither file.
-    if (Files.exists(digestFile) && !readTokenFile(digestFile).equals(digest)) {
-      throw new ConfigurationException(
-          "%s is not the digest of %s. Delete the outdated one.".formatted(digestFile, tokenFile));
-    }
-    return digest;
+    boolean usesToken =
+        Files.exists(getTokenFile(Peer.Role.OPERATOR))
+            && config.selectNodes(NodeInfo.Role.CONTROL).stream()
+                .anyMatch(node -> node.host().equals(host));
+    return usesToken || Files.notExists(digestFile)
+        ? computeOperatorDigest()
+        : readTokenFile(digestFile);
+  }
+
+  private String computeOperatorDigest() {
+    return Tokens.computeDigest(readToken(Peer.Role.OPERATOR));
   }
 
   private static String readTokenFile(Path file) {

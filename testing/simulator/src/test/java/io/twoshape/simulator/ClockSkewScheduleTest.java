@@ -106,6 +106,15 @@ final class ClockSkewScheduleTest extends ScriptedCluster {
         .hasOnlyElementsOfType(Result.Written.class);
   }
 
+  @Test
+  void correctionIsFollowedWhileTheOtherSiteStaysSlow() {
+    jumpStoreClocks(Duration.ofMinutes(-2), Site.values());
+    jumpStoreClocks(Duration.ofMinutes(2), Site.A);
+
+    assertThat(writeInNewSessions(client, SESSION_COUNT))
+        .hasOnlyElementsOfType(Result.Written.class);
+  }
+
   private void assertWritableAfterCorrection(Site... sites) {
     jumpStoreClocks(Duration.ofSeconds(20), sites);
     writeInNewSessions(fastClient, SESSION_COUNT);

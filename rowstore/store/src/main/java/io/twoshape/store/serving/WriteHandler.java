@@ -96,7 +96,7 @@ final class WriteHandler {
       call.reply(
           new Result.Refused(
               ErrorCode.OUTCOME_UNKNOWN,
-              "the request id is dated too far ahead of the store node's clock; synchronize both clocks",
+              "the request id is dated too far ahead of the store node's clock; synchronize the clocks of the client and of both sites",
               0));
       return;
     }

@@ -19,8 +19,8 @@ import java.util.stream.Stream;
 
 /**
  * The median wall-clock time of this store node and a few others of its site, which one wrong clock
- * cannot move. It follows a step of that median only as far as the other site confirms it. Request
- * ids are dated and judged by it.
+ * cannot move. It follows a forward step of that median only as far as the other site confirms it.
+ * Request ids are dated and judged by it.
  */
 public final class MedianClock {
   /** The sender's wall-clock time, and whether it asks for the receiver's. */
@@ -45,6 +45,10 @@ public final class MedianClock {
   private List<Integer> peerIds = List.of();
   private List<Integer> otherSitePeerIds = List.of();
   private long otherSiteReplyNanos;
+
+  /** The highest offset that both sites have reached. */
+  private long confirmedOffsetMillis = Long.MIN_VALUE;
+
   private volatile long medianOffsetMillis;
 
   public MedianClock(NodeInfo self, EventLoop loop, Network network, Supplier<ShardMap> shardMap) {
@@ -107,9 +111,9 @@ public final class MedianClock {
     long siteOffset =
         computeMedian(Stream.concat(streamOffsets(peerIds), Stream.of(ownOffset)), ownOffset);
     long otherSiteOffset = computeMedian(streamOffsets(otherSitePeerIds), siteOffset);
-    // A site's clocks share a time source. If the sites disagree, the monotonic clock decides.
-    medianOffsetMillis =
-        computeMedian(Stream.of(siteOffset, otherSiteOffset, medianOffsetMillis), siteOffset);
+    // A site's clocks share a time source, so they can all jump at once.
+    confirmedOffsetMillis = Math.max(confirmedOffsetMillis, Math.min(siteOffset, otherSiteOffset));
+    medianOffsetMillis = Math.min(siteOffset, confirmedOffsetMillis);
   }
 
   private Stream<Long> streamOffsets(List<Integer> ids) {
