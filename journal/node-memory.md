@@ -37,7 +37,7 @@ The last medians still rise, so 15 minutes do not prove a plateau. Two standby n
 That run had no histograms, and its 2,000 replaced clients explain about 4 MB. Control nodes stayed at 120 to 122 MiB.
 
 The [one-hour soak](performance-0.1.0.md#soak) with these changes kept its median between 306 and 352 MiB from minute 10. The earlier one, at e0e2ac6, rose from 392 to 620 and peaked at 771.
-Between minutes 20 and 60, the live heap of three nodes that never restarted went from 119 to 137, 68 to 77 and 65 to 77 MiB. That is more than their sessions explain, so a slow leak is not excluded. G1 has not had a soak.
+Between minutes 20 and 60, the live heap of three nodes that never restarted went from 119 to 137, 68 to 77 and 65 to 77 MiB. That is more than their sessions explain, so a [later soak](heap-soak.md) took histograms. G1 has not had a soak.
 
 ## Full collections under G1
 
