@@ -12,6 +12,7 @@ Three replaced store nodes on old disks likewise elected a second leader of thei
 - A shard's replicas also wait until a node outside the site's store nodes could have sent a later shard map. They could not serve before that anyway.
 - A restarted primary node takes its first epoch from a control leader only after the other site's shard leaders had 2 s to answer.
 - If the former voters did resume in isolation, the current ones ignore their leader once the link heals, because it lacks their [timeline](abandoned-standby-log.md).
+  Both logs survive, but control is unreliable until the restored control nodes are emptied.
 
 **No fix can exist** for a site that is restored with its control voters and reaches no other node: see [membership changes](membership-changes.md#what-no-protocol-can-do).
 

@@ -42,4 +42,4 @@ Manifests that are older than the logs on all standby nodes do the same. A leade
 A new node that heard its peers' empty logs once, and then nothing, kept that answer and had a forming standby recreated. Such an answer now counts for two election timeouts.
 
 About one seed in 2,000 later failed because a delayed `Append` of the abandoned log reached the reverted group, which had reused its term. The simulated network
-delivers messages to a restarted process. TCP does not, and every possible relay stops with the site, so the fault now drops those messages.
+delivers messages to a restarted process. TCP does not, and every possible relay stops with the site, so the fault dropped those messages until timelines made that unnecessary.

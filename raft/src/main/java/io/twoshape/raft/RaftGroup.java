@@ -72,8 +72,8 @@ public interface RaftGroup {
   void requestCheckpoint();
 
   /**
-   * Returns whether a majority of the voters has an empty log, or every voter needs a snapshot, so
-   * that this replica cannot recover.
+   * Returns whether a majority of the voters has an empty log, a recreated group has too few
+   * founders, or every voter needs a snapshot, so that this replica cannot recover.
    */
   boolean isGroupLost();
 

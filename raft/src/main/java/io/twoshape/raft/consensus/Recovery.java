@@ -96,6 +96,9 @@ final class Recovery {
     if (isCaughtUp()) {
       return false;
     }
+    if (hasMissedBootstrap()) {
+      return true;
+    }
     Configuration best = findBestLog().configuration();
     IntPredicate isEmpty =
         voterId -> (voterId == node.nodeId || hasRecentReply(voterId)) && !hasEntries(voterId);
@@ -175,10 +178,23 @@ final class Recovery {
     }
   }
 
+  /** An incarnation that began after this process holds no promise that the disk can lack. */
+  void admitFounder() {
+    recordAdmission(replica.getTerm(), LogPosition.EMPTY);
+  }
+
   void onBarrierCommitted(RaftMessage.BarrierCommitted message) {
     if (message.nonce() == nonce) {
       recordAdmission(message.barrier().term(), message.barrier());
     }
+  }
+
+  /** The founders of a recreated group may be too few to elect a leader. */
+  private boolean hasMissedBootstrap() {
+    return replica.getIncarnation() > 0
+        && log.getLastIndex() == 0
+        && findBestLog().position().index() == 1
+        && tickNumber >= node.timing.getAbandonmentTicks();
   }
 
   /** Only a leader can tell. No voter can then supply the snapshot. */

@@ -94,6 +94,9 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
         Entry.createChange(
             Incarnations.computeFirstTerm(incarnation),
             new Configuration(members, 0, 0, List.of(), List.of(), LogTimelines.NONE)));
+    if (incarnation > 0) {
+      recovery.admitFounder();
+    }
     return true;
   }
 
@@ -156,6 +159,7 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
   public void observeIncarnation(long incarnation) {
     if (incarnation > getIncarnation()) {
       obsolete = true;
+      applier.close();
       transitionToFollower(Incarnations.computeFirstTerm(incarnation), 0);
     }
   }

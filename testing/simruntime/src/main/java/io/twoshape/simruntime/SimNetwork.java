@@ -1,7 +1,6 @@
 package io.twoshape.simruntime;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -26,8 +25,6 @@ public final class SimNetwork {
   private final Set<Link> cutLinks = new HashSet<>();
   private final List<MessageFilter> filters = new CopyOnWriteArrayList<>();
   private final Map<Integer, Traffic> trafficByProtocol = new HashMap<>();
-  private final List<SimProcess> startedProcesses = new ArrayList<>();
-  private final Set<SimProcess> resetProcesses = new HashSet<>();
   private NetworkFaults faults = NetworkFaults.NONE;
   private long localDelayNanos = 100_000;
   private long siteDelayNanos = 1_000_000;
@@ -67,14 +64,6 @@ public final class SimNetwork {
   /** Cuts process {@code id} off from every other process started so far. */
   public void isolate(int id) {
     partition(List.of(id), processes.keySet());
-  }
-
-  /**
-   * Drops the delayed messages that the processes of node {@code id} so far have sent within their
-   * site, as TCP does once both ends have stopped.
-   */
-  public void resetLocalConnections(int id) {
-    startedProcesses.stream().filter(process -> process.getId() == id).forEach(resetProcesses::add);
   }
 
   public void setSiteLinkCut(boolean siteLinkCut) {
@@ -139,7 +128,6 @@ public final class SimNetwork {
       throw new IllegalStateException("process " + process.getId() + " is already running");
     }
     refusingIds.remove(process.getId());
-    startedProcesses.add(process);
   }
 
   void closeConnections(SimProcess crashed) {
@@ -194,8 +182,7 @@ public final class SimNetwork {
 
   private void deliver(SimProcess sender, Envelope envelope) {
     SimProcess receiver = Objects.requireNonNull(processes.get(envelope.to()));
-    if (!isReachable(sender, receiver)
-        || (sender.getSite() == receiver.getSite() && resetProcesses.contains(sender))) {
+    if (!isReachable(sender, receiver)) {
       world.trace(() -> "cut " + envelope);
       return;
     }

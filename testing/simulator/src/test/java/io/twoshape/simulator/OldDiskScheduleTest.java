@@ -17,6 +17,7 @@ import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.workload.AppClient;
 import io.twoshape.simulator.workload.Shipments;
 import io.twoshape.store.StoreNode;
+import io.twoshape.store.state.Timelines;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -118,6 +119,32 @@ class OldDiskScheduleTest {
     }
 
     finishMigration();
+  }
+
+  @Test
+  void primaryDiskFromAnAbandonedLogIsKeptAndStaysOutOfItsGroup() {
+    harness.loadRows(List.of(createPut(KEY, "address", ADDRESS)));
+    runSeconds(1);
+    Map<SimNode, SimDisk> backup = cluster.copyDisks(storesAtA);
+    List<Runnable> restoreHistories =
+        List.of(
+            harness.raft.saveHistories(cluster.listGroups(storesAtA.getFirst())),
+            harness.changes.saveHistories());
+    cluster.restoreDisks(cluster.copyDisks(storesAtA));
+    runSeconds(3);
+    SimNode node = storesAtA.getFirst();
+    Timelines timelines = node.findReplica(0).state().getTimelines();
+    Map<SimNode, SimDisk> abandoned = cluster.copyDisks(List.of(node));
+    restoreHistories.forEach(Runnable::run);
+    cluster.restoreDisks(backup);
+    runSeconds(3);
+
+    cluster.restoreDisks(abandoned);
+    runSeconds(3);
+    writeStatuses(1);
+
+    assertThat(node.findStore().findUnreadyReason().orElseThrow()).contains("save this disk");
+    assertThat(node.findReplica(0).state().getTimelines()).isEqualTo(timelines);
   }
 
   /** Only the control leader, or only the standby, knows of the missing writes. */

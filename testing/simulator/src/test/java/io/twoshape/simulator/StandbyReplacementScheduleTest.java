@@ -6,9 +6,11 @@ import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.Command;
+import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.workload.Submission;
+import io.twoshape.store.replication.StreamChannel;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,20 +38,28 @@ class StandbyReplacementScheduleTest extends ScriptedCluster {
     assertThat(readRow("v1", KEY).columns().get("status")).isEqualTo("after the loss");
   }
 
-  @Test
-  void recreatedStandbyResumesOnceItsLostMachineIsReplaced() {
+  /** With {@code reportLost}, the first new incarnation has only one founder. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void standbyIsRecreatedWhileOneOfItsNodesIsDown(boolean reportLost) {
     advanceTo(Phase.READ_FLIP);
-    SimNode lost = getStoreNodes(Site.B).getFirst();
-    cluster.retireNode(lost);
-    getStoreNodes(Site.B).forEach(SimNode::reprovision);
-    getStoreNodes(Site.B).forEach(cluster::restartNode);
-    runMillis(5000);
-
-    addStoreNode(Site.B);
-    harness.runCommand(new Command.RemoveNode(lost.getId()));
+    List<SimNode> nodes = getStoreNodes(Site.B);
+    MessageFilter reports =
+        network.drop(
+            envelope ->
+                reportLost
+                    && envelope.from() == nodes.getLast().getId()
+                    && envelope.decodeMessage() instanceof StreamChannel.Frame);
+    nodes.forEach(SimNode::reprovision);
+    nodes.subList(1, 3).forEach(cluster::restartNode);
+    runMillis(4000);
+    reports.remove();
 
     advanceTo(Phase.SITE_CUTOVER);
-    assertThat(waitForLeader(Site.B, 0).findReplica(0).group().getIncarnation()).isPositive();
+
+    assertThat(waitForLeader(Site.B, 0).findReplica(0).group().getIncarnation())
+        .isEqualTo(reportLost ? 2 : 1);
+    cluster.restartNode(nodes.getFirst());
   }
 
   @Test

@@ -42,7 +42,10 @@ public final class TrustCheck {
   }
 
   public boolean hasMissingChanges() {
-    return availablePosition < requiredPosition;
+    // A standby is behind the other site without having lost anything.
+    Epoch epoch = shard.epochs().getAnnouncedEpoch();
+    return (epoch.number() == 0 || epoch.primarySite() == shard.getSite())
+        && availablePosition < requiredPosition;
   }
 
   public void onMessage(int senderId, ControlMessage.PositionMessage message) {

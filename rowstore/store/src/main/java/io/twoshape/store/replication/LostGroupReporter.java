@@ -1,5 +1,6 @@
 package io.twoshape.store.replication;
 
+import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.raft.Membership;
@@ -8,6 +9,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the other site's {@link StandbyRecreator} to replace each local group that cannot recover by
@@ -24,6 +26,7 @@ public final class LostGroupReporter {
   private static final class Request {
     final long id;
     int failedCheckCount;
+    StreamMessage.@Nullable BootstrapPermit unusedPermit;
 
     Request(long id) {
       this.id = id;
@@ -40,6 +43,11 @@ public final class LostGroupReporter {
   }
 
   public void checkReplica(ShardContext shard, boolean leading) {
+    Request pending = requestsByShard.get(shard.index());
+    if (pending != null && pending.unusedPermit != null) {
+      onPermit(shard, pending.unusedPermit);
+    }
+
     if (shard.group().isGroupLost()
         || shard.group().awaitsReplacedVoter()
         || isDetachedWithPurgedColumn(shard)
@@ -51,7 +59,8 @@ public final class LostGroupReporter {
         var report = new StreamMessage.GroupLost(shard.index(), request.id);
         shard.getRemoteReplicas().forEach(nodeId -> channel.send(nodeId, report));
       }
-    } else if (requestsByShard.containsKey(shard.index())
+    } else if (pending != null
+        && shard.group().getLeaderId() != NodeInfo.NO_NODE
         && !shard.group().getStatus().recovering()) {
       requestsByShard.remove(shard.index());
     }
@@ -73,11 +82,11 @@ public final class LostGroupReporter {
     Request request = requestsByShard.get(shard.index());
     if (request != null && request.id == permit.requestId()) {
       shard.group().observeIncarnation(permit.incarnation());
-      if (shard
-          .group()
-          .bootstrap(permit.incarnation(), new Membership(permit.voterIds(), List.of()))) {
-        requestsByShard.remove(shard.index());
-      }
+      boolean used =
+          shard
+              .group()
+              .bootstrap(permit.incarnation(), new Membership(permit.voterIds(), List.of()));
+      request.unusedPermit = used ? null : permit;
     }
   }
 }

@@ -79,8 +79,6 @@ final class SiteLossFaults {
           && cluster.getNodes(NodeInfo.Role.STORE, site).stream()
               .allMatch(SimNode::isBootstrapNode)) {
         restoreHistories.run();
-        // The group reuses terms, and no connection or relay outlives the stop of all its nodes.
-        nodes.forEach(node -> cluster.getWorld().getNetwork().resetLocalConnections(node.getId()));
         cluster.restoreDisks(disks);
       }
     };

@@ -5,7 +5,6 @@ import io.twoshape.simulator.cluster.Coverage;
 import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.ReplicaObserver;
 import io.twoshape.simulator.cluster.SimNode;
-import io.twoshape.store.shard.ShardContext;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -58,11 +57,6 @@ public final class RaftInvariants implements ReplicaObserver {
 
   @Override
   public void onApplied(SimNode node, Group group, long index, byte[] command) {
-    ShardContext replica = node.findReplica(group.id());
-    if (replica != null && replica.group().isObsolete()) {
-      // Its term belongs to the next incarnation, and its log, which awaits deletion, does not.
-      return;
-    }
     GroupHistory history = getHistory(group, Objects.requireNonNull(node.findStatus(group)).term());
     byte[] expected = history.commands.putIfAbsent(index, command);
     Invariant.IDENTICAL_LOGS.require(
