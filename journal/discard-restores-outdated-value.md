@@ -12,4 +12,5 @@
 
 **Remains.** 0.2.0 recorded no earlier plans. A row that its amendment made unreadable stays so until it is written or the plan is corrected (`SecondAttemptTest`). No fix can exist for that read, as the plan is gone.
 `migrate discard` first scans such a table in the old shape, and refuses if a row is unreadable (`UpgradeIT`, on data of 0.2.0). The new shape is closed by then, so no further such row can appear.
-The operator API's `discard` does not scan. A gate would need a verification at baseline, and was not built.
+An independent test of the fix found that a further attempt hid the condition, so each attempt now passes it on.
+The operator API's `discard` does not scan. A gate would need a verification at baseline, and was not built. Nor does the command scan after a second attempt of 0.1.0, which looks like a first one.

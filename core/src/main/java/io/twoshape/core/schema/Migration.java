@@ -36,7 +36,8 @@ public record Migration(
       String planName,
       String planText,
       Map<String, Integer> translatorVersions,
-      long timeZoneChecksum) {}
+      long timeZoneChecksum,
+      boolean lacksEarlierPlans) {}
 
   /** Which shapes are served and stored. */
   public enum Stage {
@@ -68,13 +69,16 @@ public record Migration(
         timeZoneChecksum);
   }
 
-  /** Returns whether a release before 0.3.0 began this later attempt, and kept no earlier plan. */
+  /** Returns whether release 0.2.0 replaced an attempt, and so lost its plan. */
   public boolean lacksEarlierPlans() {
-    return floorEpoch == attempt && earlierAttempts.isEmpty();
+    return earlierAttempts.isEmpty()
+        ? floorEpoch == attempt
+        : earlierAttempts.get(0).lacksEarlierPlans();
   }
 
   /** Returns the current attempt. */
   public Attempt describeAttempt() {
-    return new Attempt(attempt, planName, planText, translatorVersions, timeZoneChecksum);
+    return new Attempt(
+        attempt, planName, planText, translatorVersions, timeZoneChecksum, lacksEarlierPlans());
   }
 }

@@ -19,6 +19,7 @@ import io.twoshape.plan.input.InvalidInputException;
 import io.twoshape.plan.record.RecordSplitter;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -148,10 +149,21 @@ class SecondAttemptTest {
   }
 
   @Test
+  void furtherAttemptRemembersThatAnEarlierReleaseLostAPlan() {
+    Table amended = createTransform("cents / (cents - 500)").amend(defective, 6);
+    Table released = storeAsEarlierRelease(amended, Map.of("cel", 2));
+
+    assertThat(Stream.of(defective, amended, released))
+        .map(table -> createTransform("cents / (cents - 500)").amend(table, 7))
+        .map(table -> table.migration().lacksEarlierPlans())
+        .containsExactly(false, false, true);
+  }
+
+  @Test
   void nodeThatLacksAnEarlierTranslatorUsesNoOlderPlan() {
     Migration.Attempt first = defective.migration().describeAttempt();
     Migration.Attempt missing =
-        new Migration.Attempt(4, "plan", first.planText(), Map.of("cel", 99), 0);
+        new Migration.Attempt(4, "plan", first.planText(), Map.of("cel", 99), 0, false);
     Table amended = createTransform("cents / (cents - 500)").amend(defective, 6);
     RecordMapper mapper =
         RecordMappers.create(replaceAttempts(amended, Map.of("cel", 2), List.of(missing, first)));
@@ -202,7 +214,7 @@ class SecondAttemptTest {
             current.target(),
             Stage.DUAL,
             translatorVersions,
-            0,
+            current.floorEpoch(),
             earlierAttempts,
             0);
     return new Table(
