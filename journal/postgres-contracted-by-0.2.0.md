@@ -7,10 +7,12 @@
 **Cause.** Only contract creates `twoshape_required_*` and moves the partitions, and the upgrade skipped contracted tables.
 
 **Fix.** `ContractUpgrader` creates the triggers once per database. The epoch has the required fields. The split's check constraint leads to the table and its columns, also after `SET SCHEMA` or a column's rename.
+It also finds a renamed table, unless a second table has a constraint of that name.
 
 The partitions are an upgrade step. 0.2.0 left them in their schema, so the new version and its maintenance jobs may name them there, and the driver cannot tell those from a straggler.
 
-**Test.** `UpgradeRemediesIT.contractedTableGetsTheMissingRequiredFieldTriggers`.
+**Test.** `UpgradeRemediesIT.contractedTableGetsTheMissingRequiredFieldTriggers` and `renamedTableGetsTheMissingRequiredFieldTriggers`.
 
 **Remains.** The table's next plan reads its shape from the catalog, which does not record the translator. If 0.2.0 has started one, the required fields are unknown, and the table stays as it is.
-So does a table that has been renamed, or that the driver's role can no longer alter.
+Guessing them from the columns' names could refuse a custom translator's valid writes. A renamed table whose constraint is ambiguous stays too, as does one that the driver's role can no longer alter.
+`UpgradeKnownIssuesIT` shows the later plan and the partitions.

@@ -7,7 +7,10 @@
 **Cause.** Each site computes a generated column. The apply worker has an empty `search_path`, where `citext`'s `=` silently becomes that of `text`, and its own time zone.
 
 **Fix.** `plan check` and the `catalog` gate refuse such a function until it pins the setting.
+They also refuse one that itself calls `current_setting`, or reads the user, the clock, a sequence or a random value. Its column must become an ordinary one.
 
-**Test.** `MoveStandbyIT.functionsThatDependOnTheSessionAreRefusedUntilTheyArePinned`.
+**Test.** `MoveStandbyIT.functionsThatDependOnTheSessionAreRefusedUntilTheyArePinned` and `generatedColumnThatReadsTheSessionIsRefused`.
 
-**Limit.** A function that is declared immutable and reads anything else, such as a table, cannot be recognized in general. `migrate verify` finds its rows.
+**Open.** A function that is declared immutable and reads anything else, such as a table or `bytea_output`, cannot be recognized in general: its body may be dynamic SQL or C. `migrate verify` finds its rows.
+Refusing every function that calls a stable one would refuse the usual wrappers of `unaccent` and `array_to_string`, and no subscriber accepts a value for its own generated column.
+The test is `MoveKnownIssuesIT.generatedColumnOfAFalselyImmutableFunctionIsEqualAtBothSites`.

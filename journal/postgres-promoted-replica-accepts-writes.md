@@ -15,3 +15,7 @@ The leader confirms it at the primary site's URL only, outside a seal, and only 
 But then every outage of the control nodes, or every restart during one, would stop the application.
 
 **Cost.** During a move, writes after a failover wait for the control leader's next poll, which comes four times a second. Each writing statement reads one more row.
+
+**Open.** A copy of the files from before the seal, started as a primary without promotion, accepts writes (`MoveKnownIssuesIT.fileCopyFromBeforeTheSealRefusesWrites`).
+A machine's snapshot has the same files, paths and settings as a primary that crashed at that moment, and that one must accept writes. Only the rejected lease can tell them apart.
+At a site's own URL, the control leader closes such a database and abandons the copy.

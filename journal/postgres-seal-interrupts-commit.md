@@ -17,3 +17,4 @@ The same 60 seals left no such commit.
 
 **What no seal can exclude.** A transaction that is still open after 100 ms must be ended, and PostgreSQL has no signal that applies only outside a commit. Its `COMMIT` can arrive in the microseconds between the check and the signal.
 As after any lost connection, only a key of the client's own then makes a retry safe.
+Waiting for the transaction instead would let any idle client stop the cutover, and a session that stays could read outdated rows. `MoveKnownIssuesIT.commitBetweenTheSealsCheckAndItsSignalIsAnswered` forces that schedule.

@@ -7,5 +7,6 @@
 **Cause.** A partition belongs to its creator, and a change of phase alters every partition.
 
 **Fix.** Status names the partition within a second of its creation, with the `ALTER TABLE ... OWNER TO` after which the migration continues. The driver's role may not run that itself.
+A rollback does not wait for it. As when it lacks the table's lock, it revokes the view's write privileges and replaces the functions, which alters no partition.
 
 **Test.** `PartitionOwnerIT`.

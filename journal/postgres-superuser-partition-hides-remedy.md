@@ -9,3 +9,6 @@
 **Fix.** While a blocker exists, `copy-verified` names only tables that are in the streams. The blocker also offers a change of owner, after which the table is copied.
 
 **Test.** `MoveStandbyIT.partitionOfASuperuserIsNamedAsWhatTheRollbackWaitsFor`.
+
+**Open.** The rollback of a cutover still waits for that remedy (`MoveKnownIssuesIT.partitionOfASuperuserDoesNotBlockTheRollbackOfACutover`).
+Only a table's owner can publish it, so the standby lacks its rows, and a rollback that did not wait would lose them.

@@ -11,6 +11,9 @@ import io.twoshape.core.epoch.Transition;
 import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.postgres.sql.SqlSession;
 import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -27,7 +30,14 @@ final class MoveKnownIssuesIT {
   private final MoveFixture move = new MoveFixture(shard);
 
   MoveKnownIssuesIT() throws Exception {
-    shard.createTables(MoveFixture.NOTES);
+    shard.createTables(
+        MoveFixture.NOTES
+            + """
+            CREATE FUNCTION format_code(code bytea) RETURNS text IMMUTABLE RETURN concat(code);
+            CREATE TABLE labels (code bytea PRIMARY KEY, label text GENERATED ALWAYS AS (format_code(code)) STORED);
+            CREATE TABLE events (id int PRIMARY KEY) PARTITION BY LIST (id);
+            CREATE TABLE offers (due timestamptz PRIMARY KEY CHECK (due >= now()))
+            """);
     move.prepareCutover();
     shard.advanceTo(Phase.SITE_CUTOVER);
   }
@@ -103,6 +113,21 @@ final class MoveKnownIssuesIT {
 
   @Test
   @Order(4)
+  @ExpectedFailure("a write at the outdated copy")
+  void fileCopyFromBeforeTheSealRefusesWrites() throws Exception {
+    try (TestReplica copy = new TestReplica(serverB)) {
+      shard.rollBackTo(Phase.READ_FLIP);
+      copy.startWithoutPromotion(TestServer.findFreePort());
+      try (SqlSession app = copy.connect(move.getDatabase(Site.B), "app")) {
+        assertThat(catchThrowable(() -> app.execute("INSERT INTO public.notes VALUES (2)")))
+            .as("the error of a write at the outdated copy")
+            .isNotNull();
+      }
+    }
+  }
+
+  @Test
+  @Order(5)
   @ExpectedFailure("an open site")
   void someSiteOpensIfTheTargetStopsAfterTheDrain() throws Exception {
     shard.rollBackTo(Phase.READ_FLIP);
@@ -117,5 +142,103 @@ final class MoveKnownIssuesIT {
       serverB.start();
       shard.waitUntil(() -> move.isOpen(Site.B));
     }
+  }
+
+  @Test
+  @Order(6)
+  @ExpectedFailure("the generated value at the standby")
+  void generatedColumnOfAFalselyImmutableFunctionIsEqualAtBothSites() {
+    String query = "SELECT label FROM labels";
+    move.runSql(Site.B, "app", "SET bytea_output = escape; INSERT INTO labels VALUES ('a')");
+    try {
+      shard.waitUntil(() -> !shard.queryAsAdmin(Site.A, query).isEmpty());
+      assertThat(shard.queryAsAdmin(Site.A, query))
+          .as("the generated value at the standby")
+          .isEqualTo(shard.queryAsAdmin(Site.B, query));
+    } finally {
+      move.runSql(Site.B, "app", "DELETE FROM labels");
+    }
+  }
+
+  @Test
+  @Order(6)
+  @ExpectedFailure("does not own public.events_1")
+  void partitionOfASuperuserDoesNotBlockTheRollbackOfACutover() {
+    Transition rollback = new Transition.Rollback(true, false);
+    for (Site site : Site.values()) {
+      move.runSql(site, "admin", "CREATE TABLE events_1 PARTITION OF events DEFAULT");
+    }
+    try {
+      move.runSql(Site.B, "app", "INSERT INTO events VALUES (1)");
+      shard.waitUntil(
+          () -> {
+            assertThat(shard.describeBlockers(rollback)).doesNotContain("does not own");
+            return !shard.queryAsAdmin(Site.A, "TABLE events").isEmpty();
+          });
+    } finally {
+      for (Site site : Site.values()) {
+        move.runSql(site, "admin", "DROP TABLE events_1");
+      }
+    }
+  }
+
+  /** The signal is delayed until the commit has applied and waits for a synchronous replica. */
+  @Test
+  @Order(7)
+  @ExpectedFailure("the error of a commit that has applied")
+  void commitBetweenTheSealsCheckAndItsSignalIsAnswered() throws Exception {
+    SqlSession admin = shard.connect(Site.B, "admin", "public");
+    SqlSession seal = shard.connect(Site.B, "twoshape", "public, pg_catalog");
+    admin.execute("ALTER SYSTEM SET synchronous_standby_names = absent");
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      admin.execute("SELECT pg_reload_conf()");
+      String waiting =
+          "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = ? AND query ~ ?)";
+      shard.waitUntil(() -> admin.queryBoolean(waiting, "SyncRep", "twoshape"));
+      SqlSession app = shard.connect(Site.B, "app", "public");
+      long pid = app.queryLong("BEGIN; INSERT INTO notes VALUES (3); SELECT pg_backend_pid()");
+      seal.execute(
+          """
+          BEGIN;
+          CREATE FUNCTION public.pg_terminate_backend(session_pid int) RETURNS boolean LANGUAGE plpgsql AS $$
+          BEGIN
+            WHILE EXISTS (SELECT FROM pg_stat_get_activity(session_pid) WHERE wait_event IS DISTINCT FROM 'SyncRep') LOOP
+              PERFORM pg_sleep(0.01);
+            END LOOP;
+            RETURN set_config('test.is_signalled', pg_catalog.pg_terminate_backend(session_pid)::text, true);
+          END $$
+          """);
+      String termination =
+          "SELECT twoshape.terminate_session(?::int); SELECT current_setting('test.is_signalled', true) = 'true'";
+      Future<?> signal =
+          threads.submit(() -> shard.waitUntil(() -> seal.queryBoolean(termination, pid)));
+      shard.waitUntil(() -> admin.queryBoolean(waiting, "PgSleep", "terminate_session\\("));
+      Throwable error = catchThrowable(() -> app.execute("COMMIT"));
+      signal.get();
+      move.awaitNoSession("usename = 'app'");
+      assertThat(admin.queryTexts("SELECT id FROM notes")).contains("3");
+      assertThat(error).as("the error of a commit that has applied").isNull();
+    } finally {
+      admin.execute("ALTER SYSTEM RESET synchronous_standby_names");
+      admin.execute("SELECT pg_reload_conf()");
+    }
+  }
+
+  @Test
+  @Order(8)
+  @ExpectedFailure("the expired rows at the standby")
+  void rowThatExpiresBeforeItIsAppliedReachesTheStandby() {
+    SqlSession standby = shard.connect(Site.A, "admin", "public");
+    String errors =
+        "SELECT apply_error_count FROM pg_stat_subscription_stats WHERE subid IN (SELECT srsubid FROM pg_subscription_rel)";
+    move.runSql(Site.B, "app", "INSERT INTO notes VALUES (4)");
+    shard.waitUntil(() -> standby.queryTexts("SELECT id FROM notes").contains("4"));
+    long errorCount = standby.queryLong(errors);
+    move.runSql(Site.B, "app", "INSERT INTO offers VALUES (now())");
+    shard.waitUntil(
+        () ->
+            standby.queryLong(errors) > errorCount
+                || !standby.queryTexts("TABLE offers").isEmpty());
+    assertThat(standby.queryTexts("TABLE offers")).as("the expired rows at the standby").hasSize(1);
   }
 }

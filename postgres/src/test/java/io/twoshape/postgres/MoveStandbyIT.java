@@ -86,6 +86,28 @@ final class MoveStandbyIT {
   }
 
   @Test
+  void rowsThatViolateATimeDependentCheckAreCopied() {
+    shard.createTables(
+        NOTES
+            + """
+            CREATE FUNCTION is_pending(due timestamptz) RETURNS boolean IMMUTABLE RETURN due >= CURRENT_TIMESTAMP;
+            CREATE TABLE jobs (id int PRIMARY KEY, due timestamptz CHECK (due >= now()), created timestamptz CHECK (created <= now())) PARTITION BY LIST (id);
+            CREATE TABLE all_jobs PARTITION OF jobs DEFAULT; CREATE TABLE offers (due timestamptz PRIMARY KEY CHECK (is_pending(due)));
+            INSERT INTO jobs VALUES (1, now(), now()); INSERT INTO offers VALUES (now())
+            """);
+    shard.startMigration(MoveFixture.PLAN);
+    shard.advanceTo(Phase.SITE_CUTOVER);
+    SqlSession app = shard.connect(Site.B, "app", "public");
+    assertThat(app.queryTexts("SELECT id FROM jobs JOIN offers USING (due)")).containsExactly("1");
+    ShapeFixture.assertRefused(app, "INSERT INTO jobs VALUES (2, 'epoch')", "jobs_due_check");
+    ShapeFixture.assertRefused(app, "INSERT INTO offers VALUES ('epoch')", "offers_due_check");
+    assertThat(
+            app.queryTexts(
+                "SELECT convalidated FROM pg_constraint WHERE conname = 'jobs_created_check'"))
+        .containsExactly("t", "t");
+  }
+
+  @Test
   void lostSlotOfOneTablesCopyAbandonsTheCopy() {
     shard.createTables(NOTES);
     move.prepareCutover();
@@ -208,6 +230,26 @@ final class MoveStandbyIT {
     move.prepareCutover();
     move.runDdl("ALTER FUNCTION get_day RESET ALL", Site.values());
     shard.waitUntil(() -> shard.describeBlockers().contains(remedies.getLast()));
+  }
+
+  @Test
+  void generatedColumnThatReadsTheSessionIsRefused() {
+    shard.createTables(
+        NOTES
+            + """
+            CREATE FUNCTION get_tenant() RETURNS text IMMUTABLE RETURN current_setting('app.tenant', true);
+            CREATE FUNCTION join_tags(tags text[]) RETURNS text IMMUTABLE LANGUAGE sql AS $$ SELECT array_to_string(tags, ' ') -- not random()
+            $$;
+            CREATE TABLE parcels (id int PRIMARY KEY, tags text[],
+              tenant text GENERATED ALWAYS AS (get_tenant()) STORED, words text GENERATED ALWAYS AS (join_tags(tags)) STORED)
+            """);
+    String remedy = "ALTER TABLE public.parcels ALTER tenant DROP EXPRESSION";
+    assertThat(shard.inspectPlan(MoveFixture.PLAN).blockers())
+        .singleElement()
+        .asString()
+        .contains("current_setting", remedy);
+    move.runDdl(remedy, Site.A);
+    assertThat(shard.inspectPlan(MoveFixture.PLAN).blockers()).isEmpty();
   }
 
   @Test

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
+import io.twoshape.postgres.replication.HeartbeatWriter;
 import io.twoshape.postgres.sql.DatabaseUrl;
 import io.twoshape.postgres.sql.Sql;
+import io.twoshape.postgres.sql.SqlSession;
 import java.io.IOException;
+import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +48,7 @@ final class MoveUpgradeIT {
     shard.rollBackTo(Phase.READ_FLIP);
     assertThat(move.isOpen(Site.B)).isFalse();
     move.runSql(Site.A, "app", "INSERT INTO notes_v2.notes (remark) VALUES ('rolled back')");
+    awaitHeartbeatSubscription(Site.A);
     shard.advanceTo(Phase.CONTRACT);
     shard.applyTransition(new Transition.Detach());
     assertThat(
@@ -54,6 +58,33 @@ final class MoveUpgradeIT {
         .containsExactly("1 copied", "2 streamed back", "3 before the upgrade", "4 rolled back");
     assertThat(move.isOpen(Site.A)).isFalse();
     assertThat(shard.queryAsAdmin(Site.B, "SELECT pubname FROM pg_publication")).isEmpty();
+  }
+
+  @Test
+  void writeWithoutTriggersAtTheStandbyReachesNoClient() throws InterruptedException {
+    shard.startNextTerm();
+    awaitHeartbeatSubscription(Site.B);
+    move.runDdl(
+        "ALTER TABLE notes DISABLE TRIGGER twoshape_fence; DELETE FROM notes WHERE id = 1", Site.A);
+    try (SqlSession standby = shard.connect(Site.A, "twoshape", "public");
+        SqlSession primary = shard.connect(Site.B, "twoshape", "public")) {
+      HeartbeatWriter.awaitReplication(Site.A, standby, primary, Duration.ofMinutes(1));
+      assertThat(primary.queryTexts("SELECT id FROM notes ORDER BY id")).containsExactly("1", "2");
+    }
+  }
+
+  /** The server would write the records that advance a slot only every 15 s. */
+  private void awaitHeartbeatSubscription(Site primary) {
+    shard.waitUntil(
+        () -> {
+          move.runSql(
+              primary.getOther(), "admin", "SELECT pg_log_standby_snapshot(), pg_sleep(0.05)");
+          return shard
+              .queryAsAdmin(
+                  primary,
+                  "SELECT subpublications FROM pg_subscription WHERE oid IN (SELECT srsubid FROM pg_subscription_rel)")
+              .contains("{twoshape_heartbeats}");
+        });
   }
 
   private void restoreSite(Site site) throws IOException {

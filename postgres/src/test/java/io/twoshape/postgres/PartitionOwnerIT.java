@@ -20,4 +20,23 @@ final class PartitionOwnerIT extends ShapeFixture {
     discardShape();
     assertThat(oldApp.queryLong("SELECT weight FROM t WHERE id = 200")).isEqualTo(7);
   }
+
+  @Test
+  void partitionOfASuperuserDoesNotBlockARollback() {
+    migrateTo(Phase.DUAL_SHAPE, PARTITIONED_TABLE, GRAMS_PLAN);
+    executeAsAdmin("CREATE TABLE t_new PARTITION OF t FOR VALUES FROM (200) TO (300)");
+    newApp.execute("INSERT INTO t (id, grams) VALUES (200, 7000)");
+    shard.rollBackTo(Phase.EXPAND);
+    assertRefused(newApp, "UPDATE t SET grams = 9000", "permission denied");
+    oldApp.execute("UPDATE t SET weight = weight + 1 WHERE id = 200");
+    assertThat(newApp.queryLong("SELECT grams FROM t WHERE id = 200")).isEqualTo(8000);
+
+    shard.rollBackTo(Phase.BASELINE);
+    // The plan cannot translate this weight.
+    oldApp.execute("INSERT INTO t (id, weight) VALUES (201, 9000000000)");
+    executeAsAdmin("ALTER TABLE t_new OWNER TO owner");
+    discardShape();
+    assertThat(oldApp.queryTexts("SELECT weight FROM t ORDER BY id"))
+        .containsExactly("5", "8", "9000000000");
+  }
 }

@@ -20,10 +20,20 @@ final class TestReplica implements AutoCloseable {
   }
 
   void promote(int newPort) throws InterruptedException {
+    startServer(newPort);
+    primary.runProgram("pg_ctl", "promote", "-D", directory);
+  }
+
+  /** Starts the files as a primary on their own timeline, as a restored snapshot does. */
+  void startWithoutPromotion(int newPort) throws Exception {
+    Files.delete(primary.directory.resolve(directory, "standby.signal"));
+    startServer(newPort);
+  }
+
+  private void startServer(int newPort) throws InterruptedException {
     primary.runProgram(
         "pg_ctl", "start", "-D", directory, "-l", "replica.log", "-o", "-F -p " + newPort);
     port = newPort;
-    primary.runProgram("pg_ctl", "promote", "-D", directory);
   }
 
   SqlSession connect(String database, String user) {

@@ -10,6 +10,13 @@ import org.junit.jupiter.api.Test;
 
 /** The states that release 0.2.0 can leave are repaired, by the driver or by the upgrade steps. */
 final class UpgradeRemediesIT extends ShapeFixture {
+  /** Leaves a contracted table without triggers, as release 0.2.0 did. */
+  static final String DROP_REQUIRED_TRIGGERS =
+      """
+      SELECT twoshape.run_script(format('DROP TRIGGER %I ON %s', tgname, tgrelid::regclass)) FROM pg_trigger WHERE tgname ~ '^twoshape_required_' AND tgparentid = 0;
+      UPDATE twoshape.control SET has_required_triggers = DEFAULT
+      """;
+
   private final MoveFixture move = new MoveFixture(shard);
 
   UpgradeRemediesIT() throws Exception {}
@@ -62,16 +69,28 @@ final class UpgradeRemediesIT extends ShapeFixture {
     String triggers =
         " FROM pg_trigger WHERE tgrelid = 't_v2.t'::regclass AND tgname ~ '^twoshape_required_' ORDER BY tgname";
     var expected = owner.queryTexts("SELECT pg_get_triggerdef(oid)" + triggers);
-    owner
-        .queryTexts("SELECT format('DROP TRIGGER %I ON t_v2.t', tgname)" + triggers)
-        .forEach(owner::execute);
-    executeAsAdmin("UPDATE twoshape.control SET has_required_triggers = DEFAULT");
+    executeAsAdmin(DROP_REQUIRED_TRIGGERS);
 
     shard.startNextTerm();
     awaitTriggerCheck();
     assertThat(owner.queryTexts("SELECT pg_get_triggerdef(oid)" + triggers)).isEqualTo(expected);
     assertRefused(
         newApp, "UPDATE t SET address_unparsed = NULL, suite = '1' WHERE id = 2", "must supply");
+  }
+
+  @Test
+  void renamedTableGetsTheMissingRequiredFieldTriggers() {
+    migrateTo(
+        Phase.CONTRACT, ADDRESS_TABLE + "; INSERT INTO t VALUES (2, 'barn')", readAddressPlan());
+    stopDriver();
+    executeAsAdmin(DROP_REQUIRED_TRIGGERS);
+    owner.execute("ALTER TABLE t_v2.t RENAME TO shipments");
+    shard.startNextTerm();
+    awaitTriggerCheck();
+    assertRefused(
+        newApp,
+        "UPDATE shipments SET address_unparsed = NULL, unit = '1' WHERE id = 2",
+        "must supply");
   }
 
   @Test

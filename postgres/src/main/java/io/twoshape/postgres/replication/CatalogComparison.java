@@ -10,6 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Compares the definitions, owners and grants of two databases' objects. */
 final class CatalogComparison {
+  private static final String OBJECTS =
+      ", time_dependent_checks AS (%s) %s"
+          .formatted(Sql.loadScript("time-dependent-checks"), Sql.loadScript("objects"));
+
   /** A row of objects.sql. */
   record Definition(String text, String script) {}
 
@@ -19,7 +23,7 @@ final class CatalogComparison {
   static Map<String, Definition> readObjects(SqlSession session) {
     return session
         .queryRows(
-            Sql.withUserRelations(Sql.loadScript("objects")),
+            Sql.withUserRelations(OBJECTS),
             row -> Map.entry(row.getString(1), new Definition(row.getString(2), row.getString(3))))
         .stream()
         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));

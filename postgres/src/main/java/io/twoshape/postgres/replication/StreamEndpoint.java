@@ -128,12 +128,17 @@ record StreamEndpoint(SqlSession session, String slotName, String fence) {
                         + ")"));
   }
 
-  /** The next seal undoes this. A copy that release 0.2.0 made lacks the publication. */
+  /** The next seal undoes this. */
   void receiveOnlyHeartbeats(StreamEndpoint publisher) {
-    if (publisher.session.queryBoolean(
-        "SELECT EXISTS (SELECT FROM pg_publication WHERE pubname = 'twoshape_heartbeats')")) {
+    // The other site subscribes to this one's after a cutover.
+    var _ = prepareHeartbeatPublication();
+    if (publisher.prepareHeartbeatPublication()) {
       session.execute(fence + "SELECT twoshape.select_publication('twoshape_heartbeats')");
     }
+  }
+
+  private boolean prepareHeartbeatPublication() {
+    return session.queryBoolean("SELECT twoshape.prepare_heartbeat_publication(?)", slotName);
   }
 
   void stopReplication() {

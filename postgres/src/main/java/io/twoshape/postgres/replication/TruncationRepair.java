@@ -1,11 +1,12 @@
 package io.twoshape.postgres.replication;
 
+import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.function.Supplier;
 
 /**
  * Lets the stream pass a TRUNCATE of which the standby has copied only some tables, and a copy pass
- * the rows that violate a NOT VALID constraint.
+ * the rows that violate a NOT VALID or time-dependent constraint.
  */
 final class TruncationRepair {
   /**
@@ -31,7 +32,10 @@ final class TruncationRepair {
       standby
           .session()
           .execute(
-              "SELECT twoshape.suspend_constraints(?); " + standby.fence(),
+              "SELECT twoshape.suspend_constraints(?, ARRAY("
+                  + Sql.loadScript("time-dependent-checks")
+                  + ")); "
+                  + standby.fence(),
               primary.session().queryTexts(TRUNCATED_TABLES));
     }
     lastErrorCount = errorCount;

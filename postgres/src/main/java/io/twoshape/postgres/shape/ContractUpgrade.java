@@ -1,6 +1,7 @@
 package io.twoshape.postgres.shape;
 
 import com.google.common.base.Ascii;
+import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.schema.Table;
 import io.twoshape.core.schema.UnparsedConstraint;
 import io.twoshape.postgres.catalog.CatalogColumn;
@@ -12,14 +13,16 @@ import java.util.stream.Stream;
 public final class ContractUpgrade {
   /**
    * The constraint of a split follows a moved table and renamed columns. Its first column is the
-   * unparsed one.
+   * unparsed one. A renamed table is the only one with that constraint, and has no other plan's
+   * name.
    */
   private static final String UNPROTECTED_SPLITS =
       """
       SELECT conrelid::regclass, ARRAY(
         SELECT attname::text FROM unnest(conkey[2:] || conkey[1]) WITH ORDINALITY AS key (attnum, index) JOIN pg_attribute USING (attnum) WHERE attrelid = conrelid ORDER BY index)
-      FROM pg_constraint JOIN pg_class ON pg_class.oid = conrelid
-      WHERE relname = ? AND conname = ? AND cardinality(conkey) = ?
+      FROM pg_constraint AS split JOIN pg_class ON pg_class.oid = conrelid
+      WHERE (relname = ? OR relname <> ALL (?::name[]) AND NOT EXISTS (SELECT FROM pg_constraint WHERE conname = split.conname AND coninhcount = 0 AND oid <> split.oid))
+        AND conname = ? AND cardinality(conkey) = ?
         AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = conrelid AND starts_with(tgname, 'twoshape_required_'))
         AND NOT EXISTS (SELECT FROM pg_class WHERE oid IN (SELECT twoshape.list_partition_tree(conrelid)) AND NOT pg_has_role(relowner, 'USAGE'))
       """;
@@ -34,7 +37,7 @@ public final class ContractUpgrade {
   }
 
   /** Returns an empty script if {@code table} has its triggers, or no longer has the split. */
-  public static String planTriggers(SqlSession session, Table table) {
+  public static String planTriggers(SqlSession session, Epoch epoch, Table table) {
     Table contracted = table.finishMigration();
     StringBuilder script = new StringBuilder();
     int triggerCount = 0;
@@ -48,6 +51,7 @@ public final class ContractUpgrade {
               UNPROTECTED_SPLITS,
               row -> new Split(row.getString(1), SqlSession.readTexts(row, 2)),
               ShapeLayout.getUnqualifiedName(table),
+              epoch.tables().stream().map(ShapeLayout::getUnqualifiedName).toList(),
               Ascii.truncate(
                   ShapeLayout.COLUMN_PREFIX + constraint.unparsedId() + "_" + names.getLast(),
                   ShapeLayout.NAME_LENGTH_MAX,

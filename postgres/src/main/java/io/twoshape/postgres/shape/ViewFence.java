@@ -10,11 +10,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Closes the target shape for a rollback that does not get the table's lock. Revoking privileges
- * and replacing functions need none. {@link ShapeRepairs} replaces the view once the lock is free.
+ * Closes the target shape for a rollback that does not get the table's lock, or may not alter a
+ * partition. Revoking privileges and replacing functions need neither. {@link ShapeRepairs}
+ * replaces the view once it can.
  */
 public final class ViewFence {
   private static final String LOCK_NOT_AVAILABLE = "55P03";
+  private static final String INSUFFICIENT_PRIVILEGE = "42501";
 
   private final ShardTerm term;
 
@@ -95,13 +97,13 @@ public final class ViewFence {
                 Sql.quoteText(installation.withFence().formatComment()));
   }
 
-  /** Returns false after a lock timeout. */
+  /** Returns false after a lock timeout, or if the role lacks a privilege. */
   private static boolean tryTransaction(Runnable transaction) {
     try {
       transaction.run();
       return true;
     } catch (DatabaseException e) {
-      if (!e.getSqlState().equals(LOCK_NOT_AVAILABLE)) {
+      if (!List.of(LOCK_NOT_AVAILABLE, INSUFFICIENT_PRIVILEGE).contains(e.getSqlState())) {
         throw e;
       }
       return false;

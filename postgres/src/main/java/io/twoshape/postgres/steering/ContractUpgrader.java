@@ -55,7 +55,7 @@ public final class ContractUpgrader extends Reconciler {
     for (Table table : tables) {
       session.execute(
           term.formatFence(epoch) + "SELECT twoshape.run_script(?)",
-          ContractUpgrade.planTriggers(session, table));
+          ContractUpgrade.planTriggers(session, epoch, table));
     }
     session.execute(
         "UPDATE twoshape.control SET has_required_triggers = true; " + term.formatFence(epoch));

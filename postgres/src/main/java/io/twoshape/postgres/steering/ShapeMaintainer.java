@@ -30,7 +30,7 @@ public final class ShapeMaintainer extends Reconciler {
 
   private static final String REQUIRE_OWNERSHIP =
       """
-      SELECT twoshape.raise_if_present(format('role %I does not own partition %s, so the phase cannot change; run ALTER TABLE %2$s OWNER TO %s', current_user, relid, root.relowner::regrole))
+      SELECT twoshape.raise_if_present(format('role %I does not own partition %s, so the migration cannot finish; run ALTER TABLE %2$s OWNER TO %s', current_user, relid, root.relowner::regrole))
       FROM pg_class AS root, pg_partition_tree(root.oid) JOIN pg_class AS partition ON partition.oid = relid
       WHERE root.oid = ?::regclass AND level > 0 AND NOT pg_has_role(partition.relowner, 'USAGE')
       """;

@@ -142,5 +142,5 @@ BEGIN
   WHERE database = current_database() AND (slot_name = stream_name OR slot_name ~ '^pg_\d+_sync_' AND copy_id IS NOT NULL);
   DROP PUBLICATION IF EXISTS twoshape, twoshape_heartbeats;
   PERFORM twoshape.set_role_default(unnest(pinned_settings), 'DEFAULT') FROM twoshape.control;
-  UPDATE twoshape.control SET copy_id = NULL, pinned_settings = NULL;
+  UPDATE twoshape.control SET copy_id = NULL, pinned_settings = NULL, heartbeat_publication_lsn = NULL;
 END $$;

@@ -22,7 +22,14 @@ row_functions AS (
     SELECT callee.oid FROM called JOIN candidates AS caller ON caller.oid = id JOIN candidates AS callee
       ON strpos(lower(caller.prosrc), '.' || callee.proname || '(') > 0
         OR callee.oid IN (SELECT refobjid FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = id AND refclassid = classid))
-  SELECT candidates.* FROM called JOIN candidates ON oid = id)
+  SELECT candidates.* FROM called JOIN candidates ON oid = id),
+-- Each site computes a stored generated column.
+generating_functions AS (
+  SELECT attrelid, attname, attinhcount, pg_proc.oid::regprocedure AS function_id, proconfig, CASE WHEN prokind = 'f' THEN pg_get_functiondef(pg_proc.oid) END AS definition
+  FROM pg_attribute JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+    JOIN pg_depend ON classid = pg_attrdef.tableoid AND objid = pg_attrdef.oid JOIN pg_proc ON refclassid = pg_proc.tableoid AND refobjid = pg_proc.oid
+    JOIN pg_language ON pg_language.oid = prolang AND lanname NOT IN ('c', 'internal')
+  WHERE attgenerated = 's')
 SELECT DISTINCT format('table %s has no primary key, and the standby cannot identify a row by column %I, whose type %s has no exact equality; add a primary key', name, attname, type_id::regtype)
 FROM part_types JOIN pg_type ON oid = type_id
 WHERE typname = 'citext' OR collation_id IN (SELECT oid FROM pg_collation WHERE NOT collisdeterministic)
@@ -52,9 +59,11 @@ SELECT DISTINCT format('function %s uses type %s, whose operators are not found 
 FROM row_functions JOIN pg_proc USING (oid, prosrc), pg_cast JOIN pg_type AS base ON base.oid = castsource JOIN pg_type AS used ON base.oid IN (used.oid, used.typbasetype, used.typelem)
 WHERE castsource >= 16384 AND casttarget < 16384 AND castcontext = 'i' AND prosqlbody IS NULL AND (used.oid = ANY (proargtypes) OR strpos(lower(prosrc), used.typname) > 0)
 UNION ALL
--- Each site computes such a column, and IMMUTABLE is often declared for a cast that depends on the time zone.
-SELECT DISTINCT format('function %s computes a generated column, which replication would do in another time zone than the client''s; run ALTER FUNCTION %1$s SET TimeZone = ''UTC'', or another zone', pg_proc.oid::regprocedure)
-FROM pg_attribute JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
-  JOIN pg_depend ON classid = pg_attrdef.tableoid AND objid = pg_attrdef.oid JOIN pg_proc ON refclassid = pg_proc.tableoid AND refobjid = pg_proc.oid
-  JOIN pg_language ON pg_language.oid = prolang AND lanname NOT IN ('c', 'internal')
-WHERE attgenerated = 's' AND coalesce(proconfig::text, '') !~* 'timezone=' AND CASE WHEN prokind = 'f' THEN pg_get_functiondef(pg_proc.oid) ~* 'timestamptz|with time zone|to_timestamp' END
+-- IMMUTABLE is often declared for a cast that depends on the time zone.
+SELECT DISTINCT format('function %s computes a generated column, which replication would do in another time zone than the client''s; run ALTER FUNCTION %1$s SET TimeZone = ''UTC'', or another zone', function_id)
+FROM generating_functions WHERE coalesce(proconfig::text, '') !~* 'timezone=' AND definition ~* 'timestamptz|with time zone|to_timestamp'
+UNION ALL
+SELECT DISTINCT format('function %s uses %s, so the standby would compute another value for a generated column; run ALTER TABLE %s ALTER %I DROP EXPRESSION, and fill it in a trigger', function_id, call[1], attrelid::regclass, attname)
+FROM generating_functions, regexp_match(regexp_replace(lower(definition), '--[^\n]*', '', 'g'),
+  '\m((?:current_setting|now|(?:clock|statement|transaction)_timestamp|random|gen_random_uuid|nextval)(?=\s*\()|(?:current_(?:user|date|timestamp)|session_user)\M)') AS call
+WHERE attinhcount = 0 AND call IS NOT NULL

@@ -68,8 +68,9 @@ definitions (name, definition, query) AS (
   FROM relations JOIN pg_index ON indexrelid = oid WHERE indisvalid
   UNION ALL
   -- A partition's copy of a constraint has a generated name, and so has a NOT NULL constraint. A purge validates the driver's own at the primary only.
+  -- The standby cannot validate a time-dependent check that older rows violate.
   SELECT format('constraint %I on %s', conname, name),
-    CASE WHEN contype IN ('c', 'x') THEN ROW(contype, convalidated OR conname ^@ 'twoshape_', connoinherit, condeferrable, condeferred, conexclop::regoperator[], to_jsonb(pg_constraint) @> '{"conenforced": false}')::text
+    CASE WHEN contype IN ('c', 'x') THEN ROW(contype, convalidated OR conname ^@ 'twoshape_' OR pg_constraint.oid IN (TABLE time_dependent_checks), connoinherit, condeferrable, condeferred, conexclop::regoperator[], to_jsonb(pg_constraint) @> '{"conenforced": false}')::text
       ELSE pg_get_constraintdef(pg_constraint.oid) END,
     'SELECT ' || pg_get_expr(conbin, conrelid) || ' AS value FROM ' || name
   FROM relations JOIN pg_constraint ON conrelid = relations.oid WHERE contype <> 'n' AND conparentid = 0 AND coninhcount = 0

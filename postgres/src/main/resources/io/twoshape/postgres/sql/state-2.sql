@@ -18,6 +18,16 @@ ALTER TABLE twoshape.control
   ADD dropped_origin_count bigint,           -- how many replication origins the server had dropped at the last check
   ADD pinned_settings text[];                -- what the move has set for the driver's role
 
+-- A copy of format 1 lacks this publication. The position is at or after its commit, and starts at the maximum.
+ALTER TABLE twoshape.control ADD heartbeat_publication_lsn pg_lsn;
+DO $$
+BEGIN
+  IF EXISTS (SELECT FROM pg_publication, twoshape.control WHERE pubname = 'twoshape') THEN
+    CREATE PUBLICATION twoshape_heartbeats FOR TABLE twoshape.heartbeats;
+    UPDATE twoshape.control SET heartbeat_publication_lsn = 'FFFFFFFF/FFFFFFFF';
+  END IF;
+END $$;
+
 -- Not replicated. A table counts as verified while its fingerprint is the recorded one at both sites.
 CREATE TABLE twoshape.verified_tables (table_id oid PRIMARY KEY, fingerprint text, invalidation_count bigint NOT NULL DEFAULT 0);
 

@@ -120,13 +120,13 @@ BEGIN
   RETURN coalesce(creation, '');
 END $$;
 
--- The standby leaves a table that it has not copied out of a TRUNCATE, which a foreign key then refuses. And the rows that it copies may violate an unvalidated constraint.
-CREATE OR REPLACE FUNCTION twoshape.suspend_constraints(truncated_tables text[]) RETURNS void LANGUAGE plpgsql SET lock_timeout = '500ms' AS $$
+-- The standby leaves a table that it has not copied out of a TRUNCATE, which a foreign key then refuses. And the rows that it copies may violate an unvalidated or time-dependent constraint.
+CREATE OR REPLACE FUNCTION twoshape.suspend_constraints(truncated_tables text[], time_dependent_ids oid[]) RETURNS void LANGUAGE plpgsql SET lock_timeout = '500ms' AS $$
 DECLARE
   id oid;
 BEGIN
   FOR id IN SELECT oid FROM pg_constraint WHERE conparentid = 0 AND confrelid IN (SELECT to_regclass(unnest(truncated_tables)))
-    OR oid IN (SELECT twoshape.list_unvalidated_constraints()) AND conrelid IN (
+    OR oid IN (SELECT twoshape.list_unvalidated_constraints() UNION SELECT unnest(time_dependent_ids)) AND conrelid IN (
       SELECT coalesce(relid, srrelid::regclass) FROM pg_subscription_rel LEFT JOIN pg_partition_ancestors(srrelid) ON true WHERE srsubstate <> 'r')
   LOOP
     BEGIN
@@ -146,6 +146,8 @@ BEGIN
   BEGIN
     EXECUTE coalesce(creation, '');
   EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR foreign_key_violation THEN
+  WHEN check_violation THEN
+    EXECUTE regexp_replace(creation, '(?=; COMMENT ON CONSTRAINT )', ' NOT VALID');
   END;
   RETURN creation IS NOT NULL;
 END $$;
@@ -166,6 +168,13 @@ END $$;
 CREATE OR REPLACE FUNCTION twoshape.select_publication(publication text) RETURNS void LANGUAGE sql AS $$
   SELECT twoshape.run_script(format('ALTER SUBSCRIPTION twoshape SET PUBLICATION %I WITH (refresh = false)', publication))
   FROM pg_subscription WHERE subname = 'twoshape' AND oid IN (SELECT srsubid FROM pg_subscription_rel) AND subpublications <> ARRAY[publication]
+$$;
+
+-- A slot cannot decode WAL that is older than a publication, so one that the upgrade has added is usable only once the slot has passed it.
+CREATE OR REPLACE FUNCTION twoshape.prepare_heartbeat_publication(stream_name name) RETURNS boolean LANGUAGE sql AS $$
+  UPDATE twoshape.control SET heartbeat_publication_lsn = pg_current_wal_insert_lsn() WHERE heartbeat_publication_lsn > pg_current_wal_insert_lsn();
+  SELECT EXISTS (SELECT FROM pg_publication, pg_replication_slots, twoshape.control
+                 WHERE pubname = 'twoshape_heartbeats' AND slot_name = stream_name AND restart_lsn >= coalesce(heartbeat_publication_lsn, '0/0'))
 $$;
 
 CREATE OR REPLACE FUNCTION twoshape.find_apply_worker() RETURNS int LANGUAGE sql AS $$
