@@ -1,7 +1,9 @@
 package io.twoshape.storenode;
 
+import io.netty.handler.codec.http.HttpMethod;
 import io.twoshape.client.routing.RequestRouter;
 import io.twoshape.client.routing.RouterSettings;
+import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.Peer;
@@ -21,6 +23,8 @@ import io.twoshape.server.monitoring.MonitoringApi;
 import io.twoshape.server.monitoring.ReplicaMetrics;
 import io.twoshape.server.node.NodeRuntime;
 import io.twoshape.server.node.NodeService;
+import io.twoshape.server.operator.ControlRecovery;
+import io.twoshape.store.ShardReplica;
 import io.twoshape.store.StoreNode;
 import io.twoshape.store.shard.StoreSettings;
 import io.twoshape.storenode.gateway.Gateway;
@@ -101,6 +105,23 @@ final class StoreService implements NodeService {
                     new TrafficMetrics(store.getTraffic()),
                     new LogMetrics(store.getDiskStatus())));
     new Gateway(this::createRouter, epochs, store.getClock()::getTimeMillis).addRoutes(routes);
+    routes.add(
+        HttpMethod.GET,
+        ControlRecovery.PATH,
+        Peer.Role.OPERATOR,
+        exchange -> runtime.loop().execute(() -> exchange.sendJson(listLeaderEpochs())));
+  }
+
+  private List<ControlRecovery.ShardEpoch> listLeaderEpochs() {
+    List<Integer> ledShards = store.getLeaderStatuses().stream().map(ShardStatus::shard).toList();
+    return store.getReplicas().stream()
+        .map(ShardReplica::getContext)
+        .filter(shard -> ledShards.contains(shard.index()))
+        .map(
+            shard ->
+                new ControlRecovery.ShardEpoch(
+                    shard.index(), shard.state().getCommittedEpoch().summarize()))
+        .toList();
   }
 
   private RequestRouter createRouter(NettyEventLoop httpLoop) {

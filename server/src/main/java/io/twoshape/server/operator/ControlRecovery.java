@@ -6,24 +6,34 @@ import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.orchestrator.ControlNode.LogEnd;
 import io.twoshape.raft.log.LogPosition;
 import io.twoshape.server.ClusterException;
+import io.twoshape.server.Deadline;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.NodeEntry;
 import io.twoshape.server.http.EpochView;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /**
  * Restarts the control log from the longest copy at the primary site, after the permanent loss of
  * the other site (journal/control-log-recovery.md). Methods throw {@link ClusterException}.
  */
 public final class ControlRecovery {
-  static final String PATH = "/v1/control-recovery";
+  /** What a store node answers at {@link #PATH}, for each shard that it leads. */
+  public record ShardEpoch(int shard, EpochSummary epoch) {}
+
+  public static final String PATH = "/v1/control-recovery";
+  private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
   private static final int CONCURRENT_REQUEST_COUNT_MAX = 256;
 
   private final ClusterDirectory directory;
@@ -77,11 +87,43 @@ public final class ControlRecovery {
             logEnds.entrySet(), Comparator.comparing(entry -> entry.getValue().position()));
     EpochSummary logged = longest.getValue().epoch();
     requireSurvivingPrimary(logged.number(), logged.primarySite());
-    // The shards may have a handover that the control nodes lack.
-    queryNodes(survivors, "/v1/epoch", EpochView.class).values().stream()
+    requireNoLaterHandover(
+        survivors.stream().filter(node -> node.role() == NodeInfo.Role.STORE).toList(), logged);
+    return longest;
+  }
+
+  /** A shard may have committed, or its node heard of, a handover that the control nodes lack. */
+  private void requireNoLaterHandover(List<NodeEntry> storeNodes, EpochSummary logged) {
+    awaitShardEpochs(storeNodes).stream()
+        .filter(epoch -> epoch.number() > logged.number())
+        .forEach(epoch -> requireSurvivingPrimary(epoch.number(), epoch.primarySite()));
+    queryNodes(storeNodes, "/v1/epoch", EpochView.class).values().stream()
         .filter(view -> view.epoch() > logged.number())
         .forEach(view -> requireSurvivingPrimary(view.epoch(), view.primarySite()));
-    return longest;
+  }
+
+  /** Only a leader is certain to have applied everything that its shard has committed. */
+  private Collection<EpochSummary> awaitShardEpochs(List<NodeEntry> storeNodes) {
+    int shardCount = storeNodes.isEmpty() ? 0 : directory.getConfig().shardCount();
+    Map<Integer, EpochSummary> epochsByShard = new HashMap<>();
+    Deadline deadline = Deadline.after(ELECTION_TIMEOUT);
+    while (true) {
+      Map<NodeEntry, ShardEpoch[]> replies = queryNodes(storeNodes, PATH, ShardEpoch[].class);
+      replies.values().stream()
+          .flatMap(Stream::of)
+          .forEach(reply -> epochsByShard.put(reply.shard(), reply.epoch()));
+      if (epochsByShard.size() == shardCount) {
+        return epochsByShard.values();
+      }
+
+      String problem =
+          "only %d of the %d shards of site %s have a leader; start its store nodes"
+              .formatted(epochsByShard.size(), shardCount, lostSite.getOther());
+      if (replies.isEmpty() || deadline.hasExpired()) {
+        throw createRefusal(problem);
+      }
+      deadline.sleepOrFail(RETRY_INTERVAL, problem);
+    }
   }
 
   private void requireSiteSilent() {
