@@ -52,6 +52,9 @@ public final class ControlNode {
   /** The last entry of a replica, which may be uncommitted, and the epoch after it. */
   public record LogEnd(LogPosition position, EpochSummary epoch) {}
 
+  /** {@code shardsHaveHandover} refers to the seal that is, or follows, the log's last epoch. */
+  public record RecoveryRequest(LogPosition expectedEnd, boolean shardsHaveHandover) {}
+
   private record RunningInspection(Command command, List<Consumer<PlanInspection>> actions) {}
 
   private final BootstrapConfig bootstrapConfig;
@@ -66,7 +69,7 @@ public final class ControlNode {
   private final Queue<Runnable> commandsBehindInspection = new ArrayDeque<>();
   private ControlLog log;
   private RaftGroup group;
-  private boolean recoveryForced;
+  private @Nullable RecoveryRequest pendingRecovery;
   private @Nullable Orchestrator orchestrator;
   private @Nullable RunningInspection runningInspection;
   private long publishedEpoch;
@@ -164,7 +167,8 @@ public final class ControlNode {
    * Continues the control log from this replica alone, after the permanent loss of the other site
    * (journal/control-log-recovery.md). Returns the reason for a refusal, if any.
    */
-  public Optional<String> forceRecovery(LogPosition expectedEnd) {
+  public Optional<String> forceRecovery(RecoveryRequest request) {
+    LogPosition expectedEnd = request.expectedEnd();
     if (getLeaderId() != NodeInfo.NO_NODE) {
       return Optional.of("node " + getLeaderId() + " leads the control log");
     }
@@ -174,7 +178,7 @@ public final class ControlNode {
       return Optional.of("this node has no control log that ends at " + expectedEnd);
     }
 
-    recoveryForced = true;
+    pendingRecovery = request;
     group.forceSoleVoter();
     return Optional.empty();
   }
@@ -289,8 +293,8 @@ public final class ControlNode {
                   driver.getShards(),
                   goalDeadline),
               bootstrapConfig.tables());
-      orchestrator.startTerm(term, recoveryForced);
-      recoveryForced = false;
+      orchestrator.startTerm(term, pendingRecovery);
+      pendingRecovery = null;
     }
 
     @Override

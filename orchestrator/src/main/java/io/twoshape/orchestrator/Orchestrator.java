@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -100,14 +101,15 @@ final class Orchestrator {
     nextMembershipNanos = context.loop().nanoTime() + MEMBERSHIP_INTERVAL.toNanos();
   }
 
-  /** {@code afterRecovery} means that the log may lack the last entries of a lost site. */
-  void startTerm(long term, boolean afterRecovery) {
+  /** {@code recovery} is null except in the first term after one. */
+  void startTerm(long term, ControlNode.@Nullable RecoveryRequest recovery) {
     context.goalDeadline().startTerm();
     context.shards().startTerm(term, this::onStatus);
     context.driver().getClusterManager().ifPresent(ClusterManager::startTerm);
-    seals.abortInheritedSeal();
-    if (afterRecovery) {
-      seals.repeatPossibleSeal();
+    if (recovery == null) {
+      seals.abortInheritedSeal();
+    } else {
+      seals.decideRecoveredSeal(recovery.shardsHaveHandover());
     }
     usage.restoreUsage();
     onStateChanged();

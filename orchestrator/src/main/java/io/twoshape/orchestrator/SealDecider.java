@@ -1,6 +1,7 @@
 package io.twoshape.orchestrator;
 
 import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.orchestrator.api.CutoverTimeline;
@@ -27,6 +28,7 @@ final class SealDecider {
   private EventLoop.Timer deadline = () -> {};
   private long observedEpoch;
   private boolean handoverProposed;
+  private boolean handoverKnown;
 
   SealDecider(
       LeaderContext context,
@@ -52,20 +54,27 @@ final class SealDecider {
   }
 
   /**
-   * A lost target may have sealed the shards with an entry that never reached this site's control
-   * nodes. The same seal is logged here, so that its abort reopens them.
+   * Replaces {@link #abortInheritedSeal} in a recovered log, which may lack a seal that the shards
+   * have. That seal is logged again, and aborted unless the shards have its handover.
    */
-  void repeatPossibleSeal() {
-    Goal goal = context.state().getGoal();
-    if (goal != null
-        && !context.getEpoch().sealed()
-        && context.getDecisionSite() == DecisionSite.TARGET) {
-      Step seal = new StepPlanner(context.state()).planSteps(goal.command()).getFirst();
+  void decideRecoveredSeal(boolean shardsHaveHandover) {
+    handoverKnown = shardsHaveHandover;
+    Epoch epoch = context.getEpoch();
+    if (!epoch.sealed() && (handoverKnown || context.getDecisionSite() == DecisionSite.TARGET)) {
+      Step seal =
+          new Step(
+              epoch.phase() == Phase.READ_FLIP
+                  ? new Transition.Advance(true)
+                  : new Transition.Rollback(true, true),
+              epoch);
       tracer.startTimeline(CutoverTimeline.Event.SEAL_INHERITED);
       proposer.accept(
           List.of(
               new Change.EpochChange(seal.to(), false),
-              context.createEvent(goal.operator(), seal.getDescription(), seal.to())));
+              context.createEvent(
+                  LeaderContext.AUTOMATIC_OPERATOR, seal.getDescription(), seal.to())));
+    } else if (!handoverKnown) {
+      abortInheritedSeal();
     }
   }
 
@@ -95,8 +104,9 @@ final class SealDecider {
   }
 
   void handOverIfDrained() {
-    if (!handoverProposed && epochs.isDrained()) {
+    if (!handoverProposed && (handoverKnown || epochs.isDrained())) {
       handoverProposed = true;
+      handoverKnown = false;
       proposer.accept(
           createDecision(
               new Transition.HandOver(), "", context.state().getCutovers().add(1, 0, 0)));

@@ -4,7 +4,7 @@ import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.orchestrator.ControlNode.LogEnd;
-import io.twoshape.raft.log.LogPosition;
+import io.twoshape.orchestrator.ControlNode.RecoveryRequest;
 import io.twoshape.server.ClusterException;
 import io.twoshape.server.Deadline;
 import io.twoshape.server.config.ClusterDirectory;
@@ -12,6 +12,7 @@ import io.twoshape.server.config.NodeEntry;
 import io.twoshape.server.http.EpochView;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -53,10 +54,9 @@ public final class ControlRecovery {
 
   /** Checks the preconditions, and returns once the recovered log has a leader. */
   public void recoverLog() {
-    Map.Entry<NodeEntry, LogEnd> longest = selectLongestLog();
+    Map.Entry<NodeEntry, RecoveryRequest> longest = selectLongestLog();
     try {
-      http.sendRequest(
-          longest.getKey(), "POST", PATH, longest.getValue().position(), LogPosition.class);
+      http.sendRequest(longest.getKey(), "POST", PATH, longest.getValue(), RecoveryRequest.class);
     } catch (IOException e) {
       throw new ClusterException(
           "unknown outcome of the recovery: " + e.getMessage() + "; run the command again", e);
@@ -65,7 +65,7 @@ public final class ControlRecovery {
     var _ = new OperatorClient(directory).getStatus();
   }
 
-  private Map.Entry<NodeEntry, LogEnd> selectLongestLog() {
+  private Map.Entry<NodeEntry, RecoveryRequest> selectLongestLog() {
     requireSiteSilent();
     List<NodeEntry> survivors = listNodes(lostSite.getOther());
     List<NodeEntry> controlNodes =
@@ -85,21 +85,37 @@ public final class ControlRecovery {
     Map.Entry<NodeEntry, LogEnd> longest =
         Collections.max(
             logEnds.entrySet(), Comparator.comparing(entry -> entry.getValue().position()));
-    EpochSummary logged = longest.getValue().epoch();
-    requireSurvivingPrimary(logged.number(), logged.primarySite());
-    requireNoLaterHandover(
-        survivors.stream().filter(node -> node.role() == NodeInfo.Role.STORE).toList(), logged);
-    return longest;
+    LogEnd end = longest.getValue();
+    boolean handedOver =
+        checkHandover(
+            end.epoch(),
+            survivors.stream().filter(node -> node.role() == NodeInfo.Role.STORE).toList());
+    return Map.entry(longest.getKey(), new RecoveryRequest(end.position(), handedOver));
   }
 
-  /** A shard may have committed, or its node heard of, a handover that the control nodes lack. */
-  private void requireNoLaterHandover(List<NodeEntry> storeNodes, EpochSummary logged) {
-    awaitShardEpochs(storeNodes).stream()
-        .filter(epoch -> epoch.number() > logged.number())
-        .forEach(epoch -> requireSurvivingPrimary(epoch.number(), epoch.primarySite()));
-    queryNodes(storeNodes, "/v1/epoch", EpochView.class).values().stream()
-        .filter(view -> view.epoch() > logged.number())
-        .forEach(view -> requireSurvivingPrimary(view.epoch(), view.primarySite()));
+  /**
+   * Requires that the surviving site is primary in the newest epoch that it knows. Returns whether
+   * the log lacks the handover to that site.
+   */
+  private boolean checkHandover(EpochSummary logged, List<NodeEntry> storeNodes) {
+    List<EpochSummary> epochs = new ArrayList<>(List.of(logged));
+    epochs.addAll(awaitShardEpochs(storeNodes));
+    for (EpochView view : queryNodes(storeNodes, "/v1/epoch", EpochView.class).values()) {
+      epochs.add(new EpochSummary(view.epoch(), view.phase(), view.primarySite(), view.sealed()));
+    }
+    EpochSummary newest = Collections.max(epochs, Comparator.comparingLong(EpochSummary::number));
+    if (newest.primarySite() == lostSite) {
+      throw createRefusal(
+          "site %s is primary in epoch %d, and there is no failover"
+              .formatted(lostSite, newest.number()));
+    }
+
+    if (newest.number() > logged.number() + (logged.sealed() ? 1 : 2)) {
+      throw createRefusal(
+          "the shards have epoch %d, but the longest surviving control log ends at epoch %d"
+              .formatted(newest.number(), logged.number()));
+    }
+    return logged.primarySite() == lostSite;
   }
 
   /** Only a leader is certain to have applied everything that its shard has committed. */
@@ -133,14 +149,6 @@ public final class ControlRecovery {
             .toList();
     if (!runningIds.isEmpty()) {
       throw createRefusal("nodes %s of site %s still run".formatted(runningIds, lostSite));
-    }
-  }
-
-  private void requireSurvivingPrimary(long epochNumber, Site primarySite) {
-    if (primarySite == lostSite) {
-      throw createRefusal(
-          "site %s is primary in epoch %d, and there is no failover"
-              .formatted(lostSite, epochNumber));
     }
   }
 

@@ -11,7 +11,6 @@ import io.twoshape.orchestrator.ControlNode;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandRequest;
 import io.twoshape.orchestrator.api.CommandResult;
-import io.twoshape.raft.log.LogPosition;
 import io.twoshape.server.config.NodeEntry;
 import io.twoshape.server.http.HttpExchange;
 import io.twoshape.server.http.HttpRoutes;
@@ -75,17 +74,18 @@ public final class OperatorApi {
         ControlRecovery.PATH,
         Peer.Role.OPERATOR,
         exchange -> {
-          LogPosition expected = exchange.readJson(LogPosition.class);
-          loop.execute(() -> forceRecovery(exchange, expected));
+          ControlNode.RecoveryRequest request =
+              exchange.readJson(ControlNode.RecoveryRequest.class);
+          loop.execute(() -> forceRecovery(exchange, request));
         });
   }
 
-  private void forceRecovery(HttpExchange exchange, LogPosition expected) {
+  private void forceRecovery(HttpExchange exchange, ControlNode.RecoveryRequest request) {
     control
-        .forceRecovery(expected)
+        .forceRecovery(request)
         .ifPresentOrElse(
             reason -> exchange.sendError(ErrorCode.BAD_REQUEST, reason),
-            () -> exchange.sendJson(expected));
+            () -> exchange.sendJson(request));
   }
 
   private void addLeaderQuery(HttpRoutes routes, String path, Supplier<@Nullable Object> query) {

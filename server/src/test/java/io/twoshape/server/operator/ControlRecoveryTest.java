@@ -74,6 +74,15 @@ class ControlRecoveryTest {
   }
 
   @Test
+  void acceptsALogThatLacksOneCutoverButNoMore() {
+    setEpochs(HANDOVER, new EpochSummary(9, Phase.READ_FLIP, Site.A, false));
+    assertThatCode(recovery::checkPreconditions).doesNotThrowAnyException();
+
+    setEpochs(HANDOVER, new EpochSummary(10, Phase.BACKFILL, Site.A, false));
+    assertThatThrownBy(recovery::checkPreconditions).hasMessageContaining("ends at epoch 7");
+  }
+
+  @Test
   void refusesWhileAShardIsSilent() {
     setEpochs(SEAL, SEAL);
     storeReply.set(null);

@@ -8,7 +8,6 @@ import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.ControlNode;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.DecisionSite;
-import io.twoshape.raft.log.LogPosition;
 import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.SimNode;
 import java.util.Collections;
@@ -85,6 +84,24 @@ class ControlRecoveryScheduleTest extends ScriptedCluster {
   }
 
   @Test
+  void handoverThatOnlyTheShardsHaveIsLoggedAgain() {
+    advanceTo(Phase.SITE_CUTOVER);
+    runMillis(1000);
+    listControlNodes(Site.A).forEach(SimNode::losePower);
+    Runnable forgetLostEntries = harness.raft.saveHistories(List.of(Group.CONTROL));
+    rollBackTo(Phase.READ_FLIP);
+    loseSite(Site.B);
+    forgetLostEntries.run();
+    restartControlNodes(Site.A);
+    assertThat(readLogEnd(findLongestLog(Site.A)).epoch().primarySite()).isEqualTo(Site.B);
+
+    assertThat(forceRecovery(findLongestLog(Site.A), true)).isEmpty();
+
+    assertMigrationContinuesAt(Site.A);
+    cluster.getNodes(Site.B).forEach(SimNode::reprovision);
+  }
+
+  @Test
   void recoveryIsRefusedWhileTheLogHasALeader() {
     assertThat(forceRecovery(findLongestLog(Site.B)).orElseThrow())
         .contains("leads the control log");
@@ -120,12 +137,16 @@ class ControlRecoveryScheduleTest extends ScriptedCluster {
   }
 
   private Optional<String> forceRecovery(SimNode node) {
-    LogPosition end = readLogEnd(node).position();
+    return forceRecovery(node, false);
+  }
+
+  private Optional<String> forceRecovery(SimNode node, boolean shardsHaveHandover) {
+    var request = new ControlNode.RecoveryRequest(readLogEnd(node).position(), shardsHaveHandover);
     return harness.awaitCallback(
         onResult ->
             node.getProcess()
                 .getLoop()
-                .execute(() -> onResult.accept(node.findControl().forceRecovery(end))));
+                .execute(() -> onResult.accept(node.findControl().forceRecovery(request))));
   }
 
   private SimNode findLongestLog(Site site) {
