@@ -4,9 +4,12 @@ import com.google.common.collect.Iterables;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.DatabaseDriver;
 import io.twoshape.plan.input.YamlNode;
+import io.twoshape.postgres.catalog.DriverSchema;
 import io.twoshape.postgres.shape.ShapeLayout;
+import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.DatabaseUrl;
 import io.twoshape.postgres.sql.Sql;
+import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.postgres.term.Shard;
 import io.twoshape.server.config.ClusterConfig;
 import io.twoshape.server.config.ClusterDirectory;
@@ -26,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Gatherers;
 
 /** PostgreSQL: one database per shard at each site. */
 public final class PostgresProvider implements DriverProvider {
@@ -107,6 +111,32 @@ public final class PostgresProvider implements DriverProvider {
     return Optional.of(
         "Once no old version can return, move the table back in each database: CALL twoshape.move_table_back(%s)"
             .formatted(Sql.quoteText(ShapeLayout.quoteShapeName(table, shape))));
+  }
+
+  @Override
+  public List<DatabaseEpoch> readDatabaseEpochs(ClusterConfig config, Site site) {
+    return listShards(config).stream()
+        .filter(shard -> shard.listSites().contains(site))
+        .gather(
+            Gatherers.mapConcurrent(config.shardCount(), shard -> readDatabaseEpoch(shard, site)))
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  private static Optional<DatabaseEpoch> readDatabaseEpoch(Shard shard, Site site) {
+    try (SqlSession session =
+        new SqlSession(shard.getUrl(site), "twoshape", Duration.ofSeconds(5))) {
+      // The stream delivers an epoch to the standby before a control leader confirms it there.
+      return DriverSchema.readControlRow(session, shard.formatIdentity(site))
+          .map(
+              row ->
+                  new DatabaseEpoch(
+                      session.queryLong(
+                          "SELECT greatest(max(number), ?) FROM twoshape.epochs", row.epoch()),
+                      row.serving()));
+    } catch (DatabaseException _) {
+      return Optional.empty();
+    }
   }
 
   private static List<String> readUrls(YamlNode site) {

@@ -88,8 +88,9 @@ public final class ClusterCommand {
               names = {"-y", "--yes"},
               description = "Skip the confirmation.")
           boolean yes) {
+    ClusterDirectory cluster = ClusterDirectory.open(directory.getPath());
     ControlRecovery recovery =
-        new ControlRecovery(ClusterDirectory.open(directory.getPath()), lostSite);
+        new ControlRecovery(cluster, cluster.getConfig().loadProvider(), lostSite);
     recovery.checkPreconditions();
     Confirmation.confirmRecovery(lostSite, yes);
     recovery.recoverLog();

@@ -1,15 +1,19 @@
 package io.twoshape.cli.operator;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.twoshape.cli.support.PostgresCluster;
 import io.twoshape.cli.support.TestCluster;
 import io.twoshape.core.cluster.Site;
+import io.twoshape.orchestrator.api.Status;
 import io.twoshape.postgres.TestPooler;
 import io.twoshape.postgres.TestServer;
 import io.twoshape.postgres.sql.DatabaseUrl;
 import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.server.Posix;
+import io.twoshape.server.config.ClusterConfig;
+import io.twoshape.server.driver.DriverProvider;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -94,6 +98,26 @@ final class PostgresMoveFaultsIT {
       writers.assertHistory(lastPrimary, 1 + 2 * Component.values().length);
       runCommand("migrate verify");
     }
+    assertRecoveryAsksTheDatabases();
+  }
+
+  private void assertRecoveryAsksTheDatabases() {
+    Status status = getCluster().getStatus();
+    Site site = status.primarySite();
+    ClusterConfig config = getCluster().getDirectory().getConfig();
+    for (Site each : Site.values()) {
+      assertThat(config.loadProvider().readDatabaseEpochs(config, each))
+          .containsExactly(new DriverProvider.DatabaseEpoch(status.epoch(), each == site));
+    }
+
+    config.nodes().stream()
+        .filter(node -> node.site() == site)
+        .forEach(node -> getCluster().nodes().killNode(node.id()));
+    assertThat(
+            getCluster()
+                .runCommand(1, "cluster recover-control --yes --lost-site " + site)
+                .errors())
+        .contains("a database of site " + site + " still runs");
   }
 
   private void switchSites(RecordedSqlWriters writers, Fault fault, Component component)

@@ -106,10 +106,17 @@ final class StoreService implements NodeService {
                     new LogMetrics(store.getDiskStatus())));
     new Gateway(this::createRouter, epochs, store.getClock()::getTimeMillis).addRoutes(routes);
     routes.add(
-        HttpMethod.GET,
+        HttpMethod.POST,
         ControlRecovery.PATH,
         Peer.Role.OPERATOR,
-        exchange -> runtime.loop().execute(() -> exchange.sendJson(listLeaderEpochs())));
+        exchange ->
+            runtime
+                .loop()
+                .execute(
+                    () -> {
+                      store.prepareControlRecovery();
+                      exchange.sendJson(listLeaderEpochs());
+                    }));
   }
 
   private List<ControlRecovery.ShardEpoch> listLeaderEpochs() {

@@ -295,6 +295,14 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
     controlLink.fetchEpoch();
   }
 
+  /**
+   * Lets restarted shards elect leaders, whose epochs a recovery of the control log needs. They
+   * still serve nothing without a confirmed epoch.
+   */
+  public void prepareControlRecovery() {
+    controlLink.startMapConfirmation();
+  }
+
   @Override
   public boolean isMapConfirmed() {
     return controlLink.isMapConfirmed();

@@ -2,9 +2,11 @@ package io.twoshape.server.driver;
 
 import io.twoshape.core.cluster.ClusterMembership;
 import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.DatabaseDriver;
 import io.twoshape.core.schema.Table;
 import io.twoshape.plan.input.YamlNode;
+import io.twoshape.server.config.ClusterConfig;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.ConfigurationException;
 import io.twoshape.server.config.DatabaseConfig;
@@ -91,6 +93,14 @@ public interface DriverProvider {
    */
   default Optional<String> describeCleanup(String table, String shape) {
     return Optional.empty();
+  }
+
+  /** The last epoch that an external database holds, and whether it is open to applications. */
+  record DatabaseEpoch(long number, boolean serving) {}
+
+  /** Asks the external databases of {@code site}, and omits those that do not answer. It blocks. */
+  default List<DatabaseEpoch> readDatabaseEpochs(ClusterConfig config, Site site) {
+    return List.of();
   }
 
   /** Starts the service of a node whose role is {@code store}. */

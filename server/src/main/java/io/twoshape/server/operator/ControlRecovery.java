@@ -9,6 +9,8 @@ import io.twoshape.server.ClusterException;
 import io.twoshape.server.Deadline;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.NodeEntry;
+import io.twoshape.server.driver.DriverProvider;
+import io.twoshape.server.driver.DriverProvider.DatabaseEpoch;
 import io.twoshape.server.http.EpochView;
 import java.io.IOException;
 import java.time.Duration;
@@ -38,10 +40,12 @@ public final class ControlRecovery {
   private static final int CONCURRENT_REQUEST_COUNT_MAX = 256;
 
   private final ClusterDirectory directory;
+  private final DriverProvider provider;
   private final Site lostSite;
   private final NodeHttpClient http;
 
-  public ControlRecovery(ClusterDirectory directory, Site lostSite) {
+  public ControlRecovery(ClusterDirectory directory, DriverProvider provider, Site lostSite) {
+    this.provider = provider;
     this.directory = directory;
     this.lostSite = lostSite;
     http = new NodeHttpClient(directory);
@@ -99,7 +103,7 @@ public final class ControlRecovery {
    */
   private boolean checkHandover(EpochSummary logged, List<NodeEntry> storeNodes) {
     List<EpochSummary> epochs = new ArrayList<>(List.of(logged));
-    epochs.addAll(awaitShardEpochs(storeNodes));
+    epochs.addAll(storeNodes.isEmpty() ? readDatabaseEpochs(logged) : awaitShardEpochs(storeNodes));
     for (EpochView view : queryNodes(storeNodes, "/v1/epoch", EpochView.class).values()) {
       epochs.add(new EpochSummary(view.epoch(), view.phase(), view.primarySite(), view.sealed()));
     }
@@ -110,7 +114,7 @@ public final class ControlRecovery {
               .formatted(lostSite, newest.number()));
     }
 
-    if (newest.number() > logged.number() + (logged.sealed() ? 1 : 2)) {
+    if (newest.number() > computeSealNumber(logged) + 1) {
       throw createRefusal(
           "the shards have epoch %d, but the longest surviving control log ends at epoch %d"
               .formatted(newest.number(), logged.number()));
@@ -118,13 +122,44 @@ public final class ControlRecovery {
     return logged.primarySite() == lostSite;
   }
 
+  /** A database that is closed in an epoch after the seal has become the standby. */
+  private List<EpochSummary> readDatabaseEpochs(EpochSummary logged) {
+    List<DatabaseEpoch> databases = queryDatabases(lostSite.getOther());
+    if (databases.size() < directory.getConfig().shardCount()) {
+      throw createRefusal(
+          "only %d of the %d databases of site %s answer; start them, and check the password"
+              .formatted(
+                  databases.size(), directory.getConfig().shardCount(), lostSite.getOther()));
+    }
+
+    return databases.stream()
+        .filter(database -> database.serving() || database.number() > computeSealNumber(logged))
+        .map(
+            database ->
+                new EpochSummary(
+                    database.number(),
+                    logged.phase(),
+                    database.serving() ? lostSite.getOther() : lostSite,
+                    false))
+        .toList();
+  }
+
+  private static long computeSealNumber(EpochSummary logged) {
+    return logged.sealed() ? logged.number() : logged.number() + 1;
+  }
+
+  private List<DatabaseEpoch> queryDatabases(Site site) {
+    return provider.readDatabaseEpochs(directory.getConfig(), site);
+  }
+
   /** Only a leader is certain to have applied everything that its shard has committed. */
   private Collection<EpochSummary> awaitShardEpochs(List<NodeEntry> storeNodes) {
-    int shardCount = storeNodes.isEmpty() ? 0 : directory.getConfig().shardCount();
+    int shardCount = directory.getConfig().shardCount();
     Map<Integer, EpochSummary> epochsByShard = new HashMap<>();
     Deadline deadline = Deadline.after(ELECTION_TIMEOUT);
     while (true) {
-      Map<NodeEntry, ShardEpoch[]> replies = queryNodes(storeNodes, PATH, ShardEpoch[].class);
+      Map<NodeEntry, ShardEpoch[]> replies =
+          queryNodes(storeNodes, "POST", PATH, ShardEpoch[].class);
       replies.values().stream()
           .flatMap(Stream::of)
           .forEach(reply -> epochsByShard.put(reply.shard(), reply.epoch()));
@@ -150,6 +185,9 @@ public final class ControlRecovery {
     if (!runningIds.isEmpty()) {
       throw createRefusal("nodes %s of site %s still run".formatted(runningIds, lostSite));
     }
+    if (!queryDatabases(lostSite).isEmpty()) {
+      throw createRefusal("a database of site " + lostSite + " still runs");
+    }
   }
 
   private List<NodeEntry> listNodes(Site site) {
@@ -158,19 +196,25 @@ public final class ControlRecovery {
 
   /** Returns the replies of the nodes that answer with status 200. */
   private <T> Map<NodeEntry, T> queryNodes(List<NodeEntry> nodes, String path, Class<T> replyType) {
+    return queryNodes(nodes, "GET", path, replyType);
+  }
+
+  private <T> Map<NodeEntry, T> queryNodes(
+      List<NodeEntry> nodes, String method, String path, Class<T> replyType) {
     Map<NodeEntry, T> replies = new LinkedHashMap<>();
     nodes.stream()
         .gather(
             Gatherers.mapConcurrent(
                 CONCURRENT_REQUEST_COUNT_MAX,
-                node -> Map.entry(node, queryNode(node, path, replyType))))
+                node -> Map.entry(node, queryNode(node, method, path, replyType))))
         .forEach(reply -> reply.getValue().ifPresent(value -> replies.put(reply.getKey(), value)));
     return replies;
   }
 
-  private <T> Optional<T> queryNode(NodeEntry node, String path, Class<T> replyType) {
+  private <T> Optional<T> queryNode(
+      NodeEntry node, String method, String path, Class<T> replyType) {
     try {
-      return Optional.of(http.sendRequest(node, "GET", path, null, replyType));
+      return Optional.of(http.sendRequest(node, method, path, null, replyType));
     } catch (IOException _) {
       return Optional.empty();
     }

@@ -15,6 +15,7 @@ import io.twoshape.server.config.ClusterInitializer;
 import io.twoshape.server.config.DatabaseConfig;
 import io.twoshape.server.config.NodeSettings;
 import io.twoshape.server.config.Topology;
+import io.twoshape.server.driver.EmptyDatabaseProvider;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -49,7 +50,10 @@ class ControlRecoveryTest {
             NodeSettings.DEFAULT,
             false);
     recovery =
-        new ControlRecovery(ClusterInitializer.createDirectory(path, topology, true), Site.B);
+        new ControlRecovery(
+            ClusterInitializer.createDirectory(path, topology, true),
+            new EmptyDatabaseProvider(),
+            Site.B);
   }
 
   @AfterEach

@@ -173,10 +173,17 @@ public final class ControlLink {
     }
   }
 
-  private void onMessage(Peer sender, ControlMessage message) {
-    if (epoch.number() == 0 && !outsideNodeHeard && !isStoreNode(sender.id(), self.site())) {
+  /** Confirms the map once other nodes have had the time to send a later one. */
+  public void startMapConfirmation() {
+    if (!outsideNodeHeard) {
       outsideNodeHeard = true;
       loop.schedule(WITNESS_TIMEOUT, () -> mapConfirmed = true);
+    }
+  }
+
+  private void onMessage(Peer sender, ControlMessage message) {
+    if (epoch.number() == 0 && !isStoreNode(sender.id(), self.site())) {
+      startMapConfirmation();
     }
     if (message instanceof Order received) {
       if (epoch.number() > 0 || checkFirstOrder(received)) {
