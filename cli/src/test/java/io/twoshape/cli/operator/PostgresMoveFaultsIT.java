@@ -3,6 +3,7 @@ package io.twoshape.cli.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.twoshape.cli.support.CommandRun;
 import io.twoshape.cli.support.PostgresCluster;
 import io.twoshape.cli.support.TestCluster;
 import io.twoshape.core.cluster.Site;
@@ -113,10 +114,9 @@ final class PostgresMoveFaultsIT {
     config.nodes().stream()
         .filter(node -> node.site() == site)
         .forEach(node -> getCluster().nodes().killNode(node.id()));
-    assertThat(
-            getCluster()
-                .runCommand(1, "cluster recover-control --yes --lost-site " + site)
-                .errors())
+    ProcessBuilder recovery =
+        new PostgresCluster(root).buildCommand("cluster recover-control --yes --lost-site " + site);
+    assertThat(CommandRun.runProcess(recovery).assertExitStatus(1).errors())
         .contains("a database of site " + site + " still runs");
   }
 
