@@ -6,7 +6,7 @@
 
 **Cause:** The source must commit the seal before it drains, and every attempt had the same 500 ms.
 
-**Fix:** `DrainTimeouts` counts successive seals that the source had not committed after half the timeout. For a rollback, or with `--allow-saturated`, the timeout is then longer: at once if the site is saturated, and otherwise after three. A command that ends early names its aborted attempts and the last reason.
+**Fix:** `DrainTimeouts` counts successive seals that the source had not committed after half the timeout. For a rollback, or with `--allow-saturated`, the timeout is then longer: at once if the site is saturated, and otherwise from the third. A command that ends early names its aborted attempts and the last reason.
 
 **Tests:** `RollbackExitTest.rollbackLeavesASiteThatNeedsLongerThanTheDrainTimeoutToSeal` and `timeoutNamesTheAbortedAttempts`.
 

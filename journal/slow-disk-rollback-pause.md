@@ -5,6 +5,7 @@
 **Cause.** The drain timeout doubled up to five times.
 
 **Fix.** A slow source gets one longer timeout, of 1.5 s. An attempt that still fails names the remedy.
+At first only the attempt after an abort got it. An independent test then measured writes of 2.7 to 3.4 s with fsyncs of 900 ms, because the abort needs further slow commits. The running attempt is now extended instead.
 
 **Test.** `RollbackExitTest.noSealOfARollbackFromSlowDisksLastsTwoSeconds`.
 

@@ -37,7 +37,15 @@ final class DrainTimeouts {
             () ->
                 slowSealCount =
                     epochs.isActive() || !context.getEpoch().sealed() ? 0 : slowSealCount + 1);
-    return isSourceSlow() ? Comparators.max(timeout, EXTENDED_TIMEOUT) : timeout;
+    return timeout;
+  }
+
+  /** Returns how much longer a seal may drain once that timeout has passed. */
+  Duration computeExtension() {
+    Duration timeout = context.settings().drainTimeout();
+    return isSourceSlow()
+        ? Comparators.max(timeout, EXTENDED_TIMEOUT).minus(timeout)
+        : Duration.ZERO;
   }
 
   /** Returns the remedy for a seal that has timed out, or an empty string. */
@@ -55,7 +63,6 @@ final class DrainTimeouts {
       return false;
     }
     // A site without requests reports no overload, however slow its disks are.
-    return goal.abortCount() > 0
-        && slowSealCount > (mirrorGate.isSourceOverloaded() ? 0 : TOLERATED_SLOW_SEAL_COUNT);
+    return slowSealCount > (mirrorGate.isSourceOverloaded() ? 0 : TOLERATED_SLOW_SEAL_COUNT);
   }
 }

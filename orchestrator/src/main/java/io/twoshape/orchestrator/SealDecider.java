@@ -88,18 +88,24 @@ final class SealDecider {
     deadline.cancel();
     if (epoch.sealed()) {
       Duration timeout = drainTimeouts.startSeal();
-      deadline =
-          context
-              .loop()
-              .schedule(
-                  timeout,
-                  () ->
-                      proposeAbort(
-                          "after "
-                              + timeout.toMillis()
-                              + " ms, "
-                              + epochs.describeDrain()
-                              + drainTimeouts.describeRemedy()));
+      deadline = context.loop().schedule(timeout, () -> extendOrAbort(timeout));
+    }
+  }
+
+  private void extendOrAbort(Duration timeout) {
+    Duration extension = drainTimeouts.computeExtension();
+    Runnable abort =
+        () ->
+            proposeAbort(
+                "after "
+                    + timeout.plus(extension).toMillis()
+                    + " ms, "
+                    + epochs.describeDrain()
+                    + drainTimeouts.describeRemedy());
+    if (extension.isZero()) {
+      abort.run();
+    } else {
+      deadline = context.loop().schedule(extension, abort);
     }
   }
 

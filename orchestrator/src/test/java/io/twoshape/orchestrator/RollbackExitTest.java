@@ -52,6 +52,7 @@ class RollbackExitTest {
     cluster.runForSeconds(30);
 
     cluster.assertDone(request);
+    assertThat(cluster.getStatus().switches().abortedCount()).isEqualTo(hasRequests ? 0 : 2);
   }
 
   @Test
