@@ -19,7 +19,8 @@ public interface ClusterManager {
 
   /**
    * Returns the version, nodes and placement of a membership that the control log has committed,
-   * and then lost in a restore from a backup.
+   * and then lost in a restore from a backup. If the primary site does not follow that membership,
+   * only its version is returned, with the current nodes and placement.
    */
   default Optional<ClusterMembership> findLostMembership() {
     return Optional.empty();

@@ -11,7 +11,6 @@ import io.twoshape.raft.RaftGroup;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Derives the next membership from finished removals, new addresses and the driver's placement. */
@@ -73,13 +72,15 @@ public final class MembershipPlanner {
     return Optional.of(new Update(next, description));
   }
 
-  /** Nodes that {@code later} lacks are removed again, since the control group may include them. */
+  /** Nodes that {@code later} lacks are drained, which unlike a removal can be undone. */
   private Update adoptMembership(ClusterMembership later) {
     ClusterMembership current = state.getMembership();
     List<NodeInfo> leaving =
         current.nodes().stream().filter(node -> later.findNode(node.id()).isEmpty()).toList();
-    UnaryOperator<List<Integer>> addLeavingIds =
-        ids -> Stream.concat(ids.stream(), leaving.stream().map(NodeInfo::id)).distinct().toList();
+    List<Integer> drainingIds =
+        Stream.concat(current.drainingNodeIds().stream(), leaving.stream().map(NodeInfo::id))
+            .distinct()
+            .toList();
     List<NodeInfo> nodes =
         Stream.concat(later.nodes().stream(), leaving.stream())
             .map(directory::applyConfiguredAddress)
@@ -87,10 +88,8 @@ public final class MembershipPlanner {
     return new Update(
         later
             .createNextVersion(nodes, later.placement())
-            .withDrains(
-                addLeavingIds.apply(current.drainingNodeIds()),
-                addLeavingIds.apply(current.removedNodeIds())),
-        "adopt the store nodes' membership, which a restore of the control log had discarded");
+            .withDrains(drainingIds, current.removedNodeIds()),
+        "continue from the primary shards' membership after a restore of the control log");
   }
 
   /** Returns how many groups may still include the node. */

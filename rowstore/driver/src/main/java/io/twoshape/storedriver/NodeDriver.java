@@ -62,7 +62,7 @@ public interface NodeDriver {
   /** Returns a reason for each live node that lacks one of the translator versions. */
   List<String> findTranslatorConflicts(Map<String, Integer> requiredVersions);
 
-  /** Returns whether a store node has a later map than the control log, which was restored. */
+  /** Returns whether a primary shard's leader has a later map than the restored control log. */
   default boolean isMapOutdated() {
     return false;
   }
@@ -70,6 +70,16 @@ public interface NodeDriver {
   /** Returns the newest such map, once it has arrived. */
   default Optional<ShardMap> findLaterMap() {
     return Optional.empty();
+  }
+
+  /** Returns whether each reporting primary shard is at most one move away from {@code map}. */
+  default boolean isFollowedByPrimary(ShardMap map) {
+    return true;
+  }
+
+  /** Returns the highest map version of a live node, or 0 until a primary shard has reported. */
+  default long findMapVersionMax() {
+    return 0;
   }
 
   /** Describes a shard's epoch that the control log lacks, as after a restore from a backup. */

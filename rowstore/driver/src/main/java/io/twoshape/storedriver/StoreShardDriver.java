@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A control node's end of the control protocol. */
@@ -292,16 +293,47 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
 
   @Override
   public boolean isMapOutdated() {
-    return getReports().findMapVersionMax() > map.version();
+    return findPrimaryMapVersion() > map.version();
   }
 
   @Override
   public Optional<ShardMap> findLaterMap() {
     return Optional.ofNullable(receivedMap)
         .filter(
-            later ->
-                later.version() > map.version()
-                    && later.version() >= getReports().findMapVersionMax());
+            later -> later.version() > map.version() && later.version() == findPrimaryMapVersion());
+  }
+
+  @Override
+  public boolean isFollowedByPrimary(ShardMap later) {
+    Site site = published.epoch().primarySite();
+    for (int shard = 0; shard < later.getShardCount(); shard++) {
+      ReplicaSet members = getReplicaSet(site, shard);
+      if (members != null
+          && later.getReplicas(site, shard).stream()
+                  .filter(id -> !members.voters().contains(id))
+                  .count()
+              > 1) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public long findMapVersionMax() {
+    return findPrimaryMapVersion() == 0 ? 0 : getReports().findMapVersionMax();
+  }
+
+  /** Returns the highest map version among the primary's shard leaders, or 0 if none reports. */
+  private long findPrimaryMapVersion() {
+    return IntStream.range(0, map.getShardCount())
+        .boxed()
+        .flatMap(
+            shard -> getReports().findRecentReport(published.epoch().primarySite(), shard).stream())
+        .flatMap(report -> getReports().findHeartbeat(report.status().leaderId()).stream())
+        .mapToLong(Heartbeat::mapVersion)
+        .max()
+        .orElse(0);
   }
 
   private void onMessage(Peer sender, ControlMessage message) {
@@ -317,7 +349,9 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
       if (report.heartbeat() != null) {
         term.usage().recordUsage(sender.id(), report.heartbeat().usage());
         sendCommitted(sender.id(), report.epoch(), report.heartbeat().mapVersion());
-        if (report.heartbeat().mapVersion() > findLaterMap().orElse(map).version()) {
+        if (report.heartbeat().mapVersion() > map.version()
+            && report.shards().stream()
+                .anyMatch(shard -> shard.status().site() == published.epoch().primarySite())) {
           network.send(
               sender.id(), ControlMessage.PROTOCOL, new Fetch(0, map.version(), term.number()));
         }
@@ -329,9 +363,7 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
     } else if (message instanceof ControlMessage.Prepared reply && preparation != null) {
       preparation.onReply(sender.id(), reply);
     } else if (message instanceof Committed committed && committed.map() != null) {
-      if (receivedMap == null || committed.map().version() > receivedMap.version()) {
-        receivedMap = committed.map();
-      }
+      receivedMap = committed.map();
     } else if (message instanceof ControlMessage.PositionQuery query
         && term != null
         && query.site() == published.epoch().primarySite()) {

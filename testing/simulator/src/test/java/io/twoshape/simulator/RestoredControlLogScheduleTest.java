@@ -12,6 +12,7 @@ import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.SimCluster;
 import io.twoshape.simulator.cluster.SimNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -76,10 +77,78 @@ class RestoredControlLogScheduleTest {
     cluster.restoreDisks(backup);
     world.runFor(Duration.ofSeconds(10));
 
-    assertThat(cluster.findLeader(Group.CONTROL).findControl().getMembership().nodes())
-        .containsExactlyInAnyOrderElementsOf(
-            cluster.getNodes().stream().map(SimNode::getInfo).toList());
+    assertRunningStoreNodesServe();
     replaceFirstStoreNode();
+  }
+
+  @Test
+  void standbyWithAHigherMapVersionTakesTheMembershipOfARestoredPrimary() {
+    Runnable restore = backUpPrimarySite();
+    for (int index = 0; index < 5; index++) {
+      SimNode added = cluster.startNewNode(NodeInfo.Role.STORE, Site.A);
+      harness.runCommand(new Command.AddNode(added.getInfo()));
+      harness.runCommand(new Command.RemoveNode(added.getId()));
+      cluster.retireNode(added);
+    }
+    restore.run();
+    replaceFirstStoreNode();
+
+    cluster.getNodes(Site.B).forEach(cluster::restartNode);
+    world.runFor(Duration.ofSeconds(10));
+
+    assertRunningStoreNodesServe();
+    assertThat(
+            cluster.getNodes(NodeInfo.Role.STORE).stream()
+                .map(node -> node.findStore().getShardMap())
+                .distinct())
+        .hasSize(1);
+  }
+
+  @Test
+  void restoredPrimaryKeepsItsNodesIfTheirSuccessorsAreLost() {
+    Runnable restore = backUpPrimarySite();
+    List<SimNode> successors = new ArrayList<>();
+    for (SimNode replaced : cluster.getNodes(NodeInfo.Role.STORE, Site.A).subList(0, 2)) {
+      successors.add(cluster.startNewNode(NodeInfo.Role.STORE, Site.A));
+      harness.runCommand(new Command.AddNode(successors.getLast().getInfo()));
+      harness.runCommand(new Command.DrainNode(replaced.getId()));
+    }
+    successors.forEach(cluster::retireNode);
+
+    restore.run();
+    cluster.getNodes(Site.B).forEach(cluster::restartNode);
+    world.runFor(Duration.ofSeconds(10));
+
+    assertRunningStoreNodesServe();
+  }
+
+  /** Returns an action that stops every node, and starts site A on the backup. */
+  private Runnable backUpPrimarySite() {
+    runCommands(1, 1);
+    Map<SimNode, SimDisk> backup = cluster.copyDisks(cluster.getNodes(Site.A));
+    List<Runnable> restoreHistories =
+        List.of(
+            harness.raft.saveHistories(
+                List.of(Group.CONTROL, new Group(Site.A, 0), new Group(Site.A, 1))),
+            harness.changes.saveHistories());
+    return () -> {
+      world.runFor(Duration.ofSeconds(1));
+      cluster.getNodes().forEach(SimNode::losePower);
+      world.runFor(Duration.ofSeconds(1));
+      restoreHistories.forEach(Runnable::run);
+      cluster.restoreDisks(backup);
+    };
+  }
+
+  private void assertRunningStoreNodesServe() {
+    assertThat(
+            cluster
+                .findLeader(Group.CONTROL)
+                .findControl()
+                .getMembership()
+                .getServingNodeIds(NodeInfo.Role.STORE, Site.A))
+        .containsExactlyInAnyOrderElementsOf(
+            cluster.getNodes(NodeInfo.Role.STORE, Site.A).stream().map(SimNode::getId).toList());
   }
 
   private void replaceFirstStoreNode() {

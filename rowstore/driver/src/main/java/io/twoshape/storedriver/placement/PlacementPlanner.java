@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +76,31 @@ public final class PlacementPlanner implements ClusterManager {
 
   @Override
   public Optional<ClusterMembership> findLostMembership() {
-    return nodes.findLaterMap().map(Placement::createMembership);
+    Optional<ShardMap> later = nodes.findLaterMap();
+    ClusterMembership current = getMembership();
+    long versionMax = nodes.findMapVersionMax();
+    if (versionMax <= current.version() || (nodes.isMapOutdated() && later.isEmpty())) {
+      return Optional.empty();
+    }
+
+    // Any other map is of a history that the primary has abandoned, and must only be superseded.
+    Predicate<NodeInfo> hasLeft =
+        node ->
+            current.removedNodeIds().contains(node.id()) && current.findNode(node.id()).isEmpty();
+    return Optional.of(
+        later
+            .filter(map -> map.nodes().stream().noneMatch(hasLeft))
+            .filter(nodes::isFollowedByPrimary)
+            .map(Placement::createMembership)
+            .orElseGet(
+                () ->
+                    new ClusterMembership(
+                        versionMax,
+                        current.shardCount(),
+                        current.nodes(),
+                        List.of(),
+                        List.of(),
+                        current.placement())));
   }
 
   @Override

@@ -22,6 +22,7 @@ import io.twoshape.store.control.ControlMessage.ShardReport;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A store node's end of the control protocol. Use it on the event loop only. */
@@ -193,9 +194,9 @@ public final class ControlLink {
     } else if (message instanceof ControlMessage.PositionMessage position) {
       node.onPositionMessage(sender.id(), position);
     } else if (message instanceof Committed committed) {
-      // After a restore of this site, the other site's map is not one of the control log.
+      // After a restore, a store node's map may be of an abandoned history.
       if (committed.map() != null
-          && (!isStoreNode(sender.id(), self.site().getOther())
+          && (Stream.of(Site.values()).noneMatch(site -> isStoreNode(sender.id(), site))
               || replacesSeveralReplicas(committed.map()))) {
         acceptMap(committed.map());
       }
