@@ -13,6 +13,9 @@ The same 60 seals left no such commit.
 
 **Failed attempt.** Three requests of 20 ms each. Every timeout admits the queued writers, and 2 commits remained unanswered.
 
+**A regression.** The first fix spared every query with `COMMIT` or `END` after a comment. An independent test of this fix found that a long `SELECT CASE ... /* note */ END` then aborted every seal.
+Now the whole query must be that command (`MoveSealIT.longQueriesThatResembleACommitDoNotAbortTheSeal`).
+
 **Cost.** The median seal took 59-75 ms instead of 71-82 ms with 24 clients, and 247 ms instead of 197 ms with 120. With transactions of up to 150 ms it took 168 ms instead of 87 ms.
 
 **What no seal can exclude.** A transaction that is still open after 100 ms must be ended, and PostgreSQL has no signal that applies only outside a commit. Its `COMMIT` can arrive in the microseconds between the check and the signal.

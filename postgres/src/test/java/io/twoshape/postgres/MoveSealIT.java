@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.postgres.sql.SqlSession;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -92,6 +94,34 @@ final class MoveSealIT {
   }
 
   @Test
+  void longQueriesThatResembleACommitDoNotAbortTheSeal() {
+    List<String> queries =
+        List.of(
+            "SELECT CASE WHEN true THEN pg_sleep(60) /* note */ END",
+            "/* report */ SELECT CASE WHEN true THEN pg_sleep(60) /* note */ END",
+            "-- commit\nSELECT pg_sleep(60) -- end");
+    move.prepareCutover();
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<?>> results = new ArrayList<>();
+      for (String query : queries) {
+        SqlSession app = shard.connect(Site.A, "app", "public");
+        results.add(threads.submit(() -> app.execute(query)));
+      }
+      shard.waitUntil(
+          () ->
+              shard
+                      .queryAsAdmin(
+                          Site.A,
+                          "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND usename = 'app' AND wait_event = 'PgSleep'")
+                      .size()
+                  == queries.size());
+      shard.advanceTo(Phase.SITE_CUTOVER);
+      results.forEach(
+          result -> assertThatThrownBy(result::get).hasMessageContaining("terminating connection"));
+    }
+  }
+
+  @Test
   void commitInProgressIsAnswered() throws Exception {
     shard.createTables(
         """
@@ -109,7 +139,7 @@ final class MoveSealIT {
     SqlSession app = shard.connect(Site.A, "app", "public");
     app.execute("BEGIN; INSERT INTO notes VALUES (1)");
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      Future<?> commit = threads.submit(() -> app.execute("COMMIT"));
+      Future<?> commit = threads.submit(() -> app.execute("/* a */ COMMIT WORK -- b"));
       shard.advanceTo(Phase.SITE_CUTOVER);
       commit.get();
     }
