@@ -160,13 +160,14 @@ class DecisionSiteTest {
     cluster.assertDone(request);
   }
 
-  @Test
-  void cutoverWaitsForATargetThatAcceptsNewConnections() {
+  @ParameterizedTest
+  @EnumSource
+  void cutoverWaitsForATargetThatAcceptsNewConnections(DecisionSite site) {
     store.expiredCertificateNodeIds = Set.of(4, 5);
     cluster.runForSeconds(4);
     CommandRequest request =
         cluster.assertBlocked(
-            CUTOVER,
+            CUTOVER.withDecisionSite(site),
             "control-quorum: site b has no control quorum: node 4 has accepted no new connection");
 
     store.expiredCertificateNodeIds = Set.of(4);
@@ -196,9 +197,10 @@ class DecisionSiteTest {
     assertThat(listDecisionSites()).containsExactly(DecisionSite.SOURCE, DecisionSite.TARGET);
   }
 
-  @Test
-  void overloadBlocksARollbackOnlyAtItsTarget() {
-    cluster.runCommand(CUTOVER);
+  @ParameterizedTest
+  @EnumSource
+  void overloadBlocksARollbackOnlyAtItsTarget(DecisionSite site) {
+    cluster.runCommand(CUTOVER.withDecisionSite(site));
     store.requestDelay = Duration.ofSeconds(3);
     store.saturatedSites = Set.of(Site.A);
     CommandRequest request = cluster.assertBlocked(ROLLBACK, "saturation");
@@ -210,9 +212,10 @@ class DecisionSiteTest {
     cluster.assertDone(request);
   }
 
-  @Test
-  void rollbackWaitsForABriefBacklogThatBeganWithTheMirroring() {
-    cluster.runCommand(CUTOVER);
+  @ParameterizedTest
+  @EnumSource
+  void rollbackWaitsForABriefBacklogThatBeganWithTheMirroring(DecisionSite site) {
+    cluster.runCommand(CUTOVER.withDecisionSite(site));
     cluster.world.runFor(Duration.ofSeconds(3));
     long epochNumber = cluster.getEpoch().number();
     store.mirrorReports = null;

@@ -32,14 +32,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * The conditions that a large cluster always has somewhere (journal/large-cluster.md). Each set of
  * three nodes holds two shards, so a third of the nodes lead none. {@code -Dtwoshape.shards=198}
- * runs 600 nodes.
+ * runs 600 nodes, and {@code -Dtwoshape.clients=400} makes that 1,000 machines.
  */
 class LargeClusterScheduleTest {
   private static final int SHARD_COUNT = Integer.getInteger("twoshape.shards", 12);
-  private static final int CLIENT_COUNT = 20;
-  private static final Duration WRITE_INTERVAL = Duration.ofSeconds(1).dividedBy(SHARD_COUNT);
+  private static final int CLIENT_COUNT = Integer.getInteger("twoshape.clients", 20);
+  private static final int SHARD_WRITES_PER_SECOND = 20;
+  private static final Duration WRITE_INTERVAL =
+      Duration.ofSeconds(CLIENT_COUNT).dividedBy((long) SHARD_WRITES_PER_SECOND * SHARD_COUNT);
 
-  private final SimWorld world = new SimWorld(1);
+  private final SimWorld world = new SimWorld(Long.getLong("twoshape.seed", 1));
   private final Harness harness =
       new Harness(
           world,
@@ -155,6 +157,34 @@ class LargeClusterScheduleTest {
     assertThat(findLeader(Site.A, 1)).isEqualTo(successor);
   }
 
+  /** The faults of the second run on 1,000 machines (journal/scale.md), in one schedule. */
+  @Test
+  void leadersFreezeAndLosePowerWhileLinksAreMissing() {
+    reachReadFlip();
+    Stream.of(
+            findLeader(Site.B, 3).getProcess(),
+            clients.getFirst().getProcess(),
+            clients.getLast().getProcess())
+        .forEach(this::cutRandomLinks);
+    runCutover(
+        () -> {
+          SimProcess controlLeader = cluster.findLeader(Group.CONTROL).getProcess();
+          controlLeader.pause();
+          world.schedule(Duration.ofSeconds(3), controlLeader::resume);
+        });
+    List<SimNode> leaders =
+        List.of(
+            findLeader(Site.A, 0),
+            findLeader(Site.A, 1),
+            findLeader(Site.B, 1),
+            findLeader(Site.B, 2));
+    leaders.forEach(SimNode::losePower);
+    world.runFor(Duration.ofSeconds(2));
+    leaders.forEach(cluster::restartNode);
+    harness.runCommand(new Command.Rollback(Phase.READ_FLIP, false));
+    assertWritesCompleteWithin(2000);
+  }
+
   private void reachReadFlip() {
     startLoad();
     migrateToReadFlip();
@@ -253,6 +283,7 @@ class LargeClusterScheduleTest {
             .mapToLong(write -> write.completedMicros() - write.sentMicros())
             .max()
             .orElseThrow();
+    System.out.printf("the slowest of %d writes took %d ms%n", writes.size(), worstMicros / 1000);
     assertThat(worstMicros).as("simulated microseconds").isLessThan(1000 * millis);
     harness.scanTable("v1");
     harness.history.requireValid();

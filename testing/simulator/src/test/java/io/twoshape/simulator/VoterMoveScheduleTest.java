@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CutoverTimeline;
 import io.twoshape.orchestrator.api.CutoverTimeline.Event;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -45,7 +47,8 @@ class VoterMoveScheduleTest extends ScriptedCluster {
 
   enum Outage {
     LINK_CUT,
-    TARGET_POWER_LOSS
+    TARGET_POWER_LOSS,
+    SOURCE_POWER_LOSS
   }
 
   @BeforeEach
@@ -58,7 +61,10 @@ class VoterMoveScheduleTest extends ScriptedCluster {
 
   static Stream<Arguments> listOutages() {
     return Stream.of(Step.values())
-        .flatMap(step -> Stream.of(Outage.values()).map(outage -> Arguments.of(step, outage)));
+        .flatMap(
+            step ->
+                Stream.of(Outage.LINK_CUT, Outage.TARGET_POWER_LOSS)
+                    .map(outage -> Arguments.of(step, outage)));
   }
 
   @ParameterizedTest
@@ -66,10 +72,7 @@ class VoterMoveScheduleTest extends ScriptedCluster {
   void sourceServesThroughAnOutageUnlessItIsSealed(Step step, Outage outage) {
     Submission cutover = submitAdvance(Phase.SITE_CUTOVER);
     waitUntil(() -> hasReached(step));
-    switch (outage) {
-      case LINK_CUT -> network.setSiteLinkCut(true);
-      case TARGET_POWER_LOSS -> cluster.getNodes(Site.B).forEach(SimNode::losePower);
-    }
+    startOutage(outage);
     runMillis(3000);
 
     if (step.compareTo(Step.SOURCE_SEALED) < 0) {
@@ -80,10 +83,82 @@ class VoterMoveScheduleTest extends ScriptedCluster {
       assertThat(getShardEpoch(Site.A, 0).sealed()).isTrue();
     }
 
-    network.heal();
-    cluster.getNodes().forEach(cluster::restartNode);
+    assertCutoverFinishesAfterRepair(cutover);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SEAL_COMMITTED, LINK_CUT",
+    "SEAL_COMMITTED, TARGET_POWER_LOSS",
+    "SOURCE_SEALED, LINK_CUT",
+    "SOURCE_SEALED, TARGET_POWER_LOSS"
+  })
+  void sealedSourceReopensDuringAnOutageByDefault(Step step, Outage outage) {
+    Submission cutover = runDefaultCutoverTo(step);
+    startOutage(outage);
+    runMillis(1000);
+
+    assertThat(getShardEpoch(Site.A, 0).sealed()).isFalse();
+    assertWritable(Site.A);
+    assertCutoverFinishesAfterRepair(cutover);
+  }
+
+  static Stream<Arguments> listOutagesDuringTheMove() {
+    return EnumSet.range(Step.MOVE_STARTED, Step.VOTERS_AT_TARGET).stream()
+        .flatMap(step -> Stream.of(Outage.values()).map(outage -> Arguments.of(step, outage)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listOutagesDuringTheMove")
+  void defaultMoveFollowsTheHandoverAndSurvivesAnOutage(Step step, Outage outage) {
+    Submission cutover = runDefaultCutoverTo(step);
+    assertThat(getEpoch().primarySite()).isEqualTo(Site.B);
+    startOutage(outage);
+    runMillis(3000);
+
+    if (outage != Outage.TARGET_POWER_LOSS) {
+      assertWritable(Site.B);
+    }
+    assertCutoverFinishesAfterRepair(cutover);
+  }
+
+  @Test
+  @ExpectedFailure("the control leader without the old site")
+  void defaultCutoverSucceedsOnlyAfterTheMoveUnderANewLeader() {
+    Submission cutover = runDefaultCutoverTo(Step.HANDOVER_COMMITTED);
+    waitForLeader(Group.CONTROL).losePower();
     harness.awaitSuccess(cutover);
-    assertWritable(Site.B);
+
+    startOutage(Outage.SOURCE_POWER_LOSS);
+    runMillis(3000);
+
+    assertThat(cluster.findLeader(Group.CONTROL))
+        .as("the control leader without the old site")
+        .isNotNull();
+  }
+
+  /** A cancellation is refused once the handover has committed. */
+  static Stream<Arguments> listCommandsDuringTheMove() {
+    return EnumSet.range(Step.MOVE_STARTED, Step.VOTERS_AT_TARGET).stream()
+        .flatMap(
+            step ->
+                Stream.of(
+                    Arguments.of(step, new Command.Pause(), Site.B),
+                    Arguments.of(step, new Command.Rollback(Phase.READ_FLIP, false), Site.A)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCommandsDuringTheMove")
+  void defaultMoveEndsAtThePrimaryAfterACommandWhoseLeaderLosesPower(
+      Step step, Command command, Site expectedPrimary) {
+    runDefaultCutoverTo(step);
+    harness.runCommand(command);
+    waitForLeader(Group.CONTROL).losePower();
+    runMillis(3000);
+
+    assertThat(VoterInvariants.findMisplacedVoters(cluster)).isEmpty();
+    assertWritable(expectedPrimary);
+    harness.runCommand(new Command.Resume());
   }
 
   @ParameterizedTest
@@ -147,8 +222,10 @@ class VoterMoveScheduleTest extends ScriptedCluster {
         .isLessThan(SETTINGS.siteRoundTrip().toMillis());
   }
 
-  @Test
-  void everyAttemptHasATimelineAfterAChangeOfLeader() {
+  @ParameterizedTest
+  @EnumSource
+  void everyAttemptHasATimelineAfterAChangeOfLeader(DecisionSite site) {
+    decideAt = site;
     Submission cutover = submitAdvance(Phase.SITE_CUTOVER);
     waitUntil(() -> hasReached(Step.SOURCE_SEALED));
     waitForLeader(Group.CONTROL).losePower();
@@ -173,6 +250,29 @@ class VoterMoveScheduleTest extends ScriptedCluster {
                 IntStream.range(0, SETTINGS.shardCount())
                     .mapToObj(shard -> fixture.getShardEpoch(site, shard))
                     .allMatch(epoch -> epoch.primarySite() == site && !epoch.sealed()));
+  }
+
+  private Submission runDefaultCutoverTo(Step step) {
+    decideAt = null;
+    Submission cutover = submitAdvance(Phase.SITE_CUTOVER);
+    waitUntil(() -> hasReached(step));
+    return cutover;
+  }
+
+  private void startOutage(Outage outage) {
+    switch (outage) {
+      case LINK_CUT -> network.setSiteLinkCut(true);
+      case TARGET_POWER_LOSS -> cluster.getNodes(Site.B).forEach(SimNode::losePower);
+      case SOURCE_POWER_LOSS -> cluster.getNodes(Site.A).forEach(SimNode::losePower);
+    }
+  }
+
+  private void assertCutoverFinishesAfterRepair(Submission cutover) {
+    network.heal();
+    cluster.getNodes().forEach(cluster::restartNode);
+    harness.awaitSuccess(cutover);
+    assertWritable(Site.B);
+    waitUntil(() -> VoterInvariants.findMisplacedVoters(cluster).isEmpty());
   }
 
   private List<CutoverTimeline> listTimelines() {
