@@ -11,6 +11,8 @@ The leader confirms it at the primary site's URL only, outside a seal, and only 
 
 **Test.** `MoveFailoverIT.promotedReplicaAcceptsWritesOnlyIfItIsStillThePrimary`.
 
+**A regression.** An independent test of this fix found that a promoted server's dump refused writes once it was restored on a new server. The record now has its table's id, which a replica keeps and a restore changes. The same test covers it.
+
 **Rejected.** A lease, or the server's start time in place of the timeline. They would also stop a copy of the files that is started as a primary, which is identical to a restarted primary.
 But then every outage of the control nodes, or every restart during one, would stop the application.
 

@@ -95,6 +95,7 @@ final class MoveFailoverIT {
           () ->
               catchThrowable(() -> move.runSql(Site.B, "app", "INSERT INTO notes VALUES (1)"))
                   == null);
+      assertRestoredDumpAcceptsWrites();
     } finally {
       serverB.start();
     }
@@ -115,6 +116,27 @@ final class MoveFailoverIT {
       assertThat(shard.queryAsAdmin(Site.A, "SELECT pubname FROM pg_publication")).isEmpty();
     } finally {
       serverB.start();
+    }
+  }
+
+  /** Server A has an earlier timeline than the one that site B's dump records. */
+  private void assertRestoredDumpAcceptsWrites() throws InterruptedException {
+    TestServer serverA = shard.getServer(Site.A);
+    String database = serverA.createDatabase();
+    String dump = serverB.directory.resolve("dump").toString();
+    serverB.runProgram(
+        "pg_dump",
+        "-U",
+        "admin",
+        "-Fc",
+        "--no-subscriptions",
+        "-f",
+        dump,
+        move.getDatabase(Site.B));
+    serverA.runProgram("pg_restore", "-U", "admin", "-1", "-d", database, dump);
+    try (SqlSession app = serverA.connect(database, "app")) {
+      assertThat(app.queryTexts("INSERT INTO public.notes VALUES (2); SELECT id FROM public.notes"))
+          .containsExactlyInAnyOrder("1", "2");
     }
   }
 

@@ -212,7 +212,9 @@ final class MoveStandbyIT {
     shard.createTables(
         NOTES
             + """
-            CREATE EXTENSION citext;
+            CREATE EXTENSION citext; CREATE DOMAIN email AS citext;
+            CREATE FUNCTION is_valid(email text) RETURNS boolean IMMUTABLE LANGUAGE sql AS $$ SELECT email ~ '@' $$;
+            CREATE TABLE users (email text PRIMARY KEY CHECK (is_valid(email)));
             CREATE FUNCTION is_express(service citext) RETURNS boolean IMMUTABLE LANGUAGE sql AS $$ SELECT service = 'express' $$;
             CREATE FUNCTION get_day(instant timestamptz) RETURNS date IMMUTABLE RETURN instant::date;
             CREATE TABLE parcels (id int PRIMARY KEY, service citext, sent timestamptz,

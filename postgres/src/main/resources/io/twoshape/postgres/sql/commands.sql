@@ -5,8 +5,8 @@ CREATE OR REPLACE FUNCTION twoshape.get_timeline() RETURNS text RETURN left(pg_w
 
 -- Lets a promoted server accept writes, unless it lacks the last handover.
 CREATE OR REPLACE FUNCTION twoshape.confirm_timeline(handover_epoch bigint) RETURNS void LANGUAGE sql AS $$
-  INSERT INTO twoshape.timeline (id) SELECT twoshape.get_timeline() FROM twoshape.control WHERE primary_since = handover_epoch
-  EXCEPT SELECT id FROM twoshape.timeline ON CONFLICT (is_singleton) DO UPDATE SET id = excluded.id
+  INSERT INTO twoshape.timeline (id, table_id) SELECT twoshape.get_timeline(), 'twoshape.timeline'::regclass::oid FROM twoshape.control WHERE primary_since = handover_epoch
+  EXCEPT SELECT id, table_id FROM twoshape.timeline ON CONFLICT (is_singleton) DO UPDATE SET id = excluded.id, table_id = excluded.table_id
 $$;
 
 CREATE OR REPLACE FUNCTION twoshape.check_fence() RETURNS trigger LANGUAGE plpgsql AS $$
@@ -16,7 +16,7 @@ BEGIN
     RETURN NULL;
   ELSIF NOT (SELECT is_open FROM twoshape.fence) THEN
     RAISE 'this database is not the primary site' USING ERRCODE = 'read_only_sql_transaction';
-  ELSIF (SELECT id FROM twoshape.timeline) <> twoshape.get_timeline() THEN
+  ELSIF (SELECT id FROM twoshape.timeline WHERE table_id = tableoid) <> twoshape.get_timeline() THEN
     RAISE 'this server has been promoted, and the control leader has not confirmed that it is the primary site'
     USING ERRCODE = 'read_only_sql_transaction', HINT = 'To accept writes without that, run DELETE FROM twoshape.timeline.';
   ELSIF EXISTS (SELECT FROM pg_catalog.pg_replication_origin WHERE roname !~ '^pg_') THEN

@@ -57,7 +57,8 @@ UNION ALL
 SELECT DISTINCT format('function %s uses type %s, whose operators are not found in replication, where search_path is empty; run ALTER FUNCTION %1$s SET search_path = %3$s',
                        row_functions.oid::regprocedure, base.oid::regtype, base.typnamespace::regnamespace)
 FROM row_functions JOIN pg_proc USING (oid, prosrc), pg_cast JOIN pg_type AS base ON base.oid = castsource JOIN pg_type AS used ON base.oid IN (used.oid, used.typbasetype, used.typelem)
-WHERE castsource >= 16384 AND casttarget < 16384 AND castcontext = 'i' AND prosqlbody IS NULL AND (used.oid = ANY (proargtypes) OR strpos(lower(prosrc), used.typname) > 0)
+WHERE castsource >= 16384 AND casttarget < 16384 AND castcontext = 'i' AND prosqlbody IS NULL
+  AND (used.oid = ANY (proargtypes) OR strpos(replace(lower(prosrc), '"', ''), CASE WHEN used.typname = ANY (proargnames) THEN '.' ELSE '' END || used.typname) > 0)
 UNION ALL
 -- IMMUTABLE is often declared for a cast that depends on the time zone.
 SELECT DISTINCT format('function %s computes a generated column, which replication would do in another time zone than the client''s; run ALTER FUNCTION %1$s SET TimeZone = ''UTC'', or another zone', function_id)

@@ -38,7 +38,8 @@ CREATE TABLE twoshape.truncations (table_name text PRIMARY KEY, script text);
 CREATE SEQUENCE twoshape.origin_version;
 
 -- Not replicated. The timeline on which the control leader last found this database to be the primary.
-CREATE TABLE twoshape.timeline (is_singleton boolean PRIMARY KEY DEFAULT true, id text NOT NULL);
+-- A physical replica keeps this table's id. A restored dump does not, and its server's timelines are unrelated.
+CREATE TABLE twoshape.timeline (is_singleton boolean PRIMARY KEY DEFAULT true, id text NOT NULL, table_id oid NOT NULL);
 
 -- The nanoseconds that the copy waits for each row. Unlike a row, a running copy sees it change at any isolation level.
 CREATE SEQUENCE twoshape.copy_delay MINVALUE 0;
