@@ -18,14 +18,19 @@ import java.util.List;
 final class VoterMovePlanner {
   private static final Duration MOVE_TIMEOUT = Duration.ofSeconds(5);
 
+  /** Within this time, a new leader hears from the learners over the longest supported link. */
+  private static final Duration FIRST_CONTACT_TIMEOUT = Duration.ofSeconds(5);
+
   private final LeaderContext context;
   private final ControlVoters voters;
   private final ControlQuorums quorums;
+  private final long termStartNanos;
 
   VoterMovePlanner(LeaderContext context, ControlVoters voters, ControlQuorums quorums) {
     this.context = context;
     this.voters = voters;
     this.quorums = quorums;
+    termStartNanos = context.loop().nanoTime();
   }
 
   /**
@@ -65,7 +70,9 @@ final class VoterMovePlanner {
 
   /** Until this is false, switching the old site off would stop the control log. */
   boolean areVotersFollowing() {
-    return voters.isSiteChangeDue();
+    return voters.isSiteChangeDue()
+        || (!voters.areVotersAtSite()
+            && !context.loop().hasElapsed(FIRST_CONTACT_TIMEOUT, termStartNanos));
   }
 
   Gate createVotersGate(Command.Goal command) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
-import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CutoverTimeline;
 import io.twoshape.orchestrator.api.CutoverTimeline.Event;
@@ -123,7 +122,6 @@ class VoterMoveScheduleTest extends ScriptedCluster {
   }
 
   @Test
-  @ExpectedFailure("the control leader without the old site")
   void defaultCutoverSucceedsOnlyAfterTheMoveUnderANewLeader() {
     Submission cutover = runDefaultCutoverTo(Step.HANDOVER_COMMITTED);
     waitForLeader(Group.CONTROL).losePower();
