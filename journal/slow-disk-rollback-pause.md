@@ -6,6 +6,7 @@
 
 **Fix.** A slow source gets one longer timeout, of 1.5 s. An attempt that still fails names the remedy.
 At first only the attempt after an abort got it. An independent test then measured writes of 2.7 to 3.4 s with fsyncs of 900 ms, because the abort needs further slow commits. The running attempt is now extended instead.
+With fsyncs of 600 ms, the slowest write then fell from 2.4 s to the usual 1.2 s. At 900 ms a commit can wait for two fsyncs, so attempts are still aborted before one succeeds.
 
 **Test.** `RollbackExitTest.noSealOfARollbackFromSlowDisksLastsTwoSeconds`.
 
