@@ -143,11 +143,6 @@ class CopyResumeScheduleTest extends LargeShardCluster {
   }
 
   private void injectFault(Fault fault) {
-    if ((fault == Fault.PRIMARY_LEADER_PAUSE || fault == Fault.PRIMARY_LEADER_RESTART)
-        && isPrimaryRecovering()) {
-      failLeaderWithoutQuorum(fault);
-      return;
-    }
     switch (fault) {
       case SHORT_LINK_CUT -> cutLink(2000);
       case LONG_LINK_CUT -> cutLink(8000);
@@ -164,29 +159,6 @@ class CopyResumeScheduleTest extends LargeShardCluster {
                 .orElseThrow());
       }
     }
-  }
-
-  private boolean isPrimaryRecovering() {
-    return getStoreNodes(Site.A).stream()
-        .map(node -> node.findReplica(0))
-        .anyMatch(replica -> replica == null || replica.group().getStatus().recovering());
-  }
-
-  /** A recovering replica counts as failed, so writes can succeed only once the leader is back. */
-  private void failLeaderWithoutQuorum(Fault fault) {
-    SimNode leader = waitForLeader(Site.A, 0);
-    if (fault == Fault.PRIMARY_LEADER_PAUSE) {
-      leader.getProcess().pause();
-      runMillis(600);
-      leader.getProcess().resume();
-    } else {
-      leader.findReplica(0).group().requestCheckpoint();
-      runMillis(50);
-      leader.losePower();
-      runMillis(600);
-      cluster.restartNode(leader);
-    }
-    changeRowsAndRun(0);
   }
 
   private void limitRate(long bytesPerSecond) {
