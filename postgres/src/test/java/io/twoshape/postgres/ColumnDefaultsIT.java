@@ -3,6 +3,7 @@ package io.twoshape.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.epoch.Phase;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A column that the plan does not translate has the same default in both shapes. */
@@ -43,6 +44,62 @@ final class ColumnDefaultsIT extends ShapeFixture {
     shard.advanceTo(Phase.CONTRACT);
     executeAsAdmin("DROP FUNCTION twoshape.evaluate_default");
     assertThat(newApp.queryTexts(formatInsert(3))).containsExactly("last|USD|3|8");
+  }
+
+  @Test
+  void defaultThatIsTooLongIsRefused() {
+    migrateTo(
+        Phase.DUAL_SHAPE,
+        """
+        CREATE DOMAIN code AS varchar(3); CREATE DOMAIN nested_code AS code;
+        CREATE FUNCTION get_code() RETURNS text LANGUAGE sql RETURN current_setting('app.code');
+        CREATE TABLE t (id int PRIMARY KEY, weight bigint, a varchar(3), b char(3), c nested_code, d code[]); INSERT INTO t VALUES (1, 5);
+        ALTER TABLE t ALTER a SET DEFAULT get_code(), ALTER b SET DEFAULT get_code(), ALTER c SET DEFAULT get_code(), ALTER d SET DEFAULT ARRAY[get_code()]
+        """,
+        GRAMS_PLAN);
+    assertDefaultsAreNotTruncated("abc");
+
+    stopDriver();
+    owner.execute(
+        "ALTER TABLE t ALTER a SET %1$s, ALTER b SET %1$s, ALTER c SET %1$s, ALTER d SET DEFAULT ARRAY[upper(get_code())]"
+            .formatted("DEFAULT upper(get_code())"));
+    assertDefaultsAreNotTruncated("ABC");
+  }
+
+  private void assertDefaultsAreNotTruncated(String expected) {
+    for (String column : List.of("a", "b", "c", "d")) {
+      String update = "UPDATE t SET %1$s = DEFAULT RETURNING %1$s::text".formatted(column);
+      newApp.execute("SET app.code = 'abc'");
+      assertThat(newApp.queryTexts(update).getFirst()).contains(expected);
+      newApp.execute("SET app.code = 'abcd'");
+      assertRefused(newApp, update, "value too long");
+    }
+  }
+
+  @Test
+  void changedDefaultsIgnoreTheOutputFormatsOfTheSession() {
+    migrateTo(
+        Phase.DUAL_SHAPE,
+        """
+        CREATE TYPE pair AS (a int, b int);
+        CREATE TABLE t (id int PRIMARY KEY, weight bigint, due timestamptz DEFAULT now(), ratio float8 DEFAULT 0, size pair DEFAULT '(0,0)')
+        """,
+        GRAMS_PLAN);
+    stopDriver();
+    owner.execute(
+        "ALTER TABLE t ALTER due SET DEFAULT '2030-01-01 00:00+00', ALTER ratio SET DEFAULT '0.123456789', ALTER size SET DEFAULT '(1,2)'");
+    // pgJDBC disconnects if a statement ends with a DateStyle other than ISO.
+    newApp.execute(
+        """
+        DO $$ BEGIN
+          SET DateStyle = 'SQL, DMY'; SET TimeZone = 'Asia/Kolkata'; SET extra_float_digits = -12;
+          INSERT INTO t (id) VALUES (1);
+          SET DateStyle = 'ISO';
+        END $$
+        """);
+    assertThat(
+            oldApp.queryTexts("SELECT concat_ws('|', due AT TIME ZONE 'UTC', ratio, size) FROM t"))
+        .containsExactly("2030-01-01 00:00:00|0.123456789|(1,2)");
   }
 
   private static String formatInsert(int grams) {

@@ -195,6 +195,32 @@ final class PlanCheckIT extends ShapeFixture {
   }
 
   @Test
+  void functionsThatAssignARowToAnotherRowTypeAreNamed() {
+    shard.createTables(
+        WEIGHT_TABLE
+            + """
+            ; CREATE TABLE history (LIKE t);
+            CREATE FUNCTION unsafe_trigger() RETURNS trigger LANGUAGE plpgsql AS 'DECLARE r t%ROWTYPE; BEGIN r := NEW; RETURN NULL; END';
+            CREATE FUNCTION unsafe_table() RETURNS TABLE (a int, b bigint, c text) LANGUAGE sql AS 'SELECT * FROM t';
+            CREATE FUNCTION unsafe_returning() RETURNS SETOF history LANGUAGE sql AS 'DELETE FROM t RETURNING *';
+            CREATE FUNCTION unsafe_variable() RETURNS void LANGUAGE plpgsql AS 'DECLARE r history%ROWTYPE; BEGIN SELECT * INTO r FROM t; END';
+            CREATE FUNCTION unsafe_suffix() RETURNS void LANGUAGE plpgsql AS 'DECLARE r history; BEGIN SELECT * FROM t LIMIT 1 INTO STRICT r; END';
+            CREATE FUNCTION unsafe_loop(OUT a int, OUT b bigint) LANGUAGE plpgsql AS 'BEGIN FOR a, b IN SELECT * FROM t LOOP END LOOP; END';
+            CREATE FUNCTION valid_trigger() RETURNS trigger LANGUAGE plpgsql AS
+              'DECLARE r t; BEGIN SELECT * INTO STRICT r FROM t WHERE id = NEW.id; PERFORM to_jsonb(OLD); RETURN NEW; END';
+            CREATE FUNCTION valid_table() RETURNS TABLE (a int, b text) LANGUAGE sql AS 'SELECT id, note FROM (SELECT * FROM t) AS s';
+            CREATE FUNCTION valid_record(OUT a int, OUT b text) LANGUAGE plpgsql AS
+              'DECLARE r record; BEGIN FOR r IN SELECT * FROM t LOOP INSERT INTO history (id) VALUES (r.id); END LOOP; SELECT * FROM t INTO STRICT r; END';
+            CREATE TRIGGER a AFTER UPDATE ON t FOR EACH ROW EXECUTE FUNCTION unsafe_trigger();
+            CREATE TRIGGER b AFTER UPDATE ON t FOR EACH ROW EXECUTE FUNCTION valid_trigger()
+            """);
+    assertThat(describePlanBlockers(GRAMS_PLAN))
+        .contains("unsafe_trigger", "unsafe_table", "unsafe_returning")
+        .contains("unsafe_variable", "unsafe_suffix", "unsafe_loop")
+        .doesNotContain("valid_");
+  }
+
+  @Test
   void functionsThatExpandOrContractWouldBreakAreNamed() {
     shard.createTables(
         WEIGHT_TABLE

@@ -135,7 +135,7 @@ final class ShapeNamesIT extends ShapeFixture {
     stopDriver();
     try (SqlSession driver = shard.connect(Site.A, "twoshape", "pg_catalog")) {
       driver.execute(
-          "BEGIN; DROP VIEW t_v2.t; SELECT twoshape.move_table('public.t', 't_v2', 'v1')");
+          "BEGIN; DROP VIEW t_v2.t; SELECT twoshape.move_table('public.t', 't_v2', 'v1', 't_v1')");
       assertThat(driver.queryLong("SELECT count(*) FROM pg_locks WHERE pid = pg_backend_pid()"))
           .as("the lock count of contract")
           .isLessThan(100);
@@ -188,6 +188,23 @@ final class ShapeNamesIT extends ShapeFixture {
     newOwner.execute("CALL twoshape.move_table_back('t')");
     assertThat(newOwner.queryTexts("DROP TABLE other_99; SELECT to_regnamespace('t_v2')"))
         .containsOnlyNulls();
+  }
+
+  @Test
+  void moveBackNeedsTheSchemaIfNoContractRecordedIt() {
+    migrateTo(Phase.CONTRACT, WEIGHT_TABLE, GRAMS_PLAN);
+    // Release 0.2.0 leaves no view under the table's former name.
+    owner.execute("DROP VIEW public.t");
+    shard.startMigration(
+        HEADER.replace("v2", "v3").replace("v1", "v2")
+            + "  - rename_column: {from: grams, to: mass}");
+    shard.advanceTo(Phase.CONTRACT);
+    assertRefused(
+        owner, "CALL twoshape.move_table_back('t_v3.t')", "move_table_back('t_v3.t', 'public')");
+    owner.execute("CALL twoshape.move_table_back('t_v3.t', 'public')");
+    assertThat(oldApp.queryLong("SELECT mass FROM public.t")).isEqualTo(5000);
+    assertThat(owner.queryTexts("SELECT nspname FROM pg_namespace WHERE nspname ~ '^t_v'"))
+        .isEmpty();
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.twoshape.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.driver.WorkOrder;
 import io.twoshape.core.epoch.Phase;
@@ -57,6 +58,49 @@ final class ShapeUsageIT extends ShapeFixture {
     assertThat(sampleUsage(newApp, "UPDATE t SET grams = 1"))
         .extracting(ShapeUsage::shape)
         .containsOnly("v2");
+  }
+
+  @Test
+  void readIsCountedOnlyIfTheQueryHasTheTableAsARelation() {
+    migrateTo(
+        Phase.DUAL_SHAPE,
+        WEIGHT_TABLE
+            + """
+            ; CREATE TABLE events (id int REFERENCES t, topic text); CREATE VIEW report AS SELECT id, note AS t FROM t;
+            CREATE TABLE parents (id int PRIMARY KEY); INSERT INTO parents VALUES (1); ALTER TABLE t ADD parent_id int REFERENCES parents ON DELETE CASCADE
+            """,
+        GRAMS_PLAN);
+    assertThat(
+            List.of(
+                "INSERT INTO events VALUES (1, 't')",
+                "DELETE FROM parents",
+                "WITH r AS (SELECT * FROM report) SELECT id, t FROM r",
+                "SELECT count(*) AS t FROM report",
+                "SELECT id, t FROM report ORDER BY id, t",
+                "SELECT 'from t' FROM report /* from t */ -- from t"))
+        .noneMatch(this::isCountedAsRead);
+    assertThat(
+            List.of(
+                "TABLE t",
+                "SELECT 1 FROM ONLY \"public\".\"t\" x",
+                "SELECT FROM (SELECT FROM events ORDER BY id) AS e, t",
+                "SELECT FROM events JOIN t USING (id)",
+                "SELECT id FROM events GROUP BY id UNION SELECT id FROM t",
+                "DELETE FROM events USING t",
+                "SELECT E'\\'' -- it's\nFROM /* it's */ t WHERE note = ''",
+                "DO 'BEGIN PERFORM FROM t; END'",
+                "DO $$ DECLARE r record; BEGIN FOR r IN SELECT id FROM t LOOP END LOOP; END $$",
+                "SET LOCAL application_name = pg_cron; TABLE t"))
+        .allMatch(this::isCountedAsRead);
+  }
+
+  /** A new session has no cached plans and no pending statistics. */
+  private boolean isCountedAsRead(String sql) {
+    try (SqlSession session = shard.connect(Site.A, "app", "public")) {
+      session.execute("BEGIN; " + sql);
+      return session.queryBoolean(
+          "SELECT pg_stat_get_xact_numscans('twoshape.source_reads'::regclass) > 0");
+    }
   }
 
   @Test

@@ -60,17 +60,19 @@ record ContractScript(SqlSession session, ShapeLayout layout) {
         WHERE adrelid = to_regclass(?) AND NOT starts_with(expression, 'COALESCE(NULL::') AND strpos(expression, ?) = 0
         """,
             layout.quoteViewName(), ViewDefaults.COPY_MARK));
+    String retiredSchema =
+        ShapeLayout.formatShapeSchema(layout.table().name(), layout.table().shape().name());
     return formatRequiredFieldTriggers()
         + actions.stream()
             .map(action -> "ALTER TABLE " + layout.stored().quoteName() + " " + action + ";\n")
             .collect(Collectors.joining())
-        + "SELECT twoshape.move_table(%s, %s, %s);\n"
+        + "SELECT twoshape.move_table(%s, %s, %s, %s);\n"
             .formatted(
                 layout.stored().formatId(),
                 Sql.quoteText(Sql.quoteName(layout.getViewSchema())),
-                Sql.quoteText(layout.table().shape().name()))
-        + formatDropIfEmpty(
-            ShapeLayout.formatShapeSchema(layout.table().name(), layout.table().shape().name()));
+                Sql.quoteText(layout.table().shape().name()),
+                Sql.quoteText(retiredSchema))
+        + formatDropIfEmpty(retiredSchema);
   }
 
   /**

@@ -9,6 +9,18 @@ import io.twoshape.postgres.sql.SqlSession;
  * planner evaluates the constant expressions of a table's extended statistics.
  */
 public final class ReadHook {
+  /** Matches a PG_CONTEXT whose second frame is a foreign key's check or action. */
+  private static final String FOREIGN_KEY_CONTEXT =
+      "^[^\\n]*\\n[^\\n]*(SELECT 1 FROM|DELETE FROM|UPDATE) (ONLY )?\"[^\\n]* WHERE [^\\n]* OPERATOR\\(";
+
+  /** Matches string literals, comments, and the lists of GROUP BY and ORDER BY. */
+  private static final String TEXT_WITHOUT_RELATIONS =
+      "\\me'(?:\\\\.|[^'\\\\])*'|'[^']*'|--[^\\n]*|/\\*(?:[^*]|\\*+[^*/])*\\*+/|\\mby(?:\\s*[\\w.\"]+(?:\\s+(?:asc|desc))?\\s*,)+";
+
+  /** Matches what precedes a relation's unqualified name in a query. */
+  private static final String RELATION_PREFIX =
+      "(\\m(from|into|join|table|update|using)\\M|\\m(from|using)\\M.*,)([\\s(]|\\monly\\M)*((\"[^\"]*\"|\\w+)\\s*\\.\\s*)*\"?";
+
   private ReadHook() {}
 
   /**
@@ -35,24 +47,25 @@ public final class ReadHook {
   }
 
   /**
-   * Returns statements that count a query in the source shape. A foreign key's check, whose alias
-   * is x, and a query through another view still work after contract.
+   * Returns statements that count a query in the source shape. A foreign key's query and a query
+   * through another view still work after contract.
    */
   static String formatCount(ShapeLayout layout) {
+    String name = layout.stored().name().replaceAll("\\W", ".");
     return """
-        IF NOT %s AND pg_stat_get_xact_numscans('twoshape.source_reads'::regclass) = 0 AND current_setting('application_name') !~ '^(twoshape|pg_)' THEN
+        IF NOT %1$s AND pg_stat_get_xact_numscans('twoshape.source_reads'::regclass) = 0 AND current_setting('application_name') !~ '^(twoshape|pg_dump|pg_restore)' THEN
           GET DIAGNOSTICS source_text = PG_CONTEXT;
-          source_text := current_query() || ' ' || source_text;
-          IF source_text ~* %s AND source_text !~* %s THEN PERFORM FROM twoshape.source_reads; END IF;
+          IF source_text !~ %2$s THEN
+            source_text := regexp_replace(current_query(), %3$s, ' ', 'gi') || ';' || regexp_replace(source_text, %3$s, ' ', 'gi');
+            IF source_text ~* %4$s AND source_text !~* %5$s THEN PERFORM FROM twoshape.source_reads; END IF;
+          END IF;
         END IF;
         """
         .formatted(
             TriggerFunction.formatTargetSession(layout),
-            Sql.quoteText(
-                "\\m" + layout.stored().name().replaceAll("\\W", ".") + "\\M(?!\" x |\"?\\.)"),
-            Sql.quoteText(
-                "\\m"
-                    + layout.getViewSchema().replaceAll("\\W", ".")
-                    + "\"?\\.|^\\s*(analyze|vacuum)\\M"));
+            Sql.quoteText(FOREIGN_KEY_CONTEXT),
+            Sql.quoteText(TEXT_WITHOUT_RELATIONS),
+            Sql.quoteText(RELATION_PREFIX + name + "(?!\\w|\"?\\s*([.=]|from\\M))"),
+            Sql.quoteText("\\m" + layout.getViewSchema().replaceAll("\\W", ".") + "\"?\\."));
   }
 }

@@ -141,20 +141,39 @@ END $$;
 
 -- It is IMMUTABLE so that it runs once per plan. A change of the default invalidates that plan.
 CREATE OR REPLACE FUNCTION twoshape.get_default(table_id regclass, column_name name) RETURNS text LANGUAGE plpgsql IMMUTABLE
-SET search_path = pg_catalog, pg_temp AS $$
+SET search_path = pg_catalog, pg_temp SET DateStyle = ISO SET extra_float_digits = 3 AS $$
 BEGIN
   RETURN (SELECT pg_get_expr(adbin, 0) FROM pg_attrdef
           WHERE adrelid = table_id AND adnum = (SELECT attnum FROM pg_attribute WHERE attrelid = table_id AND attname = column_name));
 END $$;
 
 -- Unlike a column's name and number, its index among the existing columns survives both a rename and a dump.
-CREATE OR REPLACE FUNCTION twoshape.evaluate_default(table_id regclass, column_index int, OUT value text) LANGUAGE plpgsql AS $$
+-- With these settings, the text of each constant is parsed as the same value.
+CREATE OR REPLACE FUNCTION twoshape.deparse_default(table_id regclass, column_index int) RETURNS text LANGUAGE plpgsql
+SET DateStyle = ISO SET extra_float_digits = 3 AS $$
 BEGIN
-  EXECUTE (SELECT format('SELECT (%s)::%s::text', coalesce(pg_get_expr(coalesce(adbin, typdefaultbin), 0), 'NULL'), format_type(atttypid, atttypmod))
-           FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
-           WHERE attrelid = table_id AND attnum = (
-             SELECT attnum FROM pg_attribute WHERE attrelid = table_id AND attnum > 0 AND NOT attisdropped ORDER BY attnum OFFSET column_index LIMIT 1))
-  INTO value;
+  RETURN (SELECT coalesce(pg_get_expr(coalesce(adbin, typdefaultbin), 0), 'NULL')
+          FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+          WHERE attrelid = table_id AND attnum = (
+            SELECT attnum FROM pg_attribute WHERE attrelid = table_id AND attnum > 0 AND NOT attisdropped ORDER BY attnum OFFSET column_index LIMIT 1));
+END $$;
+
+-- The result has the type of typed_null.
+CREATE OR REPLACE FUNCTION twoshape.evaluate_default(table_id regclass, column_index int, typed_null anyelement) RETURNS anyelement LANGUAGE plpgsql AS $$
+DECLARE
+  result record;
+BEGIN
+  EXECUTE format('SELECT (%s)::%s AS value', twoshape.deparse_default(table_id, column_index), format_type(pg_typeof(typed_null), -1)) INTO result;
+  RETURN result.value;
+END $$;
+
+-- Returns the type without domains and modifiers. An explicit cast to those would truncate a value that an assignment refuses.
+CREATE OR REPLACE FUNCTION twoshape.format_base_type(type_id oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT CASE WHEN own.typtype = 'd' THEN twoshape.format_base_type(own.typbasetype)
+                      WHEN element.typtype = 'd' AND element.typcategory <> 'A' THEN twoshape.format_base_type(element.oid) || '[]'
+                      ELSE format_type(type_id, -1) END
+          FROM pg_type AS own LEFT JOIN pg_type AS element ON element.oid = own.typelem WHERE own.oid = type_id);
 END $$;
 
 -- CREATE OR REPLACE VIEW cannot rename a column. Two columns may swap names.
@@ -273,7 +292,8 @@ CREATE OR REPLACE FUNCTION twoshape.list_retired_names(hint text) RETURNS TABLE 
 $$;
 
 -- Undoes move_table, also that of earlier contracts. It commits only between batches of release_names.
-CREATE OR REPLACE PROCEDURE twoshape.move_table_back(table_id regclass) LANGUAGE plpgsql AS $$
+-- A table that release 0.2.0 once contracted needs destination_id, because no view records its original schema.
+CREATE OR REPLACE PROCEDURE twoshape.move_table_back(table_id regclass, destination_id regnamespace DEFAULT NULL) LANGUAGE plpgsql AS $$
 DECLARE
   hint text := twoshape.format_removal_hint(table_id);
   original_id regnamespace := (SELECT schema_id FROM twoshape.list_retired_names(hint) JOIN pg_class ON oid = table_id AND relname = name WHERE is_original);
@@ -282,8 +302,13 @@ DECLARE
   shape_id regnamespace;
   moves text;
 BEGIN
-  IF original_id IS NULL THEN
+  original_id := coalesce(original_id, destination_id);
+  IF NOT EXISTS (SELECT FROM twoshape.list_retired_names(hint)) THEN
     RAISE 'no view holds a former name of table %; use ALTER TABLE ... SET SCHEMA', table_id;
+  ELSIF original_id IS NULL OR original_id = ANY (shape_ids) THEN
+    RAISE 'the schema of table % before its first migration is not recorded; name it, as in CALL twoshape.move_table_back(%, ''public'')', table_id, quote_literal(table_id);
+  ELSIF original_id <> destination_id THEN
+    RAISE 'table % came from schema %, not %; omit the second argument', table_id, original_id, destination_id;
   END IF;
   FOREACH shape_id IN ARRAY shape_ids LOOP
     WHILE twoshape.release_names(shape_id) > 0 LOOP
@@ -304,12 +329,13 @@ BEGIN
 END $$;
 
 -- Moves a table and its partitions to the new shape's schema, which gets the users of the old one.
-CREATE OR REPLACE FUNCTION twoshape.move_table(table_id regclass, schema_id regnamespace, retired_shape text) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION twoshape.move_table(table_id regclass, schema_id regnamespace, retired_shape text, retired_schema name) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   moved record;
   former_schema_id regnamespace := (SELECT relnamespace FROM pg_class WHERE oid = table_id);
   former_hint text := twoshape.format_removal_hint(table_id);
-  was_moved boolean := EXISTS (SELECT FROM twoshape.list_retired_names(former_hint));
+  was_moved boolean := EXISTS (SELECT FROM twoshape.list_retired_names(former_hint))
+    OR EXISTS (SELECT FROM pg_namespace WHERE oid = former_schema_id AND nspname = retired_schema);
 BEGIN
   PERFORM twoshape.revoke_schema_privileges(schema_id, 'USAGE');
   EXECUTE format('GRANT USAGE ON SCHEMA %1$s TO %2$s; GRANT CREATE ON SCHEMA %1$s TO CURRENT_USER', schema_id, (
