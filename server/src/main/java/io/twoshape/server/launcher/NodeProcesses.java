@@ -8,6 +8,7 @@ import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.NodeEntry;
 import io.twoshape.server.disk.FileTrees;
 import io.twoshape.server.disk.UncheckedIo;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -138,13 +139,28 @@ public final class NodeProcesses {
 
   /** Sends SIGKILL to the nodes and waits until they have exited. */
   void killNodes(List<Integer> nodeIds) {
-    nodeIds.forEach(nodeId -> findProcess(nodeId).ifPresent(ProcessHandle::destroyForcibly));
+    Map<Integer, ProcessHandle> processes = new TreeMap<>();
+    nodeIds.forEach(id -> findProcess(id).ifPresent(process -> processes.put(id, process)));
+    processes.values().forEach(ProcessHandle::destroyForcibly);
+
     Deadline deadline = Deadline.after(EXIT_TIMEOUT);
-    for (int nodeId : nodeIds) {
-      while (findProcess(nodeId).isPresent()) {
-        deadline.sleepOrFail(Duration.ofMillis(5), "node " + nodeId + " has not exited");
-      }
-    }
+    processes.forEach(
+        (nodeId, process) -> {
+          while (findProcess(nodeId).isPresent() || isExiting(process)) {
+            deadline.sleepOrFail(Duration.ofMillis(5), "node " + nodeId + " has not exited");
+          }
+        });
+  }
+
+  /**
+   * A killed process loses its command line with its first thread, and its files with the last.
+   * Another parent may never reap it.
+   */
+  private static boolean isExiting(ProcessHandle process) {
+    String[] threadIds = new File("/proc/" + process.pid() + "/task").list();
+    return process.isAlive()
+        && ((threadIds != null && threadIds.length > 1)
+            || process.parent().equals(Optional.of(ProcessHandle.current())));
   }
 
   /** Stops every node on this machine. Nodes are crash-only, so stopping one is killing it. */
