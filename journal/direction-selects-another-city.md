@@ -10,4 +10,8 @@
 
 **Test.** `PostalAddressTranslatorTest.declinesTheSplitsOfVersion3ThatHaveASecondReading`. The four texts were split before the change.
 
-**Cost.** One more of 3,199 real addresses without commas stays unparsed, and three of the 1,534 model-labelled ones.
+**Cost.** One more of 3,199 real addresses without commas stays unparsed, and four of the 1,534 model-labelled ones.
+
+**Siblings.** An independent test of the fix found that the unit letter in `Apt O West Orange` counted as a French direction, and that `Birds Hill Rd East St Paul MB` got the city St Paul. After an undelimited direction, a Canadian city must now be one of its province's larger ones.
+
+**Remains.** `Main St East Selkirk MB` has the same form as `King St East Hamilton ON`, which is Canada's usual one. Telling them apart needs a list of postal places by code, which the translator lacks. No word is lost, and the postal code stays right.

@@ -1,5 +1,6 @@
 package io.twoshape.postaladdress;
 
+import static io.twoshape.postaladdress.TokenClass.CANADIAN_COUNTRY;
 import static io.twoshape.postaladdress.TokenClass.DELIMITED;
 import static io.twoshape.postaladdress.TokenClass.DIRECTION;
 import static io.twoshape.postaladdress.TokenClass.QUADRANT;
@@ -42,7 +43,8 @@ final class Ambiguities {
         || mayLackCity(tokens, line, cityEnd)
         || (country == US_COUNTRY && mayEndWithUnitLetter(tokens, line))
         || mayHaveLongerCity(tokens, line.getCityStart(), cityEnd, country)
-        || mayHaveShorterCity(tokens, line.getCityStart(), cityEnd, country)
+        || mayHaveShorterCity(tokens, line, cityEnd, country)
+        || (country == CANADIAN_COUNTRY && mayLackDirection(tokens, line.getCityStart(), cityEnd))
         || !Gazetteer.confirmsCity(tokens, line.getCityStart(), cityEnd, country);
   }
 
@@ -107,12 +109,20 @@ final class Ambiguities {
 
   /** In "Suite 200 West Covina", the direction may end the unit or the street. */
   private static boolean mayHaveShorterCity(
-      Tokens tokens, int cityStart, int cityEnd, TokenClass country) {
+      Tokens tokens, DeliveryLine line, int cityEnd, TokenClass country) {
+    int cityStart = line.getCityStart();
     return cityStart + 1 < cityEnd
         && tokens.hasClass(cityStart, DIRECTION)
         && !tokens.hasClass(cityStart, DELIMITED)
-        && !tokens.hasClass(cityStart - 1, QUADRANT)
+        && !(cityStart == line.streetEnd() && tokens.hasClass(cityStart - 1, QUADRANT))
         && Gazetteer.confirmsCity(tokens, cityStart + 1, cityEnd, country);
+  }
+
+  /** "King St East Hamilton" is usual, but no list has all small places such as "East St Paul". */
+  private static boolean mayLackDirection(Tokens tokens, int cityStart, int cityEnd) {
+    return !tokens.hasClass(cityStart, DELIMITED)
+        && tokens.hasClass(cityStart - 1, DIRECTION)
+        && !Gazetteer.contains(tokens, cityStart, cityEnd);
   }
 
   /** In "10 Royal Oak Park IL", the whole name may be the street's. */
