@@ -15,6 +15,6 @@ A cached plan skips the hook. So after a count, once the old shape seems unused,
 
 **Still open** (`readInAnSqlFunctionBetweenTwoSamplesIsSeen`):
 
-- The hook cannot see the text of an SQL function or of `EXECUTE name`. Counting without the text would count queries through the application's views too, which work after contract, and the gate would never open.
+- The hook cannot see the text of an SQL function. Counting without the text would count queries through the application's views too, which work after contract, and the gate would never open.
 - `COPY table TO` is not planned, a query of a partition does not load the parent's statistics, and a physical replica has its own counters.
 - Plans cannot be invalidated while a vacuum holds the table's lock.

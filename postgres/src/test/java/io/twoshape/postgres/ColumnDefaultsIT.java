@@ -3,6 +3,7 @@ package io.twoshape.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -100,6 +101,17 @@ final class ColumnDefaultsIT extends ShapeFixture {
     assertThat(
             oldApp.queryTexts("SELECT concat_ws('|', due AT TIME ZONE 'UTC', ratio, size) FROM t"))
         .containsExactly("2030-01-01 00:00:00|0.123456789|(1,2)");
+  }
+
+  @Test
+  @ExpectedFailure("cannot drop sequence")
+  void defaultAndItsSequenceAreDroppedInOneTransaction() {
+    migrateTo(
+        Phase.EXPAND,
+        WEIGHT_TABLE + "; CREATE SEQUENCE ids; ALTER TABLE t ALTER id SET DEFAULT nextval('ids')",
+        GRAMS_PLAN);
+    owner.execute("BEGIN; ALTER TABLE t ALTER id DROP DEFAULT; DROP SEQUENCE ids; COMMIT");
+    assertThat(owner.queryBoolean("SELECT to_regclass('ids') IS NULL")).isTrue();
   }
 
   private static String formatInsert(int grams) {

@@ -207,16 +207,36 @@ final class PlanCheckIT extends ShapeFixture {
             CREATE FUNCTION unsafe_suffix() RETURNS void LANGUAGE plpgsql AS 'DECLARE r history; BEGIN SELECT * FROM t LIMIT 1 INTO STRICT r; END';
             CREATE FUNCTION unsafe_loop(OUT a int, OUT b bigint) LANGUAGE plpgsql AS 'BEGIN FOR a, b IN SELECT * FROM t LOOP END LOOP; END';
             CREATE FUNCTION valid_trigger() RETURNS trigger LANGUAGE plpgsql AS
-              'DECLARE r t; BEGIN SELECT * INTO STRICT r FROM t WHERE id = NEW.id; PERFORM to_jsonb(OLD); RETURN NEW; END';
+              'DECLARE r t; BEGIN SELECT * INTO STRICT r FROM t WHERE id = NEW.id; PERFORM to_jsonb(OLD), ''new''; /* the new row */ RETURN NEW; END';
             CREATE FUNCTION valid_table() RETURNS TABLE (a int, b text) LANGUAGE sql AS 'SELECT id, note FROM (SELECT * FROM t) AS s';
             CREATE FUNCTION valid_record(OUT a int, OUT b text) LANGUAGE plpgsql AS
               'DECLARE r record; BEGIN FOR r IN SELECT * FROM t LOOP INSERT INTO history (id) VALUES (r.id); END LOOP; SELECT * FROM t INTO STRICT r; END';
+            CREATE FUNCTION unsafe_alias() RETURNS SETOF history LANGUAGE sql AS 'SELECT a.* FROM t AS a';
+            CREATE FUNCTION valid_join() RETURNS SETOF history LANGUAGE sql AS 'SELECT h.* FROM t a JOIN history h USING (id)';
+            CREATE FUNCTION valid_returning() RETURNS void LANGUAGE plpgsql AS 'DECLARE r history; BEGIN INSERT INTO history (id) SELECT id FROM t RETURNING * INTO r; END';
             CREATE TRIGGER a AFTER UPDATE ON t FOR EACH ROW EXECUTE FUNCTION unsafe_trigger();
             CREATE TRIGGER b AFTER UPDATE ON t FOR EACH ROW EXECUTE FUNCTION valid_trigger()
             """);
     assertThat(describePlanBlockers(GRAMS_PLAN))
         .contains("unsafe_trigger", "unsafe_table", "unsafe_returning")
-        .contains("unsafe_variable", "unsafe_suffix", "unsafe_loop")
+        .contains("unsafe_variable", "unsafe_suffix", "unsafe_alias", "unsafe_loop")
+        .doesNotContain("valid_");
+  }
+
+  @Test
+  void functionsThatOnlyMentionTheTableOrReadFieldsAreAccepted() {
+    shard.createTables(
+        WEIGHT_TABLE
+            + """
+            ; CREATE FUNCTION valid_argument(r t) RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM t WHERE note = r.note OR id = ($1).id';
+            CREATE FUNCTION valid_column() RETURNS int LANGUAGE plpgsql AS 'DECLARE n int := (SELECT count(*) FROM t); BEGIN RETURN (SELECT s.t + n FROM s); END';
+            CREATE FUNCTION valid_distinct() RETURNS SETOF t LANGUAGE sql AS 'SELECT DISTINCT * FROM public.t -- all of t';
+            CREATE FUNCTION valid_cursor() RETURNS void LANGUAGE plpgsql AS $$DECLARE c CURSOR FOR SELECT id FROM public.t; BEGIN RAISE NOTICE 'no t'; END$$;
+            CREATE FUNCTION unsafe_argument(r t) RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM t WHERE t = r';
+            CREATE FUNCTION unsafe_dynamic() RETURNS SETOF t LANGUAGE plpgsql AS $$BEGIN PERFORM '--'; RETURN QUERY EXECUTE 'TABLE t'; END$$
+            """);
+    assertThat(describePlanBlockers(GRAMS_PLAN))
+        .contains("unsafe_argument", "unsafe_dynamic")
         .doesNotContain("valid_");
   }
 

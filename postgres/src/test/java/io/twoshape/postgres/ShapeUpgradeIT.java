@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -51,5 +52,20 @@ final class ShapeUpgradeIT extends ShapeFixture {
     assertThat(newApp.queryTexts("SELECT grams FROM t ORDER BY id"))
         .containsExactly("5000", "1750", "3000");
     assertRefused(newApp, "DELETE FROM t", "cannot delete from view");
+  }
+
+  @Test
+  @ExpectedFailure("whether the view is writable")
+  void rollbackNeedsNoLockBeforeTheTriggersAreReplaced() {
+    owner.execute("BEGIN; TABLE t");
+    shard.commitTransition(new Transition.Rollback(false, false));
+    shard.startNextTerm();
+    shard.waitUntil(() -> shard.listProblems().toString().contains("lock") || !isViewWritable());
+    assertThat(isViewWritable()).as("whether the view is writable").isFalse();
+  }
+
+  private boolean isViewWritable() {
+    return newApp.queryBoolean(
+        "SELECT has_table_privilege('t', 'UPDATE') AND pg_relation_is_updatable('t', false) > 0");
   }
 }

@@ -87,11 +87,29 @@ final class ShapeUsageIT extends ShapeFixture {
                 "SELECT FROM events JOIN t USING (id)",
                 "SELECT id FROM events GROUP BY id UNION SELECT id FROM t",
                 "DELETE FROM events USING t",
+                "SELECT id AS \"it's\" FROM t WHERE note = ''",
+                "SELECT $$it's$$ FROM t WHERE note = ''",
                 "SELECT E'\\'' -- it's\nFROM /* it's */ t WHERE note = ''",
                 "DO 'BEGIN PERFORM FROM t; END'",
                 "DO $$ DECLARE r record; BEGIN FOR r IN SELECT id FROM t LOOP END LOOP; END $$",
                 "SET LOCAL application_name = pg_cron; TABLE t"))
         .allMatch(this::isCountedAsRead);
+  }
+
+  @Test
+  void executeOfAPreparedReadIsCounted() {
+    migrateTo(Phase.EXPAND, WEIGHT_TABLE, GRAMS_PLAN);
+    assertThat(isCountedAsRead("PREPARE read_rows AS TABLE t; EXECUTE read_rows")).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure("whether a query of a view is counted")
+  void columnWithTheNameOfTheTableIsNoRead() {
+    migrateTo(
+        Phase.EXPAND, WEIGHT_TABLE + "; CREATE VIEW report AS SELECT id AS t FROM t", GRAMS_PLAN);
+    assertThat(isCountedAsRead("SELECT extract(year FROM now()), t, 1 FROM report"))
+        .as("whether a query of a view is counted")
+        .isFalse();
   }
 
   /** A new session has no cached plans and no pending statistics. */

@@ -3,9 +3,12 @@ package io.twoshape.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
+import io.twoshape.core.epoch.Transitions;
 import io.twoshape.plan.Plan;
+import io.twoshape.postgres.shape.ShapeScripts;
 import io.twoshape.postgres.sql.SqlSession;
 import org.junit.jupiter.api.Test;
 
@@ -79,6 +82,29 @@ final class TableLockIT extends ShapeFixture {
     shard.startMigration(GRAMS_PLAN);
     shard.advanceTo(Phase.DUAL_SHAPE);
     assertThat(newApp.queryLong("UPDATE t SET grams = grams + 1 RETURNING grams")).isEqualTo(1751);
+  }
+
+  @Test
+  void rollbackKeepsTheShortTimeout() {
+    migrateTo(Phase.DUAL_SHAPE, WEIGHT_TABLE, GRAMS_PLAN);
+    stopDriver();
+    SqlSession driver = shard.connect(Site.A, "twoshape", "pg_catalog");
+    Epoch rolledBack =
+        Transitions.applyTransition(shard.getEpoch(), new Transition.Rollback(false, false));
+    String preparation = ShapeScripts.planEpoch(driver, rolledBack).preparation();
+    oldApp.execute("BEGIN; TABLE t");
+    assertRefused(driver, preparation, "lock timeout on table");
+    oldApp.execute("COMMIT");
+    assertThat(driver.queryTexts(preparation + "SHOW lock_timeout")).containsExactly("50ms");
+  }
+
+  @Test
+  void rollbackDoesNotWaitForADump() {
+    migrateTo(Phase.DUAL_SHAPE, WEIGHT_TABLE, GRAMS_PLAN);
+    // On PostgreSQL 15, pg_dump keeps this lock after it has read the view's definition.
+    newApp.execute("SET application_name = pg_dump; BEGIN; LOCK t IN ACCESS SHARE MODE");
+    shard.applyTransition(new Transition.Rollback(false, false));
+    assertRefused(oldApp, "DELETE FROM t_v2.t", "permission denied");
   }
 
   @Test

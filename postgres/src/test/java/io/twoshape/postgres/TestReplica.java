@@ -30,7 +30,7 @@ final class TestReplica implements AutoCloseable {
     startServer(newPort);
   }
 
-  private void startServer(int newPort) throws InterruptedException {
+  void startServer(int newPort) throws InterruptedException {
     primary.runProgram(
         "pg_ctl", "start", "-D", directory, "-l", "replica.log", "-o", "-F -p " + newPort);
     port = newPort;

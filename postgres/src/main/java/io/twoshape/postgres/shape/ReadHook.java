@@ -13,9 +13,12 @@ public final class ReadHook {
   private static final String FOREIGN_KEY_CONTEXT =
       "^[^\\n]*\\n[^\\n]*(SELECT 1 FROM|DELETE FROM|UPDATE) (ONLY )?\"[^\\n]* WHERE [^\\n]* OPERATOR\\(";
 
-  /** Matches string literals, comments, and the lists of GROUP BY and ORDER BY. */
+  /**
+   * Matches string literals, comments, and the lists of GROUP BY and ORDER BY. Group 1 is a quoted
+   * name, which must stay.
+   */
   private static final String TEXT_WITHOUT_RELATIONS =
-      "\\me'(?:\\\\.|[^'\\\\])*'|'[^']*'|--[^\\n]*|/\\*(?:[^*]|\\*+[^*/])*\\*+/|\\mby(?:\\s*[\\w.\"]+(?:\\s+(?:asc|desc))?\\s*,)+";
+      "(\"[^\"]*\")|\\$\\w*\\$[^$]*\\$\\w*\\$|\\me'(?:\\\\.|[^'\\\\])*'|'[^']*'|--[^\\n]*|/\\*(?:[^*]|\\*+[^*/])*\\*+/|\\mby(?:\\s*[\\w.\"]+(?:\\s+(?:asc|desc))?\\s*,)+";
 
   /** Matches what precedes a relation's unqualified name in a query. */
   private static final String RELATION_PREFIX =
@@ -43,7 +46,17 @@ public final class ReadHook {
     return "CREATE OR REPLACE FUNCTION %s.check_read() RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS %s;\n"
         .formatted(
             ShapeLayout.formatFunctionSchema(table),
-            Sql.quoteText("DECLARE source_text text; BEGIN " + statements + " RETURN true; END"));
+            Sql.quoteText(
+                "DECLARE source_text text; query_text text; BEGIN "
+                    + statements
+                    + " RETURN true; END"));
+  }
+
+  /** current_schemas creates a leading pg_temp, which fails on a physical replica. */
+  static String formatSearchPathCheck(String schema) {
+    return "(CASE WHEN pg_is_in_recovery() AND current_setting('search_path') ~* 'pg_temp' THEN current_setting('search_path') ~* %s ELSE %s = ANY (current_schemas(false)) END)"
+        .formatted(
+            Sql.quoteText("\\m" + schema.replaceAll("\\W", ".") + "\\M"), Sql.quoteText(schema));
   }
 
   /**
@@ -56,16 +69,25 @@ public final class ReadHook {
         IF NOT %1$s AND pg_stat_get_xact_numscans('twoshape.source_reads'::regclass) = 0 AND current_setting('application_name') !~ '^(twoshape|pg_dump|pg_restore)' THEN
           GET DIAGNOSTICS source_text = PG_CONTEXT;
           IF source_text !~ %2$s THEN
-            source_text := regexp_replace(current_query(), %3$s, ' ', 'gi') || ';' || regexp_replace(source_text, %3$s, ' ', 'gi');
+            query_text := current_query();
+            IF left(query_text, 100) ~* '^[[:space:]]*execute[[:space:]]' THEN
+              SELECT statement INTO query_text FROM pg_prepared_statements WHERE lower(name) = substring(lower(query_text), 'execute[[:space:]"]+([[:alnum:]_]+)');
+            END IF;
+            -- Each statement of a batch sees the whole text, so the cheap tests come first.
+            IF strpos(lower(query_text COLLATE "C"), lower(%6$s COLLATE "C")) > 0 AND query_text ~* %7$s THEN
+              source_text := regexp_replace(query_text, %3$s, E' \\\\1', 'gi') || ';' || source_text;
+            END IF;
             IF source_text ~* %4$s AND source_text !~* %5$s THEN PERFORM FROM twoshape.source_reads; END IF;
           END IF;
         END IF;
         """
         .formatted(
-            TriggerFunction.formatTargetSession(layout),
+            formatSearchPathCheck(layout.getViewSchema()),
             Sql.quoteText(FOREIGN_KEY_CONTEXT),
             Sql.quoteText(TEXT_WITHOUT_RELATIONS),
             Sql.quoteText(RELATION_PREFIX + name + "(?!\\w|\"?\\s*([.=]|from\\M))"),
-            Sql.quoteText("\\m" + layout.getViewSchema().replaceAll("\\W", ".") + "\"?\\."));
+            Sql.quoteText("\\m" + layout.getViewSchema().replaceAll("\\W", ".") + "\"?\\."),
+            Sql.quoteText(layout.stored().name()),
+            Sql.quoteText("(^|\\W)" + name + "(\\W|$)"));
   }
 }

@@ -67,11 +67,11 @@ record TableTriggers(ShapeLayout layout) {
         Sql.quoteName(viewSchema) + "." + Sql.quoteName(ShapeLayout.getUnqualifiedName(table));
     String viewCheck =
         """
-        IF %s = ANY (current_schemas(false)) AND to_regclass(%s) IS NULL THEN
+        IF %s AND to_regclass(%s) IS NULL THEN
           RAISE 'the view of the new shape was dropped; retry' USING ERRCODE = 'object_not_in_prerequisite_state';
         END IF;
         """
-            .formatted(Sql.quoteText(viewSchema), Sql.quoteText(viewName));
+            .formatted(ReadHook.formatSearchPathCheck(viewSchema), Sql.quoteText(viewName));
     String body =
         "BEGIN "
             + viewCheck

@@ -110,12 +110,19 @@ public final class ViewFence {
     }
   }
 
-  /** A transaction that already has the view's lock may not notice the fence. */
+  /**
+   * A transaction that already has the view's lock may not notice the fence. pg_dump reads only the
+   * view's definition.
+   */
   private void requireEndedTransactions(SqlSession session, ShapeLayout layout) {
     String holders = " FROM twoshape.list_lock_holders(to_regclass(?))";
     if (transactionIds == null) {
       transactionIds =
-          session.queryTexts("SELECT transaction_id" + holders, layout.quoteViewName());
+          session.queryTexts(
+              "SELECT transaction_id"
+                  + holders
+                  + " WHERE holder NOT IN (SELECT 'process ' || pid FROM pg_stat_activity WHERE application_name = 'pg_dump')",
+              layout.quoteViewName());
     }
     List<String> remaining =
         session.queryTexts(
