@@ -36,6 +36,7 @@ final class SessionEvictor {
   private final BooleanSupplier pressure;
   private final Set<SessionId> candidates = new LinkedHashSet<>();
   private long selectionNanos;
+  private long epochNumber;
   private long mapVersion = -1;
   private long shareBytes;
 
@@ -60,6 +61,13 @@ final class SessionEvictor {
       candidates.clear();
       return selectExcess(settings.sessionBytesMax());
     }
+    // Between two epochs, the other site may have used or evicted the candidates.
+    if (epochNumber != shard.state().getCommittedEpoch().number()) {
+      epochNumber = shard.state().getCommittedEpoch().number();
+      candidates.clear();
+      selectCandidates(tableBytes);
+    }
+
     candidates.remove(usedSession);
     Duration gracePeriod = pressure.getAsBoolean() ? PRESSURE_GRACE_PERIOD : GRACE_PERIOD;
     if (!loop.hasElapsed(gracePeriod, selectionNanos)) {
@@ -68,13 +76,13 @@ final class SessionEvictor {
     List<SessionId> unusedSessions = List.copyOf(candidates);
     candidates.clear();
     if (unusedSessions.isEmpty()) {
-      selectionNanos = loop.nanoTime();
       selectCandidates(tableBytes);
     }
     return unusedSessions;
   }
 
   private void selectCandidates(long tableBytes) {
+    selectionNanos = loop.nanoTime();
     if (tableBytes > getShareBytes()) {
       // The quota of sessions from the future is a part of the full table, and can exceed the
       // share.

@@ -69,9 +69,12 @@ final class IdleSessions {
     return index == NOT_FOUND ? 0 : estimatedBytes[index];
   }
 
-  /** Removes a session that is here, and returns its estimated size. */
+  /** Removes a session, and returns its estimated size; 0 if it is not here. */
   long removeSession(SessionId id) {
     int index = findIndex(id);
+    if (index == NOT_FOUND) {
+      return 0;
+    }
     int sessionBytes = estimatedBytes[index];
     estimatedBytes[index] = 0;
     sessionCount--;

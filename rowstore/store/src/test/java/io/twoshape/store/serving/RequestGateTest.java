@@ -12,9 +12,11 @@ import io.twoshape.protocol.ClientMessage;
 import io.twoshape.protocol.Operation;
 import io.twoshape.protocol.Result;
 import io.twoshape.protocol.SessionId;
+import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.MedianClock;
 import io.twoshape.store.shard.StoreSettings;
 import io.twoshape.store.shard.TestShard;
+import io.twoshape.store.state.ShardChange;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -225,6 +227,36 @@ final class RequestGateTest implements ServerCall.Origin {
 
     assertThat(shard.context.state().getSessions().estimateBytes()).isLessThan(HEAP_BYTES / 5);
     assertThat(results).hasSize(16_001).hasOnlyElementsOfType(Result.Written.class);
+  }
+
+  @Test
+  void sessionsThatTheOtherSiteEvictedAreNotEvictedAgain() {
+    sessionPressure = true;
+    IntFunction<Operation> createWrite =
+        index ->
+            new Operation.Write(
+                new SessionId(shard.loop.currentTimeMillis(), index),
+                1,
+                1,
+                ((Operation.Write) WRITE).mutations());
+    sendWrites(4000, createWrite);
+    shard.world.runFor(Duration.ofSeconds(5));
+    sendWrites(1, createWrite);
+
+    shard.proposeEpoch(true);
+    shard.log.append(
+        new ShardChange.ExpireSessions(
+            shard.context.state().getSessions().selectOldestSessions(1000)));
+    shard.proposeEpoch(false);
+    commitChanges();
+    shard.world.runFor(Duration.ofSeconds(5));
+    sendRequest(3, createWrite.apply(0));
+    shard.world.runFor(Duration.ofMillis(10));
+
+    assertThat(shard.commitChanges())
+        .map(LeaderLog.Entry::change)
+        .singleElement()
+        .isInstanceOf(ShardChange.Write.class);
   }
 
   @ParameterizedTest
