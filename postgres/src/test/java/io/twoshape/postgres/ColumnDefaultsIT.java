@@ -114,6 +114,20 @@ final class ColumnDefaultsIT extends ShapeFixture {
     assertThat(owner.queryBoolean("SELECT to_regclass('ids') IS NULL")).isTrue();
   }
 
+  @Test
+  @ExpectedFailure("permission denied for schema types")
+  void changedDefaultNeedsNoPrivilegeOnTheSchemaOfItsType() {
+    migrateTo(
+        Phase.DUAL_SHAPE,
+        WEIGHT_TABLE
+            + "; CREATE SCHEMA types; CREATE TYPE types.size AS ENUM ('s', 'm'); ALTER TABLE t ADD size types.size DEFAULT 's'",
+        GRAMS_PLAN);
+    stopDriver();
+    owner.execute("ALTER TABLE t ALTER size SET DEFAULT 'm'");
+    assertThat(newApp.queryTexts("INSERT INTO t (id) VALUES (2) RETURNING size::text"))
+        .containsExactly("m");
+  }
+
   private static String formatInsert(int grams) {
     return "INSERT INTO t (grams) VALUES (" + grams + ")" + RETURNING;
   }
