@@ -7,7 +7,7 @@
 **Cause.** Release 0.1.0 stored no checkpoint ids, so nothing binds a manifest to its rows.
 
 **Fix.** The upgrade restarts every group, which begins a [timeline](abandoned-standby-log.md). A replica without checkpoint ids whose group has committed a timeline before the replica opened was therefore restored after the upgrade.
-It is deleted and rebuilt. A majority holds that timeline, so only a minority can be deleted this way.
+Its rows are replaced by a snapshot, and it [keeps its log](restored-majority-of-0.1.0.md).
 
 **Still open** is such a copy that was put in place before the upgrade, or on all replicas at once.
 
@@ -19,4 +19,4 @@ It is deleted and rebuilt. A majority holds that timeline, so only a minority ca
 
 A migration's verification compares the replicas, and finds it.
 
-**Tests.** `UpgradeIT` restores a node after the upgrade. `ShardStorageTest` has the expected failure.
+**Tests.** `UpgradeIT` restores two nodes after the upgrade. `ShardStorageTest` has the expected failure.

@@ -19,17 +19,19 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Opens clusters that earlier releases stopped. create_fixture.py describes them. */
 class UpgradeIT {
-  private static final int RESTORED_NODE_ID = 6;
+  private static final List<Integer> RESTORED_NODE_IDS = List.of(5, 6);
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
@@ -42,16 +44,17 @@ class UpgradeIT {
     assertThat(releasedV1).hasSize(244);
     assertThat(releasedV2.get("k000").at("/row/unit").asText()).isEqualTo("#35");
     LocalCluster.attach(directory).readdress(false);
-    Path backup = directory.resolve("backup");
-    FileTrees.copyTree(
-        ClusterDirectory.open(directory).resolveDataDirectory(RESTORED_NODE_ID), backup);
+    for (int nodeId : RESTORED_NODE_IDS) {
+      FileTrees.copyTree(
+          ClusterDirectory.open(directory).resolveDataDirectory(nodeId), resolveBackup(nodeId));
+    }
 
     try (TestCluster cluster = TestCluster.start(directory)) {
       HttpCaller app = cluster.createAppCaller(Site.A);
       assertThat(cluster.getStatus().phase()).isEqualTo(Phase.BACKFILL);
       assertThat(scanRows(app, "v1")).isEqualTo(releasedV1);
       assertThat(scanRows(app, "v2")).isEqualTo(releasedV2);
-      assertRestoredNodeIsRebuilt(cluster, backup);
+      assertRestoredNodesAreRebuilt(cluster);
 
       cluster.runCommand(
           0, "migrate amend " + Installation.resolvePath("examples/split-address.yaml"));
@@ -82,18 +85,30 @@ class UpgradeIT {
     }
   }
 
-  private static void assertRestoredNodeIsRebuilt(TestCluster cluster, Path backup)
-      throws IOException {
-    Path data = cluster.getDirectory().resolveDataDirectory(RESTORED_NODE_ID);
-    cluster.nodes().killNode(RESTORED_NODE_ID);
-    for (String name : List.of("log", "rows", "state")) {
-      FileTrees.deleteTree(data.resolve(name));
-      FileTrees.copyTree(backup.resolve(name), data.resolve(name));
+  /** Each restored node first runs without the other, so that only the current replica replies. */
+  private void assertRestoredNodesAreRebuilt(TestCluster cluster) throws IOException {
+    RESTORED_NODE_IDS.forEach(cluster.nodes()::killNode);
+    for (int nodeId : RESTORED_NODE_IDS) {
+      Path data = cluster.getDirectory().resolveDataDirectory(nodeId);
+      for (String name : List.of("log", "rows", "state")) {
+        FileTrees.deleteTree(data.resolve(name));
+        FileTrees.copyTree(resolveBackup(nodeId).resolve(name), data.resolve(name));
+      }
+      cluster.nodes().startNode(nodeId);
+      Awaitility.await()
+          .atMost(TestCluster.TIMEOUT)
+          .during(Duration.ofSeconds(1))
+          .untilAsserted(
+              () ->
+                  assertThat(Files.readString(cluster.getDirectory().getLogFile(nodeId)))
+                      .contains("shard 0, whose files are from release 0.1.0"));
+      cluster.nodes().killNode(nodeId);
     }
     cluster.runCommand(0, "cluster start");
+  }
 
-    assertThat(Files.readString(cluster.getDirectory().getLogFile(RESTORED_NODE_ID)))
-        .contains("shard 0, whose files are from release 0.1.0");
+  private Path resolveBackup(int nodeId) {
+    return directory.resolve("backup-" + nodeId);
   }
 
   @Test

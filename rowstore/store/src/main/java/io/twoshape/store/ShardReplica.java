@@ -46,6 +46,8 @@ import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One replica of one shard: the state machine of its Raft group. */
 public final class ShardReplica implements StateMachine, RecoveryGuard {
@@ -54,6 +56,7 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
 
   record SnapshotImage(ShardImage image, RetainedChanges.Image retained, boolean trackingWrites) {}
 
+  private static final Logger LOG = LoggerFactory.getLogger(ShardReplica.class);
   private static final Codec<Checkpoint> CHECKPOINT_CODEC =
       Codec.addEscapedVersion(Codecs.derive(Checkpoint.class), ShardImage.FORMAT_VERSION);
   private static final Codec<Integer> CHANGE_TAG_CODEC =
@@ -79,7 +82,6 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
   private @Nullable ShardLeader leader;
   private int preferredLeaderId = NodeInfo.NO_NODE;
   private boolean rebalanceDeferred;
-  private boolean rebuildRequired;
 
   ShardReplica(
       int index,
@@ -150,7 +152,14 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
   /** Files of release 0.1.0 that appear after the upgrade may be a copy of a running node. */
   @Override
   public void onRestartMissed() {
-    rebuildRequired = storage.lacksCheckpointIds();
+    if (storage.lacksCheckpointIds()) {
+      LOG.info(
+          "replacing the rows of shard {}, whose files are from release 0.1.0 and may be of different ages",
+          shard.index());
+      // The log stays, because a majority of empty logs would stop the group.
+      state.discardRows();
+      onRowsDiscarded();
+    }
   }
 
   /** Returns why this replica must be deleted and rebuilt from its group, if it must. */
@@ -165,9 +174,7 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
         && epoch.primarySite() != shard.getSite()) {
       return Optional.of("whose group has been restored from a backup");
     }
-    return rebuildRequired
-        ? Optional.of("whose files are from release 0.1.0 and may be of different ages")
-        : Optional.empty();
+    return Optional.empty();
   }
 
   TrustCheck getTrustCheck() {
@@ -186,7 +193,7 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
 
   @Override
   public boolean acceptsCommands() {
-    return !rebuildRequired && !node.stores().isFull();
+    return !node.stores().isFull();
   }
 
   @Override
@@ -334,9 +341,7 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
       partial = storage.getCopies().beginImport(CopyKind.SNAPSHOT, createBase(offered));
     }
     if (state.discardRowsIfRewriting()) {
-      shard.group().requireSnapshot();
-      worker.onRestored();
-      uploader.cancel();
+      onRowsDiscarded();
     }
     Checkpoint base = decodeBase(partial);
     CopyImport received = partial;
@@ -401,6 +406,12 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
         storage.getTables().forEach(TableStorage::requireReadable);
       }
     }
+  }
+
+  private void onRowsDiscarded() {
+    shard.group().requireSnapshot();
+    worker.onRestored();
+    uploader.cancel();
   }
 
   private boolean defersRebalance() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.simruntime.SimDisk;
 import io.twoshape.simruntime.SimWorld;
@@ -65,20 +66,29 @@ class RestoredControlLogScheduleTest {
 
   @Test
   void restoredControlLogAdoptsALaterMembership() {
-    runCommands(1, 1);
-    List<SimNode> controlNodes = cluster.getNodes(NodeInfo.Role.CONTROL);
-    Map<SimNode, SimDisk> backup = cluster.copyDisks(controlNodes);
-    Runnable restoreHistories = harness.raft.saveHistories(List.of(Group.CONTROL));
-    replaceFirstStoreNode();
-    controlNodes.forEach(SimNode::losePower);
-    world.runFor(Duration.ofSeconds(1));
-
-    restoreHistories.run();
-    cluster.restoreDisks(backup);
-    world.runFor(Duration.ofSeconds(10));
+    restoreControlNodesAfterReplacements(1);
 
     assertRunningStoreNodesServe();
     replaceFirstStoreNode();
+  }
+
+  @Test
+  @ExpectedFailure("serving store nodes of site A")
+  void restoredControlLogAdoptsAMembershipOfOnlyLaterNodes() {
+    restoreControlNodesAfterReplacements(cluster.getNodes(NodeInfo.Role.STORE, Site.A).size());
+
+    assertRunningStoreNodesServe();
+  }
+
+  @Test
+  void restoredControlLogAdoptsLaterNodesAfterTheirRestart() {
+    restoreControlNodesAfterReplacements(cluster.getNodes(NodeInfo.Role.STORE, Site.A).size());
+
+    cluster.getNodes(NodeInfo.Role.STORE, Site.A).forEach(SimNode::losePower);
+    cluster.getNodes(NodeInfo.Role.STORE, Site.A).forEach(cluster::restartNode);
+    world.runFor(Duration.ofSeconds(10));
+
+    assertRunningStoreNodesServe();
   }
 
   @Test
@@ -122,6 +132,22 @@ class RestoredControlLogScheduleTest {
     assertRunningStoreNodesServe();
   }
 
+  private void restoreControlNodesAfterReplacements(int replacedCount) {
+    runCommands(1, 1);
+    List<SimNode> controlNodes = cluster.getNodes(NodeInfo.Role.CONTROL);
+    Map<SimNode, SimDisk> backup = cluster.copyDisks(controlNodes);
+    Runnable restoreHistories = harness.raft.saveHistories(List.of(Group.CONTROL));
+    for (int index = 0; index < replacedCount; index++) {
+      replaceFirstStoreNode();
+    }
+    controlNodes.forEach(SimNode::losePower);
+    world.runFor(Duration.ofSeconds(1));
+
+    restoreHistories.run();
+    cluster.restoreDisks(backup);
+    world.runFor(Duration.ofSeconds(10));
+  }
+
   /** Returns an action that stops every node, and starts site A on the backup. */
   private Runnable backUpPrimarySite() {
     runCommands(1, 1);
@@ -147,6 +173,7 @@ class RestoredControlLogScheduleTest {
                 .findControl()
                 .getMembership()
                 .getServingNodeIds(NodeInfo.Role.STORE, Site.A))
+        .as("serving store nodes of site A")
         .containsExactlyInAnyOrderElementsOf(
             cluster.getNodes(NodeInfo.Role.STORE, Site.A).stream().map(SimNode::getId).toList());
   }

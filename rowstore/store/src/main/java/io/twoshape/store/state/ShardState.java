@@ -57,6 +57,12 @@ public final class ShardState {
     return discarded;
   }
 
+  /** See {@link ShardStorage#discardRows}. */
+  public void discardRows() {
+    storage.discardRows();
+    readable = false;
+  }
+
   public ShardImage createImage() {
     return new ShardImage(
         position,

@@ -131,10 +131,15 @@ public final class ShardStorage {
     if (tables.values().stream().noneMatch(TableStorage::hasRewriteCursor)) {
       return false;
     }
+    discardRows();
+    return true;
+  }
+
+  /** Deletes the tables. The storage is unreadable until a snapshot is installed. */
+  public void discardRows() {
     replaceTables(List.of());
     rowsDiscarded = true;
     manifest.update(List.of(), Manifest::withoutRows, () -> {});
-    return true;
   }
 
   public boolean hasPendingRewrite() {
