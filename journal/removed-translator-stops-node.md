@@ -8,6 +8,7 @@
 
 **Fix:** A plan that does not compile is an error only when it is used, or when its epoch is the current one. Until then the replica verifies nothing and answers no mirrored request. One that reaches a rewrite which it cannot run asks for a snapshot.
 If every voter does, the node exits with the translator's name: an independent test found that the first fix reported empty disks there.
+A test run on an overloaded machine then showed a race: a node that heard a former standby before the control leader took that outdated epoch for the current one, and exited. It now waits for an order, and the test forces that schedule.
 
 **Tests:** `RemovedTranslatorIT`.
 

@@ -6,8 +6,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.twoshape.cli.support.CommandRun;
 import io.twoshape.cli.support.HttpCaller;
 import io.twoshape.cli.support.TestCluster;
+import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.plan.spi.Translator;
+import io.twoshape.server.config.NodeEntry;
 import io.twoshape.server.launcher.LocalCluster;
 import io.twoshape.server.operator.NodeHttpClient;
 import java.io.IOException;
@@ -19,6 +21,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Only commands that {@link #runWithTranslator} runs, and their nodes, have the translator. */
@@ -69,7 +72,8 @@ class RemovedTranslatorIT {
           - split_column: {column: recipient, into: [given, family], unparsed: rest, translator: person-name}
         """;
 
-  @TempDir Path root;
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path root;
 
   @Test
   void nodeNeedsATranslatorOnlyWhileTheCurrentEpochNamesIt() throws IOException {
@@ -92,6 +96,7 @@ class RemovedTranslatorIT {
       runWithTranslator("migrate rollback --to baseline --force");
       runWithTranslator("migrate start " + Files.writeString(root.resolve("plan.yaml"), PLAN));
       runWithTranslator("migrate advance --to site-cutover");
+      listNodes(cluster, NodeInfo.Role.STORE, Site.B).forEach(cluster.nodes()::killNode);
       cluster.nodes().killNode(6);
       cluster.nodes().startNode(6);
       Awaitility.await().atMost(TestCluster.TIMEOUT).until(() -> !cluster.nodes().isRunning(6));
@@ -105,11 +110,16 @@ class RemovedTranslatorIT {
               () -> cluster.runCommand(0, "migrate history").output().contains("purge finished"));
 
       cluster.nodes().stop();
-      cluster
-          .getDirectory()
-          .getConfig()
-          .nodes()
-          .forEach(node -> cluster.nodes().startNode(node.id()));
+
+      // Node 6 first hears the outdated epoch of site b, and then replays its log.
+      cluster.nodes().startNode(6);
+      listNodes(cluster, NodeInfo.Role.STORE, Site.B).forEach(cluster.nodes()::startNode);
+      awaitEpochOrExit(cluster, 6);
+      List.of(4, 5).forEach(cluster.nodes()::startNode);
+      awaitEpochOrExit(cluster, 4);
+      for (Site site : Site.values()) {
+        listNodes(cluster, NodeInfo.Role.CONTROL, site).forEach(cluster.nodes()::startNode);
+      }
       cluster.nodes().awaitReady(TestCluster.TIMEOUT);
 
       cluster.runCommand(0, "migrate verify");
@@ -162,6 +172,28 @@ class RemovedTranslatorIT {
                                   .containsPattern(
                                       "node stopped: .*version 1 of translator 'person-name'")));
     }
+  }
+
+  private static List<Integer> listNodes(TestCluster cluster, NodeInfo.Role role, Site site) {
+    return cluster.getDirectory().getConfig().selectNodes(role).stream()
+        .filter(node -> node.site() == site)
+        .map(NodeEntry::id)
+        .toList();
+  }
+
+  private static void awaitEpochOrExit(TestCluster cluster, int nodeId) {
+    NodeHttpClient http = new NodeHttpClient(cluster.getDirectory());
+    NodeEntry node = cluster.getDirectory().getConfig().getNode(nodeId);
+    Awaitility.await()
+        .atMost(TestCluster.TIMEOUT)
+        .ignoreExceptionsInstanceOf(IOException.class)
+        .until(
+            () ->
+                !cluster.nodes().isRunning(nodeId)
+                    || http.sendRequest(node, "GET", "/v1/epoch", null, JsonNode.class)
+                            .path("epoch")
+                            .asLong()
+                        > 0);
   }
 
   private TestCluster startCluster() {

@@ -395,8 +395,10 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
 
   /** Only an outdated replica may lack a translator, and a primary's must then not lead. */
   private void checkTranslators() {
+    // Until a control leader's first order, the epoch may be the outdated one of a former standby.
     long announcedNumber = node.epochs().getAnnouncedEpoch().number();
-    if (announcedNumber > 0 && announcedNumber <= state.getCommittedEpoch().number()) {
+    if (node.workOrders().get().epoch() > 0
+        && announcedNumber <= state.getCommittedEpoch().number()) {
       state.getCatalog().requireMappers();
     }
     if (!state.isReadable() && shard.isPrimaryIn(state.getCommittedEpoch())) {
