@@ -11,6 +11,7 @@ import io.twoshape.core.epoch.Transition;
 import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.postgres.sql.SqlSession;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -36,6 +37,7 @@ final class MoveKnownIssuesIT {
             CREATE FUNCTION format_code(code bytea) RETURNS text IMMUTABLE RETURN concat(code);
             CREATE TABLE labels (code bytea PRIMARY KEY, label text GENERATED ALWAYS AS (format_code(code)) STORED);
             CREATE TABLE events (id int PRIMARY KEY) PARTITION BY LIST (id);
+            CREATE TABLE payments (paid_on date PRIMARY KEY CHECK (paid_on = current_date));
             CREATE TABLE offers (due timestamptz PRIMARY KEY CHECK (due >= now()))
             """);
     move.prepareCutover();
@@ -228,17 +230,45 @@ final class MoveKnownIssuesIT {
   @Order(8)
   @ExpectedFailure("the expired rows at the standby")
   void rowThatExpiresBeforeItIsAppliedReachesTheStandby() {
+    assertThat(replicateRows(4, "offers", "INSERT INTO offers VALUES (now())"))
+        .as("the expired rows at the standby")
+        .hasSize(1);
+  }
+
+  @Test
+  @Order(9)
+  @ExpectedFailure("the rows of other time zones at the standby")
+  void rowThatPassesACheckOnlyInTheClientsTimeZoneReachesTheStandby() {
+    // Resumes the stream, which the previous test has stopped.
+    move.runDdl("ALTER TABLE offers DROP CONSTRAINT offers_due_check", Site.values());
+    // These zones are 26 hours apart, so at least one date differs from the standby's.
+    String insertSql =
+        """
+        SET TimeZone = 'Etc/GMT-14'; INSERT INTO payments VALUES (current_date);
+        SET TimeZone = 'Etc/GMT+12'; INSERT INTO payments VALUES (current_date)
+        """;
+    assertThat(replicateRows(5, "payments", insertSql))
+        .as("the rows of other time zones at the standby")
+        .hasSize(2);
+  }
+
+  /**
+   * Returns the standby's rows of {@code table} once it has applied or rejected {@code insertSql}.
+   * The unused key {@code noteId} first shows that the stream runs.
+   */
+  private List<String> replicateRows(int noteId, String table, String insertSql) {
     SqlSession standby = shard.connect(Site.A, "admin", "public");
     String errors =
         "SELECT apply_error_count FROM pg_stat_subscription_stats WHERE subid IN (SELECT srsubid FROM pg_subscription_rel)";
-    move.runSql(Site.B, "app", "INSERT INTO notes VALUES (4)");
-    shard.waitUntil(() -> standby.queryTexts("SELECT id FROM notes").contains("4"));
+    move.runSql(Site.B, "app", "INSERT INTO notes VALUES (" + noteId + ")");
+    shard.waitUntil(
+        () -> standby.queryTexts("SELECT id FROM notes").contains(Integer.toString(noteId)));
     long errorCount = standby.queryLong(errors);
-    move.runSql(Site.B, "app", "INSERT INTO offers VALUES (now())");
+    move.runSql(Site.B, "app", insertSql);
     shard.waitUntil(
         () ->
             standby.queryLong(errors) > errorCount
-                || !standby.queryTexts("TABLE offers").isEmpty());
-    assertThat(standby.queryTexts("TABLE offers")).as("the expired rows at the standby").hasSize(1);
+                || !standby.queryTexts("TABLE " + table).isEmpty());
+    return standby.queryTexts("TABLE " + table);
   }
 }

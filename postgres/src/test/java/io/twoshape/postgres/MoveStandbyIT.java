@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.postgres.replication.HeartbeatWriter;
 import io.twoshape.postgres.sql.PostgresPrograms;
 import io.twoshape.postgres.sql.SqlSession;
@@ -93,6 +94,8 @@ final class MoveStandbyIT {
             CREATE FUNCTION is_pending(due timestamptz) RETURNS boolean IMMUTABLE RETURN due >= CURRENT_TIMESTAMP;
             CREATE TABLE jobs (id int PRIMARY KEY, due timestamptz CHECK (due >= now()), created timestamptz CHECK (created <= now())) PARTITION BY LIST (id);
             CREATE TABLE all_jobs PARTITION OF jobs DEFAULT; CREATE TABLE offers (due timestamptz PRIMARY KEY CHECK (is_pending(due)));
+            CREATE FUNCTION is_open(due timestamptz) RETURNS boolean LANGUAGE sql AS 'SELECT public.is_pending(due)';
+            CREATE TABLE bids (due timestamptz PRIMARY KEY CHECK (is_open(due))); INSERT INTO bids VALUES (now());
             INSERT INTO jobs VALUES (1, now(), now()); INSERT INTO offers VALUES (now())
             """);
     shard.startMigration(MoveFixture.PLAN);
@@ -101,6 +104,8 @@ final class MoveStandbyIT {
     assertThat(app.queryTexts("SELECT id FROM jobs JOIN offers USING (due)")).containsExactly("1");
     ShapeFixture.assertRefused(app, "INSERT INTO jobs VALUES (2, 'epoch')", "jobs_due_check");
     ShapeFixture.assertRefused(app, "INSERT INTO offers VALUES ('epoch')", "offers_due_check");
+    assertThat(app.queryTexts("SELECT id FROM jobs JOIN bids USING (due)")).containsExactly("1");
+    ShapeFixture.assertRefused(app, "INSERT INTO bids VALUES ('epoch')", "bids_due_check");
     assertThat(
             app.queryTexts(
                 "SELECT convalidated FROM pg_constraint WHERE conname = 'jobs_created_check'"))
@@ -239,8 +244,8 @@ final class MoveStandbyIT {
     shard.createTables(
         NOTES
             + """
-            CREATE FUNCTION get_tenant() RETURNS text IMMUTABLE RETURN current_setting('app.tenant', true);
-            CREATE FUNCTION join_tags(tags text[]) RETURNS text IMMUTABLE LANGUAGE sql AS $$ SELECT array_to_string(tags, ' ') -- not random()
+            CREATE FUNCTION get_tenant() RETURNS text IMMUTABLE RETURN '/*' || current_setting('app.tenant', true) || '*/';
+            CREATE FUNCTION join_tags(tags text[]) RETURNS text IMMUTABLE LANGUAGE sql AS $$ /* doesn't call now() */ SELECT array_to_string(tags, ' ') -- not random()
             $$;
             CREATE TABLE parcels (id int PRIMARY KEY, tags text[],
               tenant text GENERATED ALWAYS AS (get_tenant()) STORED, words text GENERATED ALWAYS AS (join_tags(tags)) STORED)
@@ -301,5 +306,17 @@ final class MoveStandbyIT {
 
   private void awaitRows(String standbyQuery, String expected) {
     shard.waitUntil(() -> shard.queryAsAdmin(Site.B, standbyQuery).equals(List.of(expected)));
+  }
+
+  @Test
+  @ExpectedFailure("uses now")
+  void literalThatResemblesAClockCallIsAccepted() {
+    shard.createTables(
+        NOTES
+            + """
+            CREATE FUNCTION format_label(price text) RETURNS text IMMUTABLE RETURN 'Buy now (' || price || ')';
+            CREATE TABLE offers (price text PRIMARY KEY, label text GENERATED ALWAYS AS (format_label(price)) STORED)
+            """);
+    assertThat(shard.inspectPlan(MoveFixture.PLAN).blockers()).isEmpty();
   }
 }

@@ -39,4 +39,14 @@ final class PartitionOwnerIT extends ShapeFixture {
     assertThat(oldApp.queryTexts("SELECT weight FROM t ORDER BY id"))
         .containsExactly("5", "8", "9000000000");
   }
+
+  @Test
+  void planCheckDoesNotAdviseGrantingThePartitionOwnersRole() {
+    shard.createTables(PARTITIONED_TABLE);
+    executeAsAdmin("CREATE TABLE t_new PARTITION OF t FOR VALUES FROM (200) TO (300)");
+    String remedy = "ALTER TABLE public.t_new OWNER TO owner";
+    assertThat(describePlanBlockers(GRAMS_PLAN)).contains(remedy).doesNotContain("GRANT");
+    executeAsAdmin(remedy);
+    assertThat(describePlanBlockers(GRAMS_PLAN)).isEmpty();
+  }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.row.RowProblem;
 import io.twoshape.expectedfailure.ExpectedFailure;
 import java.io.StringReader;
 import java.sql.Connection;
@@ -135,5 +136,44 @@ final class ShapeKnownIssuesIT extends ShapeFixture {
     assertThat(newApp.queryTexts("SELECT pg_get_serial_sequence('t', 'id')"))
         .as("the sequence of the new shape's key")
         .containsExactly("public.t_id_seq");
+  }
+
+  @Test
+  @ExpectedFailure("the expired rows that failed conversion")
+  void rowThatViolatesATimeDependentCheckIsConverted() {
+    shard.createTables(
+        "CREATE TABLE t (id int PRIMARY KEY, weight bigint, due timestamptz CHECK (due >= now())); INSERT INTO t VALUES (1, 5, now())");
+    shard.startMigration(GRAMS_PLAN);
+    shard.waitUntil(
+        () -> shard.queryAsAdmin(Site.A, "SELECT is_scanned FROM twoshape.progress").contains("t"));
+    assertThat(listProblemKeys(RowProblem.FAILED))
+        .as("the expired rows that failed conversion")
+        .isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("the blockers of a positional join")
+  void functionThatMatchesAJoinedTableByPositionIsRefused() {
+    shard.createTables(
+        WEIGHT_TABLE
+            + """
+            ; CREATE TABLE history (LIKE t);
+            CREATE FUNCTION get_note() RETURNS text LANGUAGE plpgsql AS $$
+              DECLARE h history; BEGIN SELECT o.* INTO h FROM history JOIN t o USING (id); RETURN h.note; END $$
+            """);
+    assertThat(describePlanBlockers(GRAMS_PLAN))
+        .as("the blockers of a positional join")
+        .contains("get_note");
+  }
+
+  @Test
+  @ExpectedFailure("function get_note\\(t\\) does not exist")
+  void functionWithARowParameterAcceptsARowOfTheNewShape() {
+    migrateTo(
+        Phase.EXPAND,
+        WEIGHT_TABLE
+            + "; CREATE FUNCTION get_note(o t) RETURNS text LANGUAGE sql AS 'SELECT o.note'",
+        GRAMS_PLAN);
+    assertThat(newApp.queryLong("SELECT count(*) FROM t o WHERE get_note(o) IS NULL")).isEqualTo(1);
   }
 }

@@ -65,6 +65,7 @@ SELECT DISTINCT format('function %s computes a generated column, which replicati
 FROM generating_functions WHERE coalesce(proconfig::text, '') !~* 'timezone=' AND definition ~* 'timestamptz|with time zone|to_timestamp'
 UNION ALL
 SELECT DISTINCT format('function %s uses %s, so the standby would compute another value for a generated column; run ALTER TABLE %s ALTER %I DROP EXPRESSION, and fill it in a trigger', function_id, call[1], attrelid::regclass, attname)
-FROM generating_functions, regexp_match(regexp_replace(lower(definition), '--[^\n]*', '', 'g'),
+-- Comments are removed. Literals stay, because they may be dynamic SQL.
+FROM generating_functions, regexp_match(regexp_replace(lower(definition), '(''[^'']*'')|--[^\n]*|/\*(?:[^*]|\*+[^*/])*\*+/', '\1 ', 'g'),
   '\m((?:current_setting|now|(?:clock|statement|transaction)_timestamp|random|gen_random_uuid|nextval)(?=\s*\()|(?:current_(?:user|date|timestamp)|session_user)\M)') AS call
 WHERE attinhcount = 0 AND call IS NOT NULL

@@ -5,8 +5,9 @@ WITH plan (table_id, view_schema, replaced, translated, retired, reused, changes
 tables AS (SELECT table_id AS oid FROM plan UNION SELECT relid FROM plan, pg_partition_tree(table_id)),
 reserved_types AS (SELECT contypid FROM pg_constraint WHERE conname = 'reserved_by_twoshape'),
 columns AS (SELECT pg_attribute.* FROM plan, tables JOIN pg_attribute ON attrelid = oid WHERE attname = ANY (replaced))
-SELECT format('role %I does not own table %s; run GRANT %s TO %1$I', current_user, tables.oid, relowner::regrole)
-FROM tables JOIN pg_class ON pg_class.oid = tables.oid WHERE NOT pg_has_role(relowner, 'USAGE')
+SELECT format('role %I does not own table %s; run ' || CASE relowner WHEN root_owner THEN 'GRANT %3$s TO %1$I' ELSE 'ALTER TABLE %2$s OWNER TO %3$s' END,
+              current_user, tables.oid, root_owner::regrole)
+FROM (SELECT relowner AS root_owner FROM plan JOIN pg_class ON oid = table_id) AS root, tables JOIN pg_class ON pg_class.oid = tables.oid WHERE NOT pg_has_role(relowner, 'USAGE')
 UNION
 SELECT format('contract could not reserve the name of table %s; run GRANT CREATE ON SCHEMA %I TO %s', table_id, nspname, relowner::regrole)
 FROM plan, tables JOIN pg_class ON pg_class.oid = tables.oid JOIN pg_namespace ON pg_namespace.oid = relnamespace
@@ -72,10 +73,11 @@ FROM plan JOIN pg_class ON pg_class.oid = table_id JOIN pg_type ON pg_type.oid =
   -- Drops comments and messages. Other literals stay, because they may be dynamic SQL.
   regexp_replace(prosrc, '(\me''(?:\\.|[^''\\])*''|''[^'']*'')|--[^\n]*|/\*(?:[^*]|\*+[^*/])*\*+/|\mraise\s+\w*\s*''[^'']*''', '\1 ', 'gi') AS code,
   -- Drops the qualifier of a * that belongs to the first relation.
-  regexp_replace(code, '\m(\w+)\.(\*\s+(?:into\s[\w\s,]+\s)?from\s+(?:[\w"]+\s+(?:as\s+)?)?\1\M)', '\2', 'gi') AS body,
+  regexp_replace(code, '"?\m(\w+)"?\.(\*\s+(?:into\s[\w\s,]+\s)?from\s+(?:[\w"]+\s+(?:as\s+)?)?"?\1\M)', '\2', 'gi') AS body,
   concat('\m', regexp_replace(relname, '\W', '.', 'g'), '\M(?!"?\.)"?') AS name, concat('(?<![.]"?)', name) AS unqualified,
-  concat('\mselect\s+\*\s+from\s+"?', name) AS select_all,
+  concat('\mselect\s+(?:distinct\s+(?:on\s*\([^()]*\)\s*)?)?\*\s+from\s+"?', name) AS select_all,
   concat('(?:', select_all, '(?:(?!\mloop\M)[^;])*|\m(?:insert\s+into|update|delete\s+from)\s+"?', name, '[^;]*\mreturning\s+\*\s*)') AS row_query,
+  concat('\minsert\s+into\s+[\w."]+\s*(\([^()]*\))?\s*') AS insert_into,
   concat('(?!strict\M)(\w+(?:\s*,\s*\w+)*)\M') AS targets
 WHERE changes_columns AND pronamespace::regnamespace::text !~ '^(pg_|information_schema$|twoshape)'
   AND (coalesce(proconfig::text, '') !~ 'search_path' OR strpos(proconfig::text, view_schema) > 0) AND prosrc ~* unqualified AND body ~* unqualified
@@ -92,13 +94,22 @@ WHERE changes_columns AND pronamespace::regnamespace::text !~ '^(pg_|information
     OR proconfig::text ~ 'search_path' IS NOT TRUE AND (
       body ~* ('\."?' || name) AND body ~* ('\mdeclare\M.*(?<!\m(from|join)\s+"?)' || name || '.*\mbegin\M')
       OR body ~* ('\minsert\s+into\s+"?' || name || '\s+(values|select)\M')
-      OR body ~* ('(\*\s+into\s+(strict\s+)?\w+\s*,[^;]*|\minsert\s+into\s+[\w."]+\s*(\([^()]*\))?\s*select\s+\*\s+)\mfrom\s+"?' || name)
+      OR body ~* ('(\*\s+into\s+(strict\s+)?\w+\s*,[^;]*|' || insert_into || 'select\s+\*\s+)\mfrom\s+"?' || name)
+      -- The rows of a WITH query or a variable are inserted into another table.
+      OR EXISTS (
+        SELECT FROM regexp_matches(body, '\m(\w+)\s+as\s*\(\s*(?:' || select_all || '|(?:insert\s+into|update|delete\s+from)\s+"?' || name || '(?:(?!\mas\s*\()[^;])*\mreturning\s+\*\s*\))', 'gi') AS query_name
+        WHERE body ~* (insert_into || 'select\s+\*\s+from\s+' || query_name[1] || '\M'))
+      OR EXISTS (
+        SELECT FROM regexp_matches(body, '\m(\w+)\s+"?' || name || '\s*(?:%\s*rowtype|;)', 'gi') AS variable_name
+        WHERE body ~* (insert_into || '(values|select)[\s(]+' || variable_name[1] || '\)?\.\*'))
       OR (prorettype = 'record'::regtype OR prorettype IN (SELECT oid FROM pg_type WHERE typtype = 'c'))
         AND body ~* (CASE WHEN prolang = (SELECT oid FROM pg_language WHERE lanname = 'sql') THEN '(^|;)' ELSE '\mreturn\s+query' END
                        || '\s*' || row_query)
       OR EXISTS (
         SELECT FROM regexp_matches(body, concat_ws('|', '\mselect\s+\*\s+into\s+(?:strict\s+)?' || targets || '\s+from\s+"?' || name,
                                                     '(?<!\(\s*)' || row_query || '\minto\s+(?:strict\s+)?' || targets,
+                                                    (SELECT '\mfetch\s+(?:\w+\s+){0,2}(?:' || string_agg(cursor_name[1], '|') || ')\s+into\s+' || targets
+                                                     FROM regexp_matches(body, '\m(\w+)\s+(?:cursor\s*(?:\([^()]*\)\s*)?)?for\s+' || select_all, 'gi') AS cursor_name),
                                                     '\mfor\s+' || targets || '\s+in[\s(]+' || select_all), 'gi') AS groups, array_to_string(groups, '') AS target
         WHERE target ~ ',' OR body !~* ('\m' || target || '\s+(record\M|"?' || name || ')'))))
 UNION
