@@ -3,6 +3,7 @@ package io.twoshape.server.operator;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.EpochSummary;
+import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.ControlNode.LogEnd;
 import io.twoshape.orchestrator.ControlNode.RecoveryRequest;
 import io.twoshape.server.ClusterException;
@@ -114,7 +115,7 @@ public final class ControlRecovery {
               .formatted(lostSite, newest.number()));
     }
 
-    if (newest.number() > computeSealNumber(logged) + 1) {
+    if (newest.number() > logged.number() && !matchesNextCutover(logged, newest)) {
       throw createRefusal(
           "the shards have epoch %d, but the longest surviving control log ends at epoch %d"
               .formatted(newest.number(), logged.number()));
@@ -122,7 +123,19 @@ public final class ControlRecovery {
     return logged.primarySite() == lostSite;
   }
 
-  /** A database that is closed in an epoch after the seal has become the standby. */
+  /** Returns whether {@code newer} can be the seal after {@code logged}, or a seal's decision. */
+  private static boolean matchesNextCutover(EpochSummary logged, EpochSummary newer) {
+    if (logged.phase() != Phase.READ_FLIP && logged.phase() != Phase.SITE_CUTOVER) {
+      return false;
+    }
+    return newer.number() == computeSealNumber(logged) + (newer.sealed() ? 0 : 1)
+        && (newer.phase() == logged.phase() || newer.primarySite() != logged.primarySite());
+  }
+
+  /**
+   * A database that is closed in an epoch after the seal has become the standby. A database reports
+   * only its epoch's number, so the seal's number counts as the seal.
+   */
   private List<EpochSummary> readDatabaseEpochs(EpochSummary logged) {
     List<DatabaseEpoch> databases = queryDatabases(lostSite.getOther());
     if (databases.size() < directory.getConfig().shardCount()) {
@@ -140,7 +153,7 @@ public final class ControlRecovery {
                     database.number(),
                     logged.phase(),
                     database.serving() ? lostSite.getOther() : lostSite,
-                    false))
+                    database.number() == computeSealNumber(logged)))
         .toList();
   }
 

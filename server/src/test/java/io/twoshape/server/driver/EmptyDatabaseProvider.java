@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 
 /** Provides {@link EmptyDatabaseDriver}, configured like a database that has its own servers. */
-public final class EmptyDatabaseProvider implements DriverProvider {
+public class EmptyDatabaseProvider implements DriverProvider {
   static final String NAME = "empty";
 
   record Servers(List<String> urls) {}

@@ -8,9 +8,11 @@ import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.orchestrator.ControlNode;
 import io.twoshape.raft.log.LogPosition;
 import io.twoshape.server.Json;
+import io.twoshape.server.config.ClusterConfig;
 import io.twoshape.server.config.ClusterInitializer;
 import io.twoshape.server.config.DatabaseConfig;
 import io.twoshape.server.config.NodeSettings;
@@ -22,6 +24,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -30,6 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The preconditions, against restarted nodes of site a that have no confirmed epoch. */
 class ControlRecoveryTest {
+  private static final EpochSummary READ_FLIP = new EpochSummary(5, Phase.READ_FLIP, Site.A, false);
   private static final EpochSummary SEAL = new EpochSummary(6, Phase.READ_FLIP, Site.A, true);
   private static final EpochSummary HANDOVER =
       new EpochSummary(7, Phase.SITE_CUTOVER, Site.B, false);
@@ -84,6 +88,60 @@ class ControlRecoveryTest {
 
     setEpochs(HANDOVER, new EpochSummary(10, Phase.BACKFILL, Site.A, false));
     assertThatThrownBy(recovery::checkPreconditions).hasMessageContaining("ends at epoch 7");
+  }
+
+  @Test
+  void acceptsALogThatLacksASealOrItsAbort() {
+    EpochSummary abort = new EpochSummary(7, Phase.READ_FLIP, Site.A, false);
+    for (EpochSummary logged : List.of(READ_FLIP, SEAL, abort)) {
+      for (EpochSummary stored : List.of(READ_FLIP, SEAL, abort)) {
+        setEpochs(logged, stored);
+        assertThatCode(recovery::checkPreconditions).doesNotThrowAnyException();
+      }
+    }
+  }
+
+  @Test
+  void refusesALogThatLacksEpochsOutsideACutover() {
+    for (EpochSummary stored :
+        List.of(
+            new EpochSummary(6, Phase.BACKFILL, Site.A, false),
+            new EpochSummary(6, Phase.READ_FLIP, Site.A, false),
+            new EpochSummary(7, Phase.DUAL_SHAPE, Site.A, false),
+            new EpochSummary(7, Phase.READ_FLIP, Site.A, true))) {
+      setEpochs(READ_FLIP, stored);
+      assertThatThrownBy(recovery::checkPreconditions).hasMessageContaining("ends at epoch 5");
+    }
+
+    setEpochs(
+        new EpochSummary(4, Phase.BACKFILL, Site.A, false),
+        new EpochSummary(6, Phase.BACKFILL, Site.A, false));
+    assertThatThrownBy(recovery::checkPreconditions).hasMessageContaining("ends at epoch 4");
+  }
+
+  @Test
+  @ExpectedFailure("Expecting code to raise a throwable")
+  void refusesALogThatLacksTheLastEpochOfAnExternalDatabase(@TempDir Path path) throws IOException {
+    Topology topology =
+        new Topology(
+            DatabaseConfig.createExternal("empty", 1, Map.of()),
+            List.of(startNode(NodeInfo.Role.CONTROL, controlReply)),
+            NodeSettings.DEFAULT,
+            false);
+    var provider =
+        new EmptyDatabaseProvider() {
+          @Override
+          public List<DatabaseEpoch> readDatabaseEpochs(ClusterConfig config, Site site) {
+            // Epoch 6 is a rollback to backfill.
+            return site == Site.A ? List.of(new DatabaseEpoch(6, true)) : List.of();
+          }
+        };
+    recovery =
+        new ControlRecovery(
+            ClusterInitializer.createDirectory(path, topology, true), provider, Site.B);
+    setEpochs(READ_FLIP, READ_FLIP);
+
+    assertThatThrownBy(recovery::checkPreconditions).hasMessageContaining("ends at epoch 5");
   }
 
   @Test
