@@ -167,7 +167,7 @@ final class Recovery {
 
   void onReply(int senderId, RecoveryReply reply) {
     if (!caughtUp && reply.pollId() == pollId) {
-      if (replyTicksByPeer.isEmpty() && hasMissedTimeline(reply)) {
+      if (isFirstReply(senderId) && hasMissedTimeline(reply)) {
         guard.onRestartMissed();
       }
       replyTicksByPeer.put(senderId, tickNumber);
@@ -274,6 +274,13 @@ final class Recovery {
             replica.getGoal().stream().flatMap(goal -> goal.target().voters().stream()))
         .filter(id -> id != node.nodeId)
         .toList();
+  }
+
+  /** Each voter's first reply counts, because the earliest may come from another restored disk. */
+  private boolean isFirstReply(int senderId) {
+    return replyTicksByPeer.isEmpty()
+        || (!replyTicksByPeer.containsKey(senderId)
+            && log.getLastConfiguration().getVoters().contains(senderId));
   }
 
   private boolean hasMissedTimeline(RecoveryReply reply) {

@@ -152,7 +152,7 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
   /** Files of release 0.1.0 that appear after the upgrade may be a copy of a running node. */
   @Override
   public void onRestartMissed() {
-    if (storage.lacksCheckpointIds()) {
+    if (storage.lacksCheckpointIds() && !storage.hasDiscardedRows()) {
       LOG.info(
           "replacing the rows of shard {}, whose files are from release 0.1.0 and may be of different ages",
           shard.index());
