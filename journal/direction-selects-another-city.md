@@ -14,4 +14,4 @@
 
 **Siblings.** An independent test of the fix found that the unit letter in `Apt O West Orange` counted as a French direction, and that `Birds Hill Rd East St Paul MB` got the city St Paul. After an undelimited direction, a Canadian city must now be one of its province's larger ones.
 
-**Remains.** `Main St East Selkirk MB` has the same form as `King St East Hamilton ON`, which is Canada's usual one. Telling them apart needs a list of postal places by code, which the translator lacks. No word is lost, and the postal code stays right.
+`Main St East Selkirk MB` has the same form as `King St East Hamilton ON`, which is Canada's usual one. The lists have the places of 1,000 inhabitants or more, and a smaller one has a rural postal code, with 0 as its second character. So this form now needs an urban code (`declinesAnUnlistedPlaceWhoseNameEndsWithAListedOne`, which failed before). Without a code, it stays unparsed.

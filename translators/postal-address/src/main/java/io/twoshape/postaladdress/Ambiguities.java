@@ -1,6 +1,5 @@
 package io.twoshape.postaladdress;
 
-import static io.twoshape.postaladdress.TokenClass.CANADIAN_COUNTRY;
 import static io.twoshape.postaladdress.TokenClass.DELIMITED;
 import static io.twoshape.postaladdress.TokenClass.DIRECTION;
 import static io.twoshape.postaladdress.TokenClass.QUADRANT;
@@ -44,7 +43,6 @@ final class Ambiguities {
         || (country == US_COUNTRY && mayEndWithUnitLetter(tokens, line))
         || mayHaveLongerCity(tokens, line.getCityStart(), cityEnd, country)
         || mayHaveShorterCity(tokens, line, cityEnd, country)
-        || (country == CANADIAN_COUNTRY && mayLackDirection(tokens, line.getCityStart(), cityEnd))
         || !Gazetteer.confirmsCity(tokens, line.getCityStart(), cityEnd, country);
   }
 
@@ -118,11 +116,14 @@ final class Ambiguities {
         && Gazetteer.confirmsCity(tokens, cityStart + 1, cityEnd, country);
   }
 
-  /** "King St East Hamilton" is usual, but no list has all small places such as "East St Paul". */
-  private static boolean mayLackDirection(Tokens tokens, int cityStart, int cityEnd) {
+  /**
+   * Judges a Canadian address. "King St East Hamilton" is usual, but no list has all small places
+   * such as "East Selkirk". Their postal codes are rural, with 0 as the second character.
+   */
+  static boolean mayLackDirection(Tokens tokens, int cityStart, int cityEnd, boolean hasUrbanCode) {
     return !tokens.hasClass(cityStart, DELIMITED)
         && tokens.hasClass(cityStart - 1, DIRECTION)
-        && !Gazetteer.contains(tokens, cityStart, cityEnd);
+        && !(hasUrbanCode && Gazetteer.contains(tokens, cityStart, cityEnd));
   }
 
   /** In "10 Royal Oak Park IL", the whole name may be the street's. */

@@ -91,7 +91,14 @@ record NumberFirstFormat(TokenClass countries, TokenClass regions, PostalCodeFor
     if (!isUnambiguous) {
       return false;
     }
-    if (tokens.declinesAmbiguities() && Ambiguities.isAmbiguous(tokens, line, cityEnd, countries)) {
+    if (tokens.declinesAmbiguities()
+        && (Ambiguities.isAmbiguous(tokens, line, cityEnd, countries)
+            || (regions == CANADIAN_REGION
+                && Ambiguities.mayLackDirection(
+                    tokens,
+                    line.getCityStart(),
+                    cityEnd,
+                    hasPostalCode && tokens.getCharacter(postalStart, 1) != '0')))) {
       return true;
     }
     line.addFields(tokens, fields);
