@@ -42,6 +42,7 @@ import io.twoshape.store.storage.ShardStorage;
 import io.twoshape.store.storage.TableStorage;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
@@ -80,6 +81,7 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
   private final FollowerUploader uploader;
   private final TrustCheck trustCheck;
   private @Nullable ShardLeader leader;
+  private Map.@Nullable Entry<byte[], ShardCommand> lastDecoded;
   private int preferredLeaderId = NodeInfo.NO_NODE;
   private boolean rebalanceDeferred;
 
@@ -201,13 +203,13 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
     // A leader has compiled its own proposals.
     if (leader != null
         || node.plans().isLibraryLoaded()
-        || !(ShardCommand.CODEC.decode(encodedCommand) instanceof ShardCommand.Changes command)) {
+        || Transitions.isMigrating(state.getCommittedEpoch())
+        || !(decodeCommand(encodedCommand) instanceof ShardCommand.Changes command)) {
       return true;
     }
 
     for (ByteSlice encoded : command.changes()) {
       if (CHANGE_TAG_CODEC.read(encoded.createReader()) == INSTALL_EPOCH_TAG
-          && !Transitions.isMigrating(state.getCommittedEpoch())
           && ShardChange.CODEC.decode(encoded) instanceof ShardChange.InstallEpoch install
           && !node.plans().tryPrepareEpoch(install.delta())) {
         return false;
@@ -216,10 +218,19 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
     return true;
   }
 
+  /** Decodes a command once, although it is first prepared and then applied. */
+  private ShardCommand decodeCommand(byte[] encoded) {
+    if (lastDecoded == null || !Arrays.equals(lastDecoded.getKey(), encoded)) {
+      lastDecoded = Map.entry(encoded, ShardCommand.CODEC.decode(encoded));
+    }
+    return lastDecoded.getValue();
+  }
+
   @Override
   public void apply(long index, byte[] encodedCommand) {
     Epoch previousEpoch = state.getCommittedEpoch();
-    ShardCommand command = ShardCommand.CODEC.decode(encodedCommand);
+    ShardCommand command = decodeCommand(encodedCommand);
+    lastDecoded = null;
     if (!state.isReadable() && !(command instanceof ShardCommand.InstallCopy)) {
       shard.group().requireSnapshot();
       return;
