@@ -11,6 +11,8 @@
 **Test.** `WrittenValuesTest.amendmentWhoseDownFailsChangesNoValueEvenInADiscard`.
 
 **Remains.** 0.2.0 recorded no earlier plans. A row that its amendment made unreadable stays so until it is written or the plan is corrected (`SecondAttemptTest`). No fix can exist for that read, as the plan is gone.
-`migrate discard` first scans such a table in the old shape, and refuses if a row is unreadable (`UpgradeIT`, on data of 0.2.0). The new shape is closed by then, so no further such row can appear.
-An independent test of the fix found that a further attempt hid the condition, so each attempt now passes it on.
-The operator API's `discard` does not scan. A gate would need a verification at baseline, and was not built. Nor does the command scan after a second attempt of 0.1.0, which looks like a first one.
+
+**A migration that an earlier release began.** A second attempt of 0.1.0 looks like a first one, so the control leader scans every such table in the old shape before its discard, and refuses if a row is unreadable (`DiscardGate`). The new shape is closed by then, so no further such row can appear. Each attempt passes the condition on.
+The scan first ran in the command line, which the operator API skipped. `UpgradeIT` now tries both on data of 0.2.0; `SecondAttemptTest` covers the condition.
+
+**Cost.** That discard first sends the whole table to the control leader, and starts again if the leader changes.

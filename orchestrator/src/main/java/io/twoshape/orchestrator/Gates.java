@@ -91,6 +91,13 @@ final class Gates {
         || (step.transition() instanceof Transition.Detach && !createStandbyPurgeGate().open())) {
       return work.findPausedPurge();
     }
+    Optional<String> driverFault =
+        epochs.isActive()
+            ? context.driver().pollFault(step.transition(), step.from())
+            : Optional.empty();
+    if (driverFault.isPresent()) {
+      return driverFault;
+    }
     WorkState current = context.state().getWork();
     if (!requiresVerification(step)
         || (step.transition() instanceof Transition.Rollback && current.haveSitesMatched())) {

@@ -61,7 +61,8 @@ final class TableExpansion {
             plan.getTranslatorVersions(),
             previous == null ? 0 : attempt,
             previous == null ? List.of() : listAttempts(previous),
-            plan.computeTimeZoneChecksum());
+            plan.computeTimeZoneChecksum(),
+            previous == null || previous.hasAllPlans());
 
     return new Table(
         table.id(),

@@ -6,10 +6,7 @@ import io.twoshape.cli.Terminal;
 import io.twoshape.cli.rows.ProblemRowLister;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.driver.WorkPriority;
-import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
-import io.twoshape.core.epoch.Transitions;
-import io.twoshape.core.schema.Table;
 import io.twoshape.orchestrator.api.Command.Advance;
 import io.twoshape.orchestrator.api.Command.Amend;
 import io.twoshape.orchestrator.api.Command.Cancel;
@@ -30,13 +27,11 @@ import io.twoshape.plan.Plan;
 import io.twoshape.server.Json;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.ConfigurationException;
-import io.twoshape.server.driver.RowSource;
 import io.twoshape.server.operator.OperatorClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -287,23 +282,13 @@ public final class MigrateCommand {
           migration,
           ClusterDirectory.open(directory.getPath()).getConfig().loadProvider(),
           confirmed);
-    } else if (goal instanceof Discard discard) {
+    } else if (goal instanceof Discard) {
       // The discarded shape may belong to another table than the latest migration's.
       Confirmation.confirmDiscard(session.planSteps(goal).getFirst(), confirmed);
-      checkDiscard(session.getClient().getEpochRecord(), discard);
     }
     // The epoch pins these commands to the state that the operator confirmed, or did not have to.
     boolean pinned = goal instanceof Advance || goal instanceof Discard || goal instanceof Amend;
     session.runCommand(goal, pinned ? status.epoch() : CommandRequest.ANY_EPOCH, step.timeout);
-  }
-
-  private void checkDiscard(Epoch epoch, Discard discard) {
-    Table table = Transitions.selectRetainedTable(epoch, discard.table());
-    if (Objects.requireNonNull(table.migration()).lacksEarlierPlans()) {
-      try (RowSource source = directory.openRowSource()) {
-        source.checkDiscard(table);
-      }
-    }
   }
 
   private static boolean entersContract(Goal goal, Phase current) {

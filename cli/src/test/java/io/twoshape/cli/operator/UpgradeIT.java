@@ -1,6 +1,7 @@
 package io.twoshape.cli.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -10,10 +11,12 @@ import io.twoshape.cli.support.HttpCaller;
 import io.twoshape.cli.support.TestCluster;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.orchestrator.api.Command;
 import io.twoshape.server.Json;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.disk.FileTrees;
 import io.twoshape.server.launcher.LocalCluster;
+import io.twoshape.server.operator.OperatorClient;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -119,6 +122,11 @@ class UpgradeIT {
     try (TestCluster cluster = TestCluster.start(directory)) {
       assertThat(cluster.runCommand(1, "migrate discard --force").errors())
           .contains("outdated value", "unreadable-row");
+      assertThatThrownBy(
+              () ->
+                  new OperatorClient(cluster.getDirectory())
+                      .execute(new Command.Discard(true, null), TestCluster.TIMEOUT, _ -> {}))
+          .hasMessageContainingAll("outdated value", "unreadable-row");
       assertThat(cluster.runCommand(0, "migrate rows --failed --table shipments").output())
           .contains("unreadable-row");
 

@@ -44,6 +44,14 @@ public interface DatabaseDriver {
   /** Returns the database's own conditions for a step. */
   List<Gate> listGates(GateQuery query);
 
+  /**
+   * Returns why the database refuses a command's next step. It is called repeatedly while that
+   * command waits and {@code from} is active, and may start the work that opens the step's gates.
+   */
+  default Optional<String> pollFault(Transition transition, Epoch from) {
+    return Optional.empty();
+  }
+
   /** Returns what needs an operator, including why an epoch or a table cannot be installed. */
   List<String> listProblems(Epoch epoch);
 }

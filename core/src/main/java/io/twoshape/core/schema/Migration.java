@@ -17,6 +17,7 @@ import java.util.Map;
  * @param earlierAttempts the attempts whose columns this one keeps, newest first. Releases before
  *     0.3.0 stored none
  * @param timeZoneChecksum covers the rules of the time zones that the plan names, or is 0
+ * @param hasAllPlans false if a release before 0.3.0 began it, and so may have lost a plan
  */
 public record Migration(
     String planName,
@@ -28,7 +29,8 @@ public record Migration(
     @Since(2) Map<String, Integer> translatorVersions,
     @Since(2) long floorEpoch,
     @Since(3) List<Attempt> earlierAttempts,
-    @Since(3) long timeZoneChecksum) {
+    @Since(3) long timeZoneChecksum,
+    @Since(3) boolean hasAllPlans) {
 
   /** What is needed to repeat the translations of the attempt {@code number}. */
   public record Attempt(
@@ -36,8 +38,7 @@ public record Migration(
       String planName,
       String planText,
       Map<String, Integer> translatorVersions,
-      long timeZoneChecksum,
-      boolean lacksEarlierPlans) {}
+      long timeZoneChecksum) {}
 
   /** Which shapes are served and stored. */
   public enum Stage {
@@ -66,19 +67,12 @@ public record Migration(
         translatorVersions,
         newFloorEpoch,
         earlierAttempts,
-        timeZoneChecksum);
-  }
-
-  /** Returns whether release 0.2.0 replaced an attempt, and so lost its plan. */
-  public boolean lacksEarlierPlans() {
-    return earlierAttempts.isEmpty()
-        ? floorEpoch == attempt
-        : earlierAttempts.get(0).lacksEarlierPlans();
+        timeZoneChecksum,
+        hasAllPlans);
   }
 
   /** Returns the current attempt. */
   public Attempt describeAttempt() {
-    return new Attempt(
-        attempt, planName, planText, translatorVersions, timeZoneChecksum, lacksEarlierPlans());
+    return new Attempt(attempt, planName, planText, translatorVersions, timeZoneChecksum);
   }
 }

@@ -97,7 +97,8 @@ class TransitionsTest {
             Map.of(),
             0,
             List.of(),
-            0);
+            0,
+            true);
     return List.of(
         new Transition.Expand(
             new Table(

@@ -275,7 +275,8 @@ class TransformTest {
             versions,
             0,
             List.of(),
-            timeZoneChecksum);
+            timeZoneChecksum,
+            true);
     return new Table(
         1, "t", baseline.key(), baseline.shape(), running, List.of(), current.nextColumnId());
   }

@@ -10,6 +10,7 @@ import io.twoshape.core.driver.ShardHealth;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Transition;
+import io.twoshape.core.epoch.Transitions;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.runtime.EventLoop;
@@ -44,6 +45,7 @@ public final class StoreDriver implements DatabaseDriver {
   private final NodeDriver nodes;
   private final Settings settings;
   private final PlacementPlanner placement;
+  private @Nullable DiscardGate discardGate;
 
   public StoreDriver(ShardDriver shards, NodeDriver nodes, EventLoop loop, Settings settings) {
     this.shards = shards;
@@ -56,6 +58,11 @@ public final class StoreDriver implements DatabaseDriver {
   public static StoreDriver create(EventLoop loop, Network network, Settings settings) {
     StoreShardDriver protocol = new StoreShardDriver(loop, network);
     return new StoreDriver(protocol, protocol, loop, settings);
+  }
+
+  /** Only a cluster that may have data of an earlier release needs this gate. */
+  public void setDiscardGate(DiscardGate gate) {
+    discardGate = gate;
   }
 
   @Override
@@ -125,11 +132,25 @@ public final class StoreDriver implements DatabaseDriver {
               createTranslatorGate(expand.table()),
               new DiskSpaceGate(shards, nodes, placement.getMap(), query).createGate());
       case Transition.Amend amend -> List.of(createTranslatorGate(amend.table()));
+      case Transition.Discard discard when discardGate != null ->
+          findTableToScan(discard, query.from()).map(discardGate::createGate).stream().toList();
       default ->
           query.to().sealed()
               ? listCertificateGates(query.from().primarySite().getOther())
               : List.of();
     };
+  }
+
+  @Override
+  public Optional<String> pollFault(Transition transition, Epoch from) {
+    return transition instanceof Transition.Discard discard && discardGate != null
+        ? findTableToScan(discard, from).flatMap(discardGate::pollFault)
+        : Optional.empty();
+  }
+
+  private static Optional<Table> findTableToScan(Transition.Discard discard, Epoch epoch) {
+    return Optional.of(Transitions.selectRetainedTable(epoch, discard.table()))
+        .filter(table -> !Objects.requireNonNull(table.migration()).hasAllPlans());
   }
 
   /** Established connections survive a certificate's expiry, so no other gate notices it. */

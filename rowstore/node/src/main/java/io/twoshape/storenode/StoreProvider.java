@@ -19,8 +19,10 @@ import io.twoshape.server.driver.DriverProvider;
 import io.twoshape.server.driver.RowSource;
 import io.twoshape.server.node.NodeRuntime;
 import io.twoshape.server.node.NodeService;
+import io.twoshape.storedriver.DiscardGate;
 import io.twoshape.storedriver.StoreDriver;
 import io.twoshape.storedriver.placement.Placement;
+import io.twoshape.storenode.rows.OldShapeScan;
 import io.twoshape.storenode.rows.StoreRowSource;
 import io.twoshape.storenode.warmup.WarmUpTrigger;
 import java.nio.file.Path;
@@ -78,10 +80,15 @@ public final class StoreProvider implements DriverProvider {
   @Override
   public DatabaseDriver createDriver(NodeRuntime runtime) {
     ControlSettings settings = runtime.config().settings().toControlSettings();
-    return StoreDriver.create(
-        runtime.loop(),
-        runtime.network(),
-        new StoreDriver.Settings(settings.cutoverLagMax(), settings.deadNodeTimeout()));
+    StoreDriver driver =
+        StoreDriver.create(
+            runtime.loop(),
+            runtime.network(),
+            new StoreDriver.Settings(settings.cutoverLagMax(), settings.deadNodeTimeout()));
+    driver.setDiscardGate(
+        new DiscardGate(
+            runtime.loop(), table -> OldShapeScan.startScan(runtime.directory(), table)));
+    return driver;
   }
 
   @Override

@@ -25,9 +25,6 @@ public interface RowSource extends AutoCloseable {
   /** Calls {@code onPage}, on the calling thread, with the rows that have {@code problem}. */
   void listProblemRows(Table table, RowProblem problem, Consumer<List<ProblemRow>> onPage);
 
-  /** Fails if a discard would give a row of {@code table} an outdated value. */
-  default void checkDiscard(Table table) {}
-
   /**
    * Returns the bulk access of {@code import} and {@code export}, which call this method first.
    *

@@ -153,17 +153,20 @@ class SecondAttemptTest {
     Table amended = createTransform("cents / (cents - 500)").amend(defective, 6);
     Table released = storeAsEarlierRelease(amended, Map.of("cel", 2));
 
-    assertThat(Stream.of(defective, amended, released))
+    // In 0.1.0, a second attempt looks like a first one.
+    Table unmarked = storeAsEarlierRelease(defective, Map.of());
+
+    assertThat(Stream.of(defective, amended, released, unmarked))
         .map(table -> createTransform("cents / (cents - 500)").amend(table, 7))
-        .map(table -> table.migration().lacksEarlierPlans())
-        .containsExactly(false, false, true);
+        .map(table -> table.migration().hasAllPlans())
+        .containsExactly(true, true, false, false);
   }
 
   @Test
   void nodeThatLacksAnEarlierTranslatorUsesNoOlderPlan() {
     Migration.Attempt first = defective.migration().describeAttempt();
     Migration.Attempt missing =
-        new Migration.Attempt(4, "plan", first.planText(), Map.of("cel", 99), 0, false);
+        new Migration.Attempt(4, "plan", first.planText(), Map.of("cel", 99), 0);
     Table amended = createTransform("cents / (cents - 500)").amend(defective, 6);
     RecordMapper mapper =
         RecordMappers.create(replaceAttempts(amended, Map.of("cel", 2), List.of(missing, first)));
@@ -216,7 +219,8 @@ class SecondAttemptTest {
             translatorVersions,
             current.floorEpoch(),
             earlierAttempts,
-            0);
+            0,
+            false);
     return new Table(
         1,
         table.name(),

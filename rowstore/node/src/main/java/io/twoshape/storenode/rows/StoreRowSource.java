@@ -1,10 +1,8 @@
 package io.twoshape.storenode.rows;
 
 import io.twoshape.client.TwoshapeClient;
-import io.twoshape.client.TwoshapeException;
 import io.twoshape.client.routing.RouterSettings;
 import io.twoshape.core.epoch.Epoch;
-import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.RowProblem;
 import io.twoshape.core.row.VersionedRow;
 import io.twoshape.core.schema.Migration;
@@ -12,7 +10,6 @@ import io.twoshape.core.schema.Table;
 import io.twoshape.plan.Plan;
 import io.twoshape.protocol.Operation;
 import io.twoshape.protocol.ShardMap;
-import io.twoshape.server.ClusterException;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.driver.PlanCheck;
 import io.twoshape.server.driver.RowSource;
@@ -87,26 +84,14 @@ public final class StoreRowSource implements RowSource {
         rows -> onPage.accept(rows.stream().map(StoreRowSource::convertProblemRow).toList()));
   }
 
-  @Override
-  public void checkDiscard(Table table) {
-    try {
-      getTransfer()
-          .scanRows(
-              table,
-              table.shape(),
-              IntStream.range(0, map.getShardCount()).iterator(),
-              false,
-              _ -> {});
-    } catch (ClusterException e) {
-      if (e.getCause() instanceof TwoshapeException cause
-          && cause.getCode() == ErrorCode.TRANSLATION_FAILED) {
-        throw new ClusterException(
-            "a discard would give a row an outdated value: %s. 'migrate rows --failed --table %s' lists such rows; write each in shape %s first."
-                .formatted(e.getMessage(), table.name(), table.shape().name()),
-            e);
-      }
-      throw e;
-    }
+  void readOldShape(Table table) {
+    getTransfer()
+        .scanRows(
+            table,
+            table.shape(),
+            IntStream.range(0, map.getShardCount()).iterator(),
+            false,
+            _ -> {});
   }
 
   @Override
