@@ -6,17 +6,27 @@
 
 **Cause.** Release 0.1.0 stored no checkpoint ids, so nothing binds a manifest to its rows.
 
-**Fix.** The upgrade restarts every group, which begins a [timeline](abandoned-standby-log.md). A replica without checkpoint ids whose group has committed a timeline before the replica opened was therefore restored after the upgrade.
+**Fix, after the upgrade.** The upgrade restarts every group, which begins a [timeline](abandoned-standby-log.md). A replica without checkpoint ids whose group has committed a timeline before the replica opened was therefore restored after the upgrade.
 Its rows are replaced by a snapshot, and it [keeps its log](restored-majority-of-0.1.0.md).
 
-**Still open** is such a copy that was put in place before the upgrade, or on all replicas at once.
+**Fix, before the upgrade.** The rows of a checkpoint of 0.1.0 are *unverified*. Later checkpoints and snapshots carry that flag, and such a follower sends no site copy.
+A leader with unverified rows proposes and serves nothing. It asks the replicas to scan their rows at its position, and waits for a majority and for every other one that answers.
+The replicas whose result is not the selected one discard their rows, and the others clear the flag. A replica that was absent compares its rows when it first leads.
 
-| Attempt, by reasoning | Why it fails |
+The result is the row count and the sum of the row versions. That decides even between two replicas. One that lacks writes has a count that differs from the logged one, or else has missed as many inserts as deletes.
+Its sum is then lower, because every missed write is later than every row that it has.
+
+| Rejected | Why |
 | --- | --- |
 | Empty every replica without ids | Every replica is one at the upgrade. |
-| Find evidence in the files | Rows that lack the last writes look like rows whose later writes were deleted. A wrong guess would empty all replicas alike. |
-| Compare digests before a replica without ids leads | The first checkpoint of 0.2.0 gives wrong rows valid ids, and snapshots spread them. Every start would have to scan the shard before it serves. |
+| A majority of equal hashes | It decides nothing while one of three replicas is down, and a snapshot can give the outdated rows a majority. A hash also needs the translators of a pending backfill. |
+| Log the selected digest, and compare it on replay | After a crash the files can be ahead of that entry, so that every replica would discard its rows. |
+| Check the rows against the retained log | It covers only recent writes. |
+| Also compare the files of 0.2.0 | It would add a scan of all rows to the outage of every upgrade. |
 
-A migration's verification compares the replicas, and finds it.
+**Not covered.** Rows that 0.2.0 has already checkpointed and served, and a majority of such copies if the remaining replica is down. A migration's verification finds both.
 
-**Tests.** `UpgradeIT` restores two nodes after the upgrade. `ShardStorageTest` has the expected failure.
+**Tests.** `UpgradeIT.outdatedRowsFromBeforeTheUpgradeAreReplacedAndNeverServed` opens files that 0.1.0 wrote. Its other test restores two nodes after the upgrade. `RowComparisonScheduleTest` adds faults.
+They replace an expected failure in `ShardStorageTest`, which had no peers and so could never pass.
+
+**Cost.** After the upgrade from 0.1.0, a shard serves only once its replicas have read their rows once.

@@ -4,11 +4,14 @@
 The archive holds a stopped local cluster, without its tokens.
 0.1.0: in the middle of a backfill. rows-v1.json and rows-v2.json hold every row, with its version,
 as that release served it.
+0.1.0-mixed: every row has the status "new", but the first store node has an earlier rows/,
+as in a copy of a running node.
 0.2.0: rolled back, after an amendment that fails on one row.
 """
 
 import json
 import pathlib
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -84,6 +87,32 @@ def run_half_of_backfill():
         archive.writestr(f"rows-{shape_name}.json", json.dumps(list(scan_rows(shape_name))))
 
 
+def write_statuses(status):
+    """Returns once each of the primary's replicas has checkpointed the rows."""
+    rows = ({"id": f"k{index:03}", "status": status} for index in range(ROW_COUNT))
+    run_command("import", "-", stdin="\n".join(map(json.dumps, rows)))
+    written_time = time.time()
+    while sum(file.stat().st_mtime > written_time for file in directory.rglob("*.manifest")
+              if file.parent.parent in list_store_directories()) < 6:
+        time.sleep(1)
+
+
+def list_store_directories():
+    nodes = json.loads((directory / "cluster.json").read_text())["nodes"]
+    return [directory / f"data/node-{node['id']}" for node in nodes
+            if node["role"] == "store" and node["site"] == "a"]
+
+
+def mix_files():
+    rows, backup = list_store_directories()[0] / "rows", pathlib.Path(parent, "rows")
+    write_statuses("old")
+    shutil.copytree(rows, backup)
+    write_statuses("new")
+    run_command("cluster", "stop")
+    shutil.rmtree(rows)
+    shutil.copytree(backup, rows)
+
+
 def write_file(name, content):
     file = pathlib.Path(parent, name)
     file.write_text(json.dumps(content))
@@ -111,13 +140,14 @@ def roll_back_failing_amendment():
 with tempfile.TemporaryDirectory() as parent, zipfile.ZipFile(
         ARCHIVE, "w", zipfile.ZIP_DEFLATED) as archive:
     directory = pathlib.Path(parent, "cluster")
-    schema = () if RELEASE == "0.1.0" else ("--schema", write_file("schema.yaml", {
+    schema = () if RELEASE != "0.2.0" else ("--schema", write_file("schema.yaml", {
         "table": "shipments", "shape": "v1", "key": {"name": "id", "type": "text"},
         "columns": [{"name": "weight", "type": "integer"}]}))
     run_command("cluster", "start", *schema, "--shards", "2", "--set", "memory_mib=1024",
                 "--set", "jvm_options=-Dtwoshape.rehearsal=false")
     try:
-        {"0.1.0": run_half_of_backfill, "0.2.0": roll_back_failing_amendment}[RELEASE]()
+        {"0.1.0": run_half_of_backfill, "0.1.0-mixed": mix_files,
+         "0.2.0": roll_back_failing_amendment}[RELEASE]()
     finally:
         run_command("cluster", "stop")
     config = json.loads((directory / "cluster.json").read_text())

@@ -115,6 +115,19 @@ class UpgradeIT {
   }
 
   @Test
+  void outdatedRowsFromBeforeTheUpgradeAreReplacedAndNeverServed() throws IOException {
+    extractArchive("0.1.0-mixed");
+    LocalCluster.attach(directory).readdress(false);
+
+    try (TestCluster cluster = TestCluster.start(directory)) {
+      assertThat(scanRows(cluster.createAppCaller(Site.A), "v1").values())
+          .extracting(row -> row.at("/row/status").asText())
+          .hasSize(240)
+          .containsOnly("new");
+    }
+  }
+
+  @Test
   void discardIsRefusedWhileAnEarlierAmendmentHidesAWrittenValue() throws IOException {
     extractArchive("0.2.0");
     LocalCluster.attach(directory).readdress(false);

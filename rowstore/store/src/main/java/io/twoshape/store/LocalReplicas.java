@@ -206,7 +206,7 @@ final class LocalReplicas {
       replica.getContext().group().observeIncarnation(batch.incarnation());
     } else if (replica != null && message instanceof StreamMessage.BootstrapPermit permit) {
       lostGroups.onPermit(replica.getContext(), permit);
-    } else if (replica != null) {
+    } else if (replica != null && !replica.getComparison().hasUnverifiedRows()) {
       replica.getUploader().onMessage(senderId, message);
     }
     ShardLeader leader = findLeader(message.shard());
@@ -222,6 +222,9 @@ final class LocalReplicas {
       replica.getWorker().onPoll(senderId, poll);
     } else if (replica != null && message instanceof MaintenanceMessage.Unverified notice) {
       replica.getWorker().getCoverage().onNotice(senderId, notice);
+    } else if (replica != null
+        && message instanceof MaintenanceMessage.ComparisonMessage comparison) {
+      replica.getComparison().onMessage(senderId, comparison);
     } else if (leader != null && message instanceof MaintenanceMessage.Progress progress) {
       leader.getWork().onProgress(senderId, progress);
     }

@@ -19,6 +19,7 @@ import io.twoshape.raft.RecoveryGuard;
 import io.twoshape.raft.StateMachine;
 import io.twoshape.store.control.TrustCheck;
 import io.twoshape.store.maintenance.ReplicaWorker;
+import io.twoshape.store.maintenance.RowComparison;
 import io.twoshape.store.replication.CopyHeader;
 import io.twoshape.store.replication.FollowerUploader;
 import io.twoshape.store.replication.ReceivedCopy;
@@ -52,10 +53,18 @@ import org.slf4j.LoggerFactory;
 
 /** One replica of one shard: the state machine of its Raft group. */
 public final class ShardReplica implements StateMachine, RecoveryGuard {
+  /** For {@code rowsUnverified}, see {@link RowComparison}. */
   record Checkpoint(
-      byte[] raftMetadata, ShardImage image, @Since(2) RetainedChanges.Image retained) {}
+      byte[] raftMetadata,
+      ShardImage image,
+      @Since(2) RetainedChanges.Image retained,
+      @Since(3) boolean rowsUnverified) {}
 
-  record SnapshotImage(ShardImage image, RetainedChanges.Image retained, boolean trackingWrites) {}
+  record SnapshotImage(
+      ShardImage image,
+      RetainedChanges.Image retained,
+      boolean trackingWrites,
+      boolean rowsUnverified) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(ShardReplica.class);
   private static final Codec<Checkpoint> CHECKPOINT_CODEC =
@@ -80,6 +89,7 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
   private final ReceivedCopy receivedCopy;
   private final FollowerUploader uploader;
   private final TrustCheck trustCheck;
+  private final RowComparison comparison;
   private @Nullable ShardLeader leader;
   private Map.@Nullable Entry<byte[], ShardCommand> lastDecoded;
   private int preferredLeaderId = NodeInfo.NO_NODE;
@@ -138,6 +148,14 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
             node.clock(),
             this::createLeaderLog);
     this.trustCheck = new TrustCheck(shard, node.network());
+    this.comparison =
+        new RowComparison(
+            shard, node.loop(), node.network(), node.raft(), this::discardUnverifiedRows);
+    byte[] metadata = storage.getMetadata();
+    // Only format version 1, that of release 0.1.0, starts with another byte than 0.
+    comparison.onRowsReplaced(
+        (metadata != null && metadata[0] != 0)
+            || (checkpoint != null && checkpoint.rowsUnverified));
     shard.group().setRecoveryGuard(this);
   }
 
@@ -155,13 +173,17 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
   @Override
   public void onRestartMissed() {
     if (storage.lacksCheckpointIds() && !storage.hasDiscardedRows()) {
-      LOG.info(
-          "replacing the rows of shard {}, whose files are from release 0.1.0 and may be of different ages",
-          shard.index());
-      // The log stays, because a majority of empty logs would stop the group.
-      state.discardRows();
-      onRowsDiscarded();
+      discardUnverifiedRows();
     }
+  }
+
+  private void discardUnverifiedRows() {
+    LOG.info(
+        "replacing the rows of shard {}, whose files are from release 0.1.0 and may be of different ages",
+        shard.index());
+    // The log stays, because a majority of empty logs would stop the group.
+    state.discardRows();
+    onRowsDiscarded();
   }
 
   /** Returns why this replica must be deleted and rebuilt from its group, if it must. */
@@ -181,6 +203,10 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
 
   TrustCheck getTrustCheck() {
     return trustCheck;
+  }
+
+  public RowComparison getComparison() {
+    return comparison;
   }
 
   public ShardContext getContext() {
@@ -255,6 +281,10 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
 
   @Override
   public void onLeadershipGained(long term) {
+    comparison.runWhenVerified(this::startLeader);
+  }
+
+  private void startLeader() {
     leader =
         new ShardLeader(
             shard,
@@ -276,6 +306,7 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
 
   @Override
   public void onLeadershipLost() {
+    comparison.onLeadershipLost();
     ShardLeader deposed = leader;
     leader = null;
     if (deposed != null) {
@@ -286,10 +317,7 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
   @Override
   public void checkpoint(byte[] raftMetadata, Runnable onDurable) {
     storage.checkpoint(
-        state.getPosition(),
-        CHECKPOINT_CODEC.encode(
-            new Checkpoint(raftMetadata, state.createImage(), retained.createImage())),
-        onDurable);
+        state.getPosition(), CHECKPOINT_CODEC.encode(createCheckpoint(raftMetadata)), onDurable);
   }
 
   @Override
@@ -314,10 +342,7 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
                 CopyKind.SNAPSHOT,
                 state::getPosition,
                 () -> CopyCompression.NONE,
-                () ->
-                    createBase(
-                        new Checkpoint(
-                            baseMover.get(), state.createImage(), retained.createImage()))));
+                () -> createBase(createCheckpoint(baseMover.get()))));
   }
 
   @Override
@@ -334,7 +359,7 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
     }
     SnapshotImage snapshot = SNAPSHOT_CODEC.decode(header);
     ShardImage offered = snapshot.image;
-    return !snapshot.trackingWrites
+    return canResume(partial, snapshot)
             && partial.getBase().acceptsRowsFrom(offered.position(), offered.rewritePosition())
         ? new PartialSnapshot(
             decodeBase(partial).raftMetadata, CopyCursor.CODEC.encode(partial.getCursor()))
@@ -346,9 +371,10 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
     CopyImport partial = storage.getCopies().findImport(CopyKind.SNAPSHOT);
     SnapshotImage snapshot = SNAPSHOT_CODEC.decode(header);
     if (partial == null
-        || snapshot.trackingWrites
+        || !canResume(partial, snapshot)
         || !Arrays.equals(decodeBase(partial).raftMetadata, raftMetadata)) {
-      Checkpoint offered = new Checkpoint(raftMetadata, snapshot.image, snapshot.retained);
+      Checkpoint offered =
+          new Checkpoint(raftMetadata, snapshot.image, snapshot.retained, snapshot.rowsUnverified);
       partial = storage.getCopies().beginImport(CopyKind.SNAPSHOT, createBase(offered));
     }
     if (state.discardRowsIfRewriting()) {
@@ -364,12 +390,13 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
             () -> {
               Checkpoint installed = decodeBase(received);
               eraseSkippedEntries(installed.image.epoch());
-              restoreImage(installed.image);
+              restoreImage(installed.image, installed.rowsUnverified);
               retained.restoreImage(installed.retained, installed.image.position());
             });
   }
 
   void tick() {
+    comparison.onTick();
     checkTranslators();
     electionCalls.releaseExpiredCalls();
     retained.trimToLog();
@@ -469,6 +496,7 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
     onLeadershipLost();
     electionCalls.releaseCalls();
     worker.close();
+    comparison.cancelScan();
     uploader.cancel();
     retained.reset(0);
     eraseLogIfPurged(state.getCommittedEpoch(), node.epochs().getAnnouncedEpoch());
@@ -518,14 +546,16 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
   private void activateCopy(ShardImage image) {
     receivedCopy.deleteThrough(image.position());
     if (storage.activateCopy(image.position())) {
-      restoreImage(image);
+      // Release 0.1.0 recorded no consistent position for a staged copy.
+      restoreImage(image, storage.getCopies().getConsistentPosition() == 0);
       shard.group().requestCheckpoint();
     } else {
       shard.group().requireSnapshot();
     }
   }
 
-  private void restoreImage(ShardImage image) {
+  private void restoreImage(ShardImage image, boolean rowsUnverified) {
+    comparison.onRowsReplaced(rowsUnverified);
     Epoch previousEpoch = state.getCommittedEpoch();
     state.restoreImage(image);
     retained.reset(image.position());
@@ -554,7 +584,22 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
 
   private byte[] encodeSnapshotHeader(boolean trackingWrites) {
     return SNAPSHOT_CODEC.encode(
-        new SnapshotImage(state.createImage(), retained.createImage(), trackingWrites));
+        new SnapshotImage(
+            state.createImage(),
+            retained.createImage(),
+            trackingWrites,
+            comparison.hasUnverifiedRows()));
+  }
+
+  private Checkpoint createCheckpoint(byte[] raftMetadata) {
+    return new Checkpoint(
+        raftMetadata, state.createImage(), retained.createImage(), comparison.hasUnverifiedRows());
+  }
+
+  private static boolean canResume(CopyImport partial, SnapshotImage offered) {
+    return !offered.trackingWrites
+        && !offered.rowsUnverified
+        && !decodeBase(partial).rowsUnverified;
   }
 
   private static CopyBase createBase(Checkpoint checkpoint) {

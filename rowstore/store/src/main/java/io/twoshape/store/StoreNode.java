@@ -353,6 +353,10 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
       if (group.appliedIndex() < group.commitIndex()) {
         return Optional.of("shard " + shard.index() + " is applying its log");
       }
+      if (replica.getComparison().isRunning()) {
+        return Optional.of(
+            "shard " + shard.index() + " is comparing its rows of release 0.1.0 with its peers");
+      }
       if (shard.hasMissedCutover()) {
         return Optional.of("shard " + shard.index() + " is older than the last cutover");
       }

@@ -51,4 +51,22 @@ public sealed interface MaintenanceMessage {
   /** The last verification up to {@code position} does not cover the sender's current files. */
   @Tag(3)
   record Unverified(int shard, long position) implements MaintenanceMessage {}
+
+  /** A message of a {@link RowComparison}, within one site. It is valid in one Raft term only. */
+  sealed interface ComparisonMessage extends MaintenanceMessage {
+    long term();
+  }
+
+  @Tag(4)
+  record SummaryQuery(int shard, long term, long position) implements ComparisonMessage {}
+
+  /** {@code summary} is null while the sender applies its log or scans. */
+  @Tag(5)
+  record SummaryReply(int shard, long term, @Nullable RowSummary summary, boolean verified)
+      implements ComparisonMessage {}
+
+  /** Says whether the rows that the receiver has reported as {@code summary} lack writes. */
+  @Tag(6)
+  record ComparisonResult(int shard, long term, RowSummary summary, boolean outdated)
+      implements ComparisonMessage {}
 }

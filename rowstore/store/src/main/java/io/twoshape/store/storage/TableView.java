@@ -61,6 +61,15 @@ public final class TableView implements AutoCloseable {
     return true;
   }
 
+  /** Replaces this view with one that gives the records as they are stored. */
+  public TableView withoutRewrites() {
+    return new TableView(
+        ranges.stream()
+            .map(range -> new Range(range.snapshot, range.afterKey, range.lastKey, List.of()))
+            .toList(),
+        onClose);
+  }
+
   @Override
   public void close() {
     ranges.forEach(range -> range.snapshot.close());

@@ -6,17 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twoshape.core.cluster.Site;
-import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.row.Bytes;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.runtime.ChunkSink;
 import io.twoshape.core.runtime.ChunkSource;
-import io.twoshape.core.runtime.VersionedFile;
 import io.twoshape.core.schema.Migration;
 import io.twoshape.core.schema.RecordMapper;
 import io.twoshape.core.schema.Table;
-import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.lsm.LsmSettings;
 import io.twoshape.lsm.LsmStores;
 import io.twoshape.plan.Plan;
@@ -25,7 +22,6 @@ import io.twoshape.plan.SchemaFile;
 import io.twoshape.simruntime.SimDisk;
 import io.twoshape.simruntime.SimProcess;
 import io.twoshape.simruntime.SimWorld;
-import io.twoshape.store.state.ShardImage;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -313,25 +309,6 @@ final class ShardStorageTest {
 
     assertThat(storage.getMetadata()).isNull();
     assertThat(readRows(storage)).isEmpty();
-  }
-
-  @Test
-  @ExpectedFailure("checkpoint over older rows")
-  void rowsThatAreOlderThanAManifestOfTheFirstReleaseEmptyTheShard() {
-    SimDisk older = checkpointValue("old");
-    checkpointValue("new");
-    var file =
-        new VersionedFile<>(
-            disk, MANIFEST_FILE, 1, ShardImage.FORMAT_VERSION, Codecs.derive(Manifest.class));
-    Manifest manifest = file.read();
-    // Format version 1 has no checkpoint ids.
-    file.write(
-        new Manifest(
-            manifest.tables(), manifest.metadata(), Map.of(), Map.of(), List.of(), 0, false));
-
-    restartOnRowsOf(older);
-
-    assertThat(storage.getMetadata()).as("checkpoint over older rows").isNull();
   }
 
   @Test

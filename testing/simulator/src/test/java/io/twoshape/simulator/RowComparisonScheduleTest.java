@@ -1,0 +1,165 @@
+package io.twoshape.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.simulator.cluster.SimNode;
+import io.twoshape.store.maintenance.RowComparison;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every replica starts with unverified rows, as after the upgrade from release 0.1.0. */
+class RowComparisonScheduleTest extends ScriptedCluster {
+  enum MissingWrites {
+    UPDATE(0),
+    INSERT(1),
+    DELETE(2),
+    INSERT_AND_DELETE(1, 2);
+
+    @SuppressWarnings("ImmutableEnumChecker")
+    final List<Integer> keyIndexes;
+
+    MissingWrites(Integer... keyIndexes) {
+      this.keyIndexes = List.of(keyIndexes);
+    }
+  }
+
+  private static final List<String> KEYS = listKeys(0, "a", 0, 3);
+
+  private List<byte[]> oldRecords;
+
+  @BeforeEach
+  void changeRows() {
+    advanceTo(Phase.DUAL_SHAPE);
+    writeRow(createPut(KEYS.get(0), "status", "old"));
+    writeRow(createPut(KEYS.get(2), "status", "old"));
+    oldRecords = KEYS.stream().map(getTable(waitForLeader(Site.A, 0))::get).toList();
+    writeRow(createPut(KEYS.get(0), "status", "new"));
+    writeRow(createPut(KEYS.get(1), "status", "new"));
+    writeRow(createDelete(KEYS.get(2)));
+    runMillis(3000);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void outdatedLeaderServesNothing(MissingWrites missing) {
+    revertWrites(waitForLeader(Site.A, 0), missing);
+
+    restartUnverified();
+
+    assertRowsAreCurrent();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void oneCurrentReplicaRepairsTwoThatAgree(Site site) {
+    getStoreNodes(site).subList(0, 2).forEach(node -> revertWrites(node, MissingWrites.UPDATE));
+
+    restartUnverified();
+
+    assertRowsAreCurrent();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 2", "1, 0"})
+  void comparisonEndsWhileAMinorityIsDown(int outdatedIndex, int stoppedIndex) {
+    revertWrites(getStoreNodes(Site.A).get(outdatedIndex), MissingWrites.DELETE);
+    Runnable releaseScans = restartAndHoldScans();
+
+    getStoreNodes(Site.A).get(stoppedIndex).losePower();
+    releaseScans.run();
+
+    assertRowsAreCurrent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20, 40, 60, 100, 400})
+  void rowsStayUnverifiedAcrossACheckpointAndAPowerLoss(int delayMillis) {
+    revertWrites(waitForLeader(Site.A, 0), MissingWrites.UPDATE);
+    restartAndHoldScans().run();
+    runMillis(delayMillis);
+
+    getStoreNodes(Site.A).forEach(SimNode::losePower);
+    getStoreNodes(Site.A).forEach(cluster::restartNode);
+
+    assertRowsAreCurrent();
+  }
+
+  @Test
+  void snapshotOfUnverifiedRowsIsUnverified() {
+    revertWrites(waitForLeader(Site.A, 0), MissingWrites.UPDATE);
+    Runnable releaseScans = restartAndHoldScans();
+    SimNode emptied = getStoreNodes(Site.A).getLast();
+
+    emptied.findReplica(0).state().discardRows();
+    runMillis(100);
+    emptied.losePower();
+    cluster.restartNode(emptied);
+    runMillis(3000);
+
+    assertThat(getTable(emptied).get(KEYS.getFirst())).isEqualTo(oldRecords.getFirst());
+    releaseScans.run();
+    assertRowsAreCurrent();
+  }
+
+  @Test
+  void equalReplicasKeepTheirRowsInTheMiddleOfABackfill() {
+    startSlowBackfill();
+    restartAndHoldScans().run();
+
+    waitUntil(
+        () -> {
+          List<SimNode> nodes = cluster.getNodes(NodeInfo.Role.STORE);
+          assertThat(nodes).allMatch(node -> node.findReplica(0).state().isReadable());
+          return nodes.stream().noneMatch(node -> getComparison(node).hasUnverifiedRows());
+        });
+
+    assertRowsAreCurrent();
+  }
+
+  private void revertWrites(SimNode node, MissingWrites missing) {
+    missing.keyIndexes.forEach(
+        index -> getTable(node).write(KEYS.get(index), oldRecords.get(index)));
+  }
+
+  private void restartUnverified() {
+    List<SimNode> nodes = cluster.getNodes(NodeInfo.Role.STORE);
+    nodes.stream()
+        .flatMap(node -> node.findStore().getReplicas().stream())
+        .forEach(
+            replica -> {
+              replica.getComparison().onRowsReplaced(true);
+              replica.getContext().group().requestCheckpoint();
+            });
+    runMillis(300);
+    nodes.forEach(SimNode::losePower);
+    nodes.forEach(cluster::restartNode);
+  }
+
+  private Runnable restartAndHoldScans() {
+    restartUnverified();
+    Runnable releaseScans = holdPool(Site.A, EventLoop.Pool.BACKGROUND);
+    runMillis(4000);
+    assertThat(getStoreNodes(Site.A)).allMatch(node -> getComparison(node).isRunning());
+    return releaseScans;
+  }
+
+  private void assertRowsAreCurrent() {
+    assertThat(harness.scanTable("v1"))
+        .filteredOn(row -> KEYS.contains(row.key()))
+        .extracting(row -> row.columns().get("status"))
+        .containsExactly("new", "new");
+  }
+
+  private static RowComparison getComparison(SimNode node) {
+    return node.findStore().getReplicas().iterator().next().getComparison();
+  }
+}
