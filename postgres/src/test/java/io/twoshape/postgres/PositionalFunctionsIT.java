@@ -2,10 +2,72 @@ package io.twoshape.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
+import com.google.common.io.Resources;
+import io.twoshape.postgres.sql.Sql;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class PositionalFunctionsIT extends ShapeFixture {
   PositionalFunctionsIT() throws Exception {}
+
+  @Test
+  void eachBodyGetsItsVerdict() throws IOException {
+    List<String> cases =
+        Resources.readLines(
+                Resources.getResource(PositionalFunctionsIT.class, "function-bodies.txt"),
+                StandardCharsets.UTF_8)
+            .stream()
+            .filter(line -> !line.isEmpty() && !line.startsWith("#"))
+            .toList();
+    shard.createTables(
+        WEIGHT_TABLE + "; CREATE TABLE history (LIKE t); CREATE TABLE totals (id int, t int)");
+    owner.execute("SET check_function_bodies = off");
+    for (String line : cases) {
+      List<String> fields = Splitter.on('|').limit(3).splitToList(line);
+      String name = "case_" + cases.indexOf(line);
+      owner.execute(
+          "CREATE FUNCTION %s() RETURNS %s LANGUAGE %s AS %s"
+              .formatted(
+                  name,
+                  fields.get(1),
+                  line.endsWith("END") ? "plpgsql" : "sql",
+                  Sql.quoteText(fields.get(2))));
+      if (fields.get(1).equals("trigger")) {
+        owner.execute(
+            "CREATE TRIGGER %1$s BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION %1$s()"
+                .formatted(name));
+      }
+    }
+    String blockers = describePlanBlockers(GRAMS_PLAN);
+    assertThat(cases)
+        .isNotEmpty()
+        .filteredOn(
+            line ->
+                line.startsWith("positional")
+                    != blockers.contains("case_" + cases.indexOf(line) + "()"))
+        .as("the bodies with a wrong verdict")
+        .isEmpty();
+  }
+
+  @Test
+  void blockerNamesTheLinesOfAFunctionThatIsPinnedToTheNewShape() {
+    shard.createTables(
+        WEIGHT_TABLE
+            + """
+            ; CREATE TABLE history (LIKE t);
+            CREATE FUNCTION get_note() RETURNS text LANGUAGE plpgsql SET search_path = t_v2, public AS $$
+              DECLARE h history; -- it's unused
+              BEGIN
+                SELECT o.* INTO h
+                FROM history JOIN t o USING (id);
+                INSERT INTO t VALUES (2, 5);
+              END $$
+            """);
+    assertThat(describePlanBlockers(GRAMS_PLAN)).contains("get_note", "in line 4, 6,");
+  }
 
   @Test
   void onlyFunctionsThatCopyTheTablesRowsByPositionAreRefused() {

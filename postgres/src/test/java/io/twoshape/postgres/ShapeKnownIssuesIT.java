@@ -152,18 +152,18 @@ final class ShapeKnownIssuesIT extends ShapeFixture {
   }
 
   @Test
-  @ExpectedFailure("the blockers of a positional join")
-  void functionThatMatchesAJoinedTableByPositionIsRefused() {
+  @ExpectedFailure("the blockers of a computed name")
+  void positionalFunctionThatGetsTheTablesNameFromItsCallerIsRefused() {
     shard.createTables(
         WEIGHT_TABLE
             + """
             ; CREATE TABLE history (LIKE t);
-            CREATE FUNCTION get_note() RETURNS text LANGUAGE plpgsql AS $$
-              DECLARE h history; BEGIN SELECT o.* INTO h FROM history JOIN t o USING (id); RETURN h.note; END $$
+            CREATE PROCEDURE archive_rows(name text) LANGUAGE plpgsql AS $$
+              BEGIN EXECUTE format('INSERT INTO history SELECT * FROM %I', name); END $$
             """);
     assertThat(describePlanBlockers(GRAMS_PLAN))
-        .as("the blockers of a positional join")
-        .contains("get_note");
+        .as("the blockers of a computed name")
+        .contains("archive_rows");
   }
 
   @Test

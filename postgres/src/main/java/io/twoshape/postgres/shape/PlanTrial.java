@@ -8,6 +8,7 @@ import io.twoshape.plan.operation.PlanOperation;
 import io.twoshape.postgres.catalog.CatalogColumn;
 import io.twoshape.postgres.catalog.CatalogTable;
 import io.twoshape.postgres.catalog.DriverSchema;
+import io.twoshape.postgres.function.PositionalFunctions;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
@@ -79,6 +80,8 @@ public record PlanTrial(SqlSession session, ShapeLayout layout) {
   public List<String> listDependents() {
     List<String> changedNames = layout.listColumnNames(Direction.UP);
     List<Translation> translations = layout.listTranslations();
+    boolean changesColumns =
+        !layout.plan().operations().stream().allMatch(PlanOperation::sharesCell);
     List<String> blockers =
         new ArrayList<>(
             session.queryTexts(
@@ -94,8 +97,12 @@ public record PlanTrial(SqlSession session, ShapeLayout layout) {
                 changedNames.stream()
                     .filter(layout.migration().target().getColumnNames()::contains)
                     .toList(),
-                !layout.plan().operations().stream().allMatch(PlanOperation::sharesCell),
+                changesColumns,
                 layout.migration().stage() == Migration.Stage.EXPANDED));
+    if (changesColumns) {
+      blockers.addAll(
+          new PositionalFunctions(session, layout.stored(), layout.getViewSchema()).listBlockers());
+    }
     blockers.addAll(
         session.queryTexts(Sql.loadScript("subscriptions"), layout.stored().quoteName()));
     layout

@@ -66,53 +66,6 @@ WHERE pronamespace::regnamespace::text !~ '^(pg_|information_schema$|twoshape)' 
   AND prosrc ~* ('\m' || regexp_replace(name, '\W', '.', 'g') || '\M')
   AND prosrc ~* (SELECT '(?<![.]"?)\m' || regexp_replace(relname, '\W', '.', 'g') || '\M' FROM pg_class WHERE oid = table_id)
 UNION
--- The view has other columns than the table at the same positions. Its name is the table's unqualified one.
-SELECT format('function %s seems to match the columns of table %s by position, which differs in the new shape; name the columns instead of the row type or *, or give it the search_path of the old shape with ALTER FUNCTION',
-              pg_proc.oid::regprocedure, table_id)
-FROM plan JOIN pg_class ON pg_class.oid = table_id JOIN pg_type ON pg_type.oid = reltype, pg_proc,
-  -- Drops comments and messages. Other literals stay, because they may be dynamic SQL.
-  regexp_replace(prosrc, '(\me''(?:\\.|[^''\\])*''|''[^'']*'')|--[^\n]*|/\*(?:[^*]|\*+[^*/])*\*+/|\mraise\s+\w*\s*''[^'']*''', '\1 ', 'gi') AS code,
-  -- Drops the qualifier of a * that belongs to the first relation.
-  regexp_replace(code, '"?\m(\w+)"?\.(\*\s+(?:into\s[\w\s,]+\s)?from\s+(?:[\w"]+\s+(?:as\s+)?)?"?\1\M)', '\2', 'gi') AS body,
-  concat('\m', regexp_replace(relname, '\W', '.', 'g'), '\M(?!"?\.)"?') AS name, concat('(?<![.]"?)', name) AS unqualified,
-  concat('\mselect\s+(?:distinct\s+(?:on\s*\([^()]*\)\s*)?)?\*\s+from\s+"?', name) AS select_all,
-  concat('(?:', select_all, '(?:(?!\mloop\M)[^;])*|\m(?:insert\s+into|update|delete\s+from)\s+"?', name, '[^;]*\mreturning\s+\*\s*)') AS row_query,
-  concat('\minsert\s+into\s+[\w."]+\s*(\([^()]*\))?\s*') AS insert_into,
-  concat('(?!strict\M)(\w+(?:\s*,\s*\w+)*)\M') AS targets
-WHERE changes_columns AND pronamespace::regnamespace::text !~ '^(pg_|information_schema$|twoshape)'
-  AND (coalesce(proconfig::text, '') !~ 'search_path' OR strpos(proconfig::text, view_schema) > 0) AND prosrc ~* unqualified AND body ~* unqualified
-  AND (prorettype IN (reltype, typarray)
-    -- An input parameter is safe while the body only uses its fields.
-    OR EXISTS (SELECT FROM unnest(coalesce(proallargtypes, proargtypes::oid[]), proargmodes, proargnames) WITH ORDINALITY AS parameters (type_id, mode, parameter_name, index)
-               WHERE type_id IN (reltype, typarray) AND (mode <> 'i'
-                 OR body ~* concat('(\$', index, '|\m' || nullif(regexp_replace(parameter_name, '\W', '.', 'g'), ''), ')\M(?!"?\)?\.[\w"])')))
-    -- NEW, OLD and a trigger's result have the table's row type, and a variable has the view's.
-    OR pg_proc.oid IN (SELECT tgfoid FROM pg_trigger WHERE tgrelid IN (TABLE tables))
-      AND body ~* ('\mdeclare\M.*\m(?!from\M)\w+"?\s+"?' || name || '\s*(%\s*rowtype|;|:?=|default\M).*\mbegin\M')
-      AND regexp_replace(body, '''[^'']*''|\mreturn\s+(new|old|null|coalesce\s*\([^()]*\))\s*;|(json\w*|hstore)\s*\([^()]*\)|\m(new|old)\s+is\s+(not\s+)?distinct\s+from\s+(new|old)\M', '', 'gi')
-        ~* '\m(new|old)\M(?!\s*\.)|\mreturn\s+\w+\s*;'
-    OR proconfig::text ~ 'search_path' IS NOT TRUE AND (
-      body ~* ('\."?' || name) AND body ~* ('\mdeclare\M.*(?<!\m(from|join)\s+"?)' || name || '.*\mbegin\M')
-      OR body ~* ('\minsert\s+into\s+"?' || name || '\s+(values|select)\M')
-      OR body ~* ('(\*\s+into\s+(strict\s+)?\w+\s*,[^;]*|' || insert_into || 'select\s+\*\s+)\mfrom\s+"?' || name)
-      -- The rows of a WITH query or a variable are inserted into another table.
-      OR EXISTS (
-        SELECT FROM regexp_matches(body, '\m(\w+)\s+as\s*\(\s*(?:' || select_all || '|(?:insert\s+into|update|delete\s+from)\s+"?' || name || '(?:(?!\mas\s*\()[^;])*\mreturning\s+\*\s*\))', 'gi') AS query_name
-        WHERE body ~* (insert_into || 'select\s+\*\s+from\s+' || query_name[1] || '\M'))
-      OR EXISTS (
-        SELECT FROM regexp_matches(body, '\m(\w+)\s+"?' || name || '\s*(?:%\s*rowtype|;)', 'gi') AS variable_name
-        WHERE body ~* (insert_into || '(values|select)[\s(]+' || variable_name[1] || '\)?\.\*'))
-      OR (prorettype = 'record'::regtype OR prorettype IN (SELECT oid FROM pg_type WHERE typtype = 'c'))
-        AND body ~* (CASE WHEN prolang = (SELECT oid FROM pg_language WHERE lanname = 'sql') THEN '(^|;)' ELSE '\mreturn\s+query' END
-                       || '\s*' || row_query)
-      OR EXISTS (
-        SELECT FROM regexp_matches(body, concat_ws('|', '\mselect\s+\*\s+into\s+(?:strict\s+)?' || targets || '\s+from\s+"?' || name,
-                                                    '(?<!\(\s*)' || row_query || '\minto\s+(?:strict\s+)?' || targets,
-                                                    (SELECT '\mfetch\s+(?:\w+\s+){0,2}(?:' || string_agg(cursor_name[1], '|') || ')\s+into\s+' || targets
-                                                     FROM regexp_matches(body, '\m(\w+)\s+(?:cursor\s*(?:\([^()]*\)\s*)?)?for\s+' || select_all, 'gi') AS cursor_name),
-                                                    '\mfor\s+' || targets || '\s+in[\s(]+' || select_all), 'gi') AS groups, array_to_string(groups, '') AS target
-        WHERE target ~ ',' OR body !~* ('\m' || target || '\s+(record\M|"?' || name || ')'))))
-UNION
 SELECT format('function %s returns rows of table %s from a fixed list of columns, which the plan changes; declare it with RETURNS TABLE', pg_proc.oid::regprocedure, table_id)
 FROM plan JOIN pg_class ON pg_class.oid = table_id JOIN pg_proc ON prorettype = reltype JOIN pg_language ON pg_language.oid = prolang
 WHERE changes_columns AND (lanname = 'sql' OR prosrc ~* '\mreturn\s+query\M') AND prosrc !~* '(\mselect|\mdistinct|\mreturning|[.)])\s*\*|\mtable\M|\mselect\s+\w+\s+from\M'
