@@ -6,13 +6,14 @@
 
 **Cause.** Only contract creates `twoshape_required_*` and moves the partitions, and the upgrade skipped contracted tables.
 
-**Fix.** `ContractUpgrader` creates the triggers once per database. The epoch has the required fields. The split's check constraint leads to the table and its columns, also after `SET SCHEMA` or a column's rename.
-It also finds a renamed table, unless a second table has a constraint of that name.
+**Fix.** `ContractUpgrader` creates the triggers once per database. The split's check constraint leads to the table and its columns, also after `SET SCHEMA` or a column's rename.
+It also finds a renamed table, unless a second table has a constraint of that name. It skips a table that the driver's role can no longer alter.
 
-The partitions are an upgrade step. 0.2.0 left them in their schema, so the new version and its maintenance jobs may name them there, and the driver cannot tell those from a straggler.
+The first fix took the required fields from the epoch, which forgets them when the table gets another plan. They now come from the script in `twoshape.epochs` that installed the split's row trigger.
 
-**Test.** `UpgradeRemediesIT.contractedTableGetsTheMissingRequiredFieldTriggers` and `renamedTableGetsTheMissingRequiredFieldTriggers`.
+Each partition outside its table's schema gets a statement trigger, which refuses a write that names the partition unless the `search_path` has that schema. It refuses nothing after a move back or a detach.
 
-**Remains.** The table's next plan reads its shape from the catalog, which does not record the translator. If 0.2.0 has started one, the required fields are unknown, and the table stays as it is.
-Guessing them from the columns' names could refuse a custom translator's valid writes. A renamed table whose constraint is ambiguous stays too, as does one that the driver's role can no longer alter.
-`UpgradeKnownIssuesIT` shows the later plan and the partitions.
+**Test.** `ContractUpgradeIT`, `ShapeUpgradeIT.requiredFieldsAreReadFromTheScriptsOfThatRelease`, `UpgradeRemediesIT.contractedTableGetsTheMissingRequiredFieldTriggers` and `renamedTableGetsTheMissingRequiredFieldTriggers`.
+
+**Remains.** An old version can still read such a partition by its name (`ContractUpgradeIT.partitionInTheFormerSchemaRefusesAStragglersRead`), because no trigger fires on a read. Only moving the partition ends that, and it stays an upgrade step:
+the new version and maintenance jobs may name the partition where 0.2.0 left it, and a move's stream identifies it by that name.

@@ -100,6 +100,10 @@ abstract class ShapeFixture {
     shard.finishPurge();
   }
 
+  final void awaitContractUpgrade() {
+    awaitCondition("has_required_triggers FROM twoshape.control");
+  }
+
   final void awaitRefinement() {
     awaitCondition("NOT EXISTS (TABLE twoshape.queue)");
   }

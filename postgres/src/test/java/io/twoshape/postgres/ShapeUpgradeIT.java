@@ -45,6 +45,26 @@ final class ShapeUpgradeIT extends ShapeFixture {
   }
 
   @Test
+  void requiredFieldsAreReadFromTheScriptsOfThatRelease() {
+    oldApp.execute("INSERT INTO t (id, address) VALUES (4, 'barn')");
+    long lastEpoch = shard.getEpoch().number();
+    shard.startNextTerm();
+    awaitRefinement();
+    shard.advanceTo(Phase.CONTRACT);
+    stopDriver();
+    executeAsAdmin(
+        UpgradeRemediesIT.DROP_REQUIRED_TRIGGERS
+            + "; UPDATE twoshape.epochs SET script = '' WHERE number > "
+            + lastEpoch);
+    shard.startNextTerm();
+    awaitContractUpgrade();
+    String update =
+        "UPDATE t SET address_unparsed = NULL, street = '1 Elm St', city = %s WHERE id = 4";
+    assertRefused(newApp, update.formatted("NULL"), "must supply city");
+    newApp.execute(update.formatted("'Boston'"));
+  }
+
+  @Test
   void pendingRollbackIsInstalled() {
     shard.commitTransition(new Transition.Rollback(false, false));
     shard.startNextTerm();

@@ -63,7 +63,7 @@ final class UpgradeRemediesIT extends ShapeFixture {
         Phase.CONTRACT,
         PARTITIONED_TABLE + "; INSERT INTO t VALUES (2, 1, 'barn')",
         readAddressPlan());
-    awaitTriggerCheck();
+    awaitContractUpgrade();
     stopDriver();
     owner.execute("ALTER TABLE t_v2.t RENAME unit TO suite");
     String triggers =
@@ -72,7 +72,7 @@ final class UpgradeRemediesIT extends ShapeFixture {
     executeAsAdmin(DROP_REQUIRED_TRIGGERS);
 
     shard.startNextTerm();
-    awaitTriggerCheck();
+    awaitContractUpgrade();
     assertThat(owner.queryTexts("SELECT pg_get_triggerdef(oid)" + triggers)).isEqualTo(expected);
     assertRefused(
         newApp, "UPDATE t SET address_unparsed = NULL, suite = '1' WHERE id = 2", "must supply");
@@ -86,7 +86,7 @@ final class UpgradeRemediesIT extends ShapeFixture {
     executeAsAdmin(DROP_REQUIRED_TRIGGERS);
     owner.execute("ALTER TABLE t_v2.t RENAME TO shipments");
     shard.startNextTerm();
-    awaitTriggerCheck();
+    awaitContractUpgrade();
     assertRefused(
         newApp,
         "UPDATE shipments SET address_unparsed = NULL, unit = '1' WHERE id = 2",
@@ -126,13 +126,5 @@ final class UpgradeRemediesIT extends ShapeFixture {
     shard.advanceTo(Phase.DUAL_SHAPE);
     assertThat(shard.getEpoch().replicating()).isFalse();
     assertThat(newApp.queryTexts("SELECT grams FROM t")).containsExactly("500");
-  }
-
-  private void awaitTriggerCheck() {
-    shard.waitUntil(
-        () ->
-            shard
-                .queryAsAdmin(Site.A, "SELECT has_required_triggers FROM twoshape.control")
-                .contains("t"));
   }
 }

@@ -1,15 +1,14 @@
 package io.twoshape.postgres.shape;
 
-import com.google.common.base.Ascii;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.schema.Table;
-import io.twoshape.core.schema.UnparsedConstraint;
 import io.twoshape.postgres.catalog.CatalogColumn;
+import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
-/** Generates the triggers of {@link ContractScript} for a table that release 0.2.0 contracted. */
+/** Gives a table that release 0.2.0 contracted the protection of {@link ContractScript}. */
 public final class ContractUpgrade {
   /**
    * The constraint of a split follows a moved table and renamed columns. Its first column is the
@@ -23,51 +22,73 @@ public final class ContractUpgrade {
       FROM pg_constraint AS split JOIN pg_class ON pg_class.oid = conrelid
       WHERE (relname = ? OR relname <> ALL (?::name[]) AND NOT EXISTS (SELECT FROM pg_constraint WHERE conname = split.conname AND coninhcount = 0 AND oid <> split.oid))
         AND conname = ? AND cardinality(conkey) = ?
-        AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = conrelid AND starts_with(tgname, 'twoshape_required_'))
+        AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = conrelid AND starts_with(tgname, 'twoshape_required_' || ? || '_'))
         AND NOT EXISTS (SELECT FROM pg_class WHERE oid IN (SELECT twoshape.list_partition_tree(conrelid)) AND NOT pg_has_role(relowner, 'USAGE'))
+      """;
+
+  /**
+   * That release moved only the partitioned table. Its partitions stay where they are, because
+   * maintenance jobs and a move's stream name them there.
+   */
+  private static final String UNPROTECTED_PARTITIONS =
+      """
+      SELECT relid, nspname FROM pg_class AS root JOIN pg_namespace ON pg_namespace.oid = relnamespace, pg_partition_tree(root.oid) JOIN pg_class AS partition ON partition.oid = relid
+      WHERE nspname = ? AND root.relname = ? AND partition.relnamespace <> root.relnamespace AND pg_has_role(partition.relowner, 'USAGE')
+        AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relid AND tgname = 'twoshape_retired')
       """;
 
   private record Split(String table, List<String> columnNames) {}
 
   private ContractUpgrade() {}
 
-  /** Returns whether the table's last migration has split a column and been contracted. */
-  public static boolean hasContractedSplit(Table table) {
-    return !table.hasTwoReadableShapes() && !table.getDefaultReadShape().constraints().isEmpty();
+  public static boolean hasRetiredShape(Table table) {
+    return !table.finishMigration().retiredShapes().isEmpty();
   }
 
-  /** Returns an empty script if {@code table} has its triggers, or no longer has the split. */
-  public static String planTriggers(SqlSession session, Epoch epoch, Table table) {
+  /** Returns one script for each transaction that {@code table} needs. */
+  public static List<String> planScripts(SqlSession session, Epoch epoch, Table table) {
+    List<String> scripts =
+        new ArrayList<>(List.of(planRequiredFieldTriggers(session, epoch, table)));
     Table contracted = table.finishMigration();
+    scripts.addAll(
+        session.queryRows(
+            UNPROTECTED_PARTITIONS,
+            row ->
+                TableLock.formatLock(row.getString(1), row.getString(1))
+                    + "CREATE TRIGGER twoshape_retired BEFORE INSERT OR UPDATE OR DELETE ON %s FOR EACH STATEMENT WHEN (pg_trigger_depth() = 0) EXECUTE FUNCTION twoshape.check_partition_writer(%s, %s)"
+                        .formatted(
+                            row.getString(1),
+                            Sql.quoteText(row.getString(2)),
+                            Sql.quoteText(contracted.retiredShapes().getLast())),
+            ShapeLayout.formatShapeSchema(table.name(), contracted.shape().name()),
+            ShapeLayout.getUnqualifiedName(table)));
+    scripts.removeIf(String::isEmpty);
+    return scripts;
+  }
+
+  private static String planRequiredFieldTriggers(SqlSession session, Epoch epoch, Table table) {
     StringBuilder script = new StringBuilder();
     int triggerCount = 0;
-    for (UnparsedConstraint constraint : contracted.shape().constraints()) {
-      List<String> names =
-          Stream.concat(constraint.fieldIds().stream(), Stream.of(constraint.unparsedId()))
-              .map(id -> contracted.shape().listColumnNames(List.of(id)).getFirst())
-              .toList();
+    for (RecordedSplit recorded : RecordedSplit.listSplits(session, table)) {
       for (Split split :
           session.queryRows(
               UNPROTECTED_SPLITS,
               row -> new Split(row.getString(1), SqlSession.readTexts(row, 2)),
               ShapeLayout.getUnqualifiedName(table),
               epoch.tables().stream().map(ShapeLayout::getUnqualifiedName).toList(),
-              Ascii.truncate(
-                  ShapeLayout.COLUMN_PREFIX + constraint.unparsedId() + "_" + names.getLast(),
-                  ShapeLayout.NAME_LENGTH_MAX,
-                  ""),
-              names.size())) {
+              recorded.storedNames().getLast(),
+              recorded.storedNames().size(),
+              recorded.attempt())) {
         for (TargetCheck check :
             TargetCheck.listRequiredFieldChecks(
                 split.columnNames().stream()
                     .map(name -> new CatalogColumn(name, "text", true, "NULL"))
                     .toList(),
-                names,
-                constraint.requiredIds().stream().map(constraint.fieldIds()::indexOf).toList())) {
+                recorded.listNames(),
+                recorded.requiredIndexes())) {
           script
               .append(TableLock.formatLock(split.table(), split.table()))
-              .append(
-                  check.formatTrigger(split.table(), contracted.shapeAttempt(), triggerCount++));
+              .append(check.formatTrigger(split.table(), recorded.attempt(), triggerCount++));
         }
       }
     }

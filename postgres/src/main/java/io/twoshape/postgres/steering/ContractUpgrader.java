@@ -18,6 +18,7 @@ import java.util.List;
  */
 public final class ContractUpgrader extends Reconciler {
   private static final Duration INTERVAL = Duration.ofMillis(500);
+  private static final Duration IDLE_INTERVAL = Duration.ofDays(365);
 
   private final Site site;
   private boolean upgraded;
@@ -29,11 +30,12 @@ public final class ContractUpgrader extends Reconciler {
 
   @Override
   protected Duration runStep(Orders orders) {
+    if (upgraded) {
+      return IDLE_INTERVAL;
+    }
     Epoch epoch = orders.epoch();
-    List<Table> tables =
-        epoch.tables().stream().filter(ContractUpgrade::hasContractedSplit).toList();
-    if (!upgraded
-        && !tables.isEmpty()
+    List<Table> tables = epoch.tables().stream().filter(ContractUpgrade::hasRetiredShape).toList();
+    if (!tables.isEmpty()
         && !epoch.sealed()
         && (epoch.primarySite() == site || epoch.replicating())) {
       try (SqlSession session = getSession(site)) {
@@ -53,9 +55,9 @@ public final class ContractUpgrader extends Reconciler {
       return true;
     }
     for (Table table : tables) {
-      session.execute(
-          term.formatFence(epoch) + "SELECT twoshape.run_script(?)",
-          ContractUpgrade.planTriggers(session, epoch, table));
+      for (String script : ContractUpgrade.planScripts(session, epoch, table)) {
+        session.execute(term.formatFence(epoch) + "SELECT twoshape.run_script(?)", script);
+      }
     }
     session.execute(
         "UPDATE twoshape.control SET has_required_triggers = true; " + term.formatFence(epoch));

@@ -118,6 +118,17 @@ BEGIN
   RAISE 'shape % of this table does not exist any more', shape USING ERRCODE = 'undefined_table';
 END $$;
 
+-- For a partition that release 0.2.0 left in the former schema. The arguments are its table's schema and the retired shape.
+-- It refuses nothing once the partition is detached, or it or its table has moved.
+CREATE OR REPLACE FUNCTION twoshape.check_partition_writer() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  IF TG_ARGV[0] <> ALL (current_schemas(false) || TG_TABLE_SCHEMA) AND EXISTS (
+    SELECT FROM pg_catalog.pg_class WHERE oid = pg_partition_root(TG_RELID) AND relnamespace = to_regnamespace(quote_ident(TG_ARGV[0]))) THEN
+    RAISE 'shape % of this table does not exist any more; a write to a partition needs % in its search_path', TG_ARGV[1], TG_ARGV[0] USING ERRCODE = 'undefined_table';
+  END IF;
+  RETURN NULL;
+END $$;
+
 -- A view checks its caller's privileges on the table, but not on the table's schema.
 CREATE OR REPLACE FUNCTION twoshape.require_schema_usage(table_id regclass) RETURNS boolean
 LANGUAGE plpgsql STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$

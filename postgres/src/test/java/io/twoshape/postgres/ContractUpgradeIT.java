@@ -1,0 +1,67 @@
+package io.twoshape.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.expectedfailure.ExpectedFailure;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+
+/** A table in the state that release 0.2.0 left after contract and a next plan. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+final class ContractUpgradeIT extends ShapeFixture {
+  ContractUpgradeIT() throws Exception {
+    migrateTo(
+        Phase.CONTRACT,
+        PARTITIONED_TABLE + "; INSERT INTO t VALUES (2, 1, 'barn')",
+        readAddressPlan());
+    shard.startMigration(GRAMS_PLAN.replace("v2", "v3").replace("v1", "v2"));
+    stopDriver();
+    executeAsAdmin(UpgradeRemediesIT.DROP_REQUIRED_TRIGGERS);
+    owner.execute("DROP VIEW public.t_high; ALTER TABLE t_v2.t_high SET SCHEMA public");
+    shard.startNextTerm();
+    shard.advanceTo(Phase.DUAL_SHAPE);
+    awaitContractUpgrade();
+  }
+
+  @Test
+  void partitionInTheFormerSchemaRefusesAStraggler() {
+    assertRefused(
+        oldApp, "INSERT INTO t_high (id) VALUES (100)", "shape v1 of this table does not exist");
+    newApp.execute("INSERT INTO public.t_high (id) VALUES (101)");
+    oldApp.execute("INSERT INTO t_v2.t (id) VALUES (102)");
+    assertThat(newApp.queryTexts("SELECT id FROM t_high")).containsExactlyInAnyOrder("101", "102");
+  }
+
+  @Test
+  void partitionIsWritableOnceItIsDetachedOrItsTableHasMovedBack() {
+    for (String change : List.of("DETACH PARTITION t_high", "SET SCHEMA public")) {
+      assertThat(
+              owner.callAndRollBack(
+                  () ->
+                      owner.queryLong(
+                          "DROP VIEW public.t; ALTER TABLE t_v2.t "
+                              + change
+                              + "; INSERT INTO t_high (id) VALUES (103) RETURNING id")))
+          .isEqualTo(103);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("the error of an old version's read")
+  void partitionInTheFormerSchemaRefusesAStragglersRead() {
+    assertThat(catchThrowable(() -> oldApp.execute("TABLE t_high")))
+        .as("the error of an old version's read")
+        .isNotNull();
+  }
+
+  @Test
+  void tableWithALaterPlanKeepsItsRequiredFields() {
+    assertRefused(
+        newApp,
+        "UPDATE t SET address_unparsed = NULL, unit = '1' WHERE id = 2",
+        "must supply street");
+  }
+}
