@@ -3,10 +3,16 @@
 **Found by** an independent test of the [fix for time-dependent checks](postgres-time-dependent-check-stops-copy.md).
 
 **Symptom.** With `CHECK (paid_on <= current_date)`, a client east of the servers inserted its own date after its midnight. The stream stopped, which holds a cutover and retains WAL until the servers' midnight. Status reports it, and no row is lost.
+A row that expired in transit did the same, and any expired row stopped the copy if the check was a domain's.
 
 **Cause.** The apply worker evaluates the check in its own time zone. The stream does not carry the client's.
 
-**Open.** Drop the constraint for the move, or give clients the servers' time zone.
-No single zone of the apply worker suits every check and client. A standby without such checks would need DDL inside each cutover's pause. That was not tried.
+**Fix.** Once the stream keeps failing, each check of the standby that reads the clock becomes `twoshape.is_apply_worker() OR (original)`. A failing copy does that for domains.
+Clients are still checked, so the pause needs no DDL, and the `catalog` gate compares the originals. The end of the move restores them at the primary, and validates those of tables that no row violates.
 
-**Test.** `MoveKnownIssuesIT.rowThatPassesACheckOnlyInTheClientsTimeZoneReachesTheStandby`.
+**Test.** `MoveExpressionsIT.timeDependentChecksRefuseOnlyClients`.
+
+**Rejected.** Exempting every such check from the start would alter the common `CHECK (created <= now())` in each move. Dropping them at the standby would need DDL inside the pause.
+
+**Cost.** The first such row stops the stream for two or three of the server's retries, and every table is compared again: 17 s in all, in one run with small tables. Another error of the stream causes the same change.
+A domain's check stays `NOT VALID`, because its validation would block writes.

@@ -7,8 +7,6 @@
 **Cause.** The search removed only `--` comments.
 
 **Fix.** It also removes block comments, and takes neither kind's marker inside a literal for a comment.
+It removes literals too, unless the function can run one as SQL. A call that this hides is [found by its rows](postgres-generated-value-differs.md).
 
-**Test.** `MoveStandbyIT.generatedColumnThatReadsTheSessionIsRefused`.
-
-**Open.** The literal is still refused (`MoveStandbyIT.literalThatResemblesAClockCallIsAccepted`), until it is split: `'Buy now' || ' ('`.
-A literal may be dynamic SQL, so ignoring literals would trade a rare refusal for a different value at the target.
+**Test.** `MoveStandbyIT.generatedColumnThatReadsTheSessionIsRefused` and `literalThatResemblesAClockCallIsAccepted`.

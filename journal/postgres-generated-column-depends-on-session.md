@@ -14,6 +14,4 @@ They also refuse one that itself calls `current_setting`, or reads the user, the
 **Needless refusals.** An independent test of this fix found two. A parameter that only shares its name with a `citext` domain is now accepted.
 A function with `AT TIME ZONE` must still pin `TimeZone`, because its text does not show that every cast has that clause.
 
-**Open.** A function that is declared immutable and reads anything else, such as a table or `bytea_output`, cannot be recognized in general: its body may be dynamic SQL or C. `migrate verify` finds its rows.
-Refusing every function that calls a stable one would refuse the usual wrappers of `unaccent` and `array_to_string`, and no subscriber accepts a value for its own generated column.
-The test is `MoveKnownIssuesIT.generatedColumnOfAFalselyImmutableFunctionIsEqualAtBothSites`.
+Any other falsely immutable function is [found by its rows](postgres-generated-value-differs.md).

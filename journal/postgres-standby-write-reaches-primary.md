@@ -17,5 +17,4 @@ Publishing nothing while the database is closed: a sender that kept the old sett
 **Cost.** Each seal restarts one apply worker.
 
 **A copy that 0.2.0 made** at first kept its full reverse stream, because version 17 cannot decode WAL that is older than a publication.
-The upgrade now adds the publication, and the primary subscribes to it once the slot's `restart_lsn` has passed its commit (`MoveUpgradeIT.writeWithoutTriggersAtTheStandbyReachesNoClient`).
-A server advances that position about every 15 s, and not past an open write transaction. Until then the stream is that of 0.2.0.
+See [its own entry](postgres-standby-write-after-upgrade.md).

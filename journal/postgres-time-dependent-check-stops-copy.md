@@ -12,5 +12,4 @@
 
 **Rejected.** Refusing every such check would refuse the harmless and common `CHECK (created <= now())`. Refusing only violated ones needs a scan in `plan check`, and a row can expire after it.
 
-**Open.** The stream stops at a row that expires between its commit and its arrival (`MoveKnownIssuesIT.rowThatExpiresBeforeItIsAppliedReachesTheStandby`), and so does the copy at a row that violates a domain's check. Status reports both, no row is lost, and both continue once the constraint is dropped.
-An apply worker evaluates every check. A standby without them would need DDL on those tables inside each cutover's pause, after its catalog has been compared. That was not tried.
+The stream, and a domain's check, have [their own entry](postgres-check-depends-on-time-zone.md).

@@ -76,6 +76,24 @@ final class MoveFailoverIT {
   }
 
   @Test
+  void fileCopyFromBeforeTheSealRefusesWrites() throws Exception {
+    shard.advanceTo(Phase.SITE_CUTOVER);
+    try (TestReplica copy = new TestReplica(serverB)) {
+      // The first write of a restarted primary waits for the control leader, and does not fail.
+      serverB.crash();
+      serverB.start();
+      move.runSql(Site.B, "app", "INSERT INTO notes VALUES (1)");
+      shard.startNextTerm();
+      shard.rollBackTo(Phase.READ_FLIP);
+      copy.startWithoutPromotion(TestServer.findFreePort());
+      try (SqlSession app = copy.connect(move.getDatabase(Site.B), "app")) {
+        assertThatThrownBy(() -> app.execute("INSERT INTO public.notes VALUES (2)"))
+            .hasMessageContaining("has not confirmed that it is the primary");
+      }
+    }
+  }
+
+  @Test
   void promotedReplicaAcceptsWritesOnlyIfItIsStillThePrimary() throws Exception {
     shard.advanceTo(Phase.SITE_CUTOVER);
     try (TestReplica outdated = new TestReplica(serverB)) {

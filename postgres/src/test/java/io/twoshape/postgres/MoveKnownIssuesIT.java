@@ -11,7 +11,6 @@ import io.twoshape.core.epoch.Transition;
 import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.postgres.sql.SqlSession;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -32,14 +31,7 @@ final class MoveKnownIssuesIT {
 
   MoveKnownIssuesIT() throws Exception {
     shard.createTables(
-        MoveFixture.NOTES
-            + """
-            CREATE FUNCTION format_code(code bytea) RETURNS text IMMUTABLE RETURN concat(code);
-            CREATE TABLE labels (code bytea PRIMARY KEY, label text GENERATED ALWAYS AS (format_code(code)) STORED);
-            CREATE TABLE events (id int PRIMARY KEY) PARTITION BY LIST (id);
-            CREATE TABLE payments (paid_on date PRIMARY KEY CHECK (paid_on = current_date));
-            CREATE TABLE offers (due timestamptz PRIMARY KEY CHECK (due >= now()))
-            """);
+        MoveFixture.NOTES + "CREATE TABLE events (id int PRIMARY KEY) PARTITION BY LIST (id)");
     move.prepareCutover();
     shard.advanceTo(Phase.SITE_CUTOVER);
   }
@@ -115,14 +107,14 @@ final class MoveKnownIssuesIT {
 
   @Test
   @Order(4)
-  @ExpectedFailure("a write at the outdated copy")
-  void fileCopyFromBeforeTheSealRefusesWrites() throws Exception {
+  @ExpectedFailure("a read at the outdated copy")
+  void fileCopyFromBeforeTheSealRefusesReads() throws Exception {
     try (TestReplica copy = new TestReplica(serverB)) {
       shard.rollBackTo(Phase.READ_FLIP);
       copy.startWithoutPromotion(TestServer.findFreePort());
       try (SqlSession app = copy.connect(move.getDatabase(Site.B), "app")) {
-        assertThat(catchThrowable(() -> app.execute("INSERT INTO public.notes VALUES (2)")))
-            .as("the error of a write at the outdated copy")
+        assertThat(catchThrowable(() -> app.execute("TABLE public.notes")))
+            .as("the error of a read at the outdated copy")
             .isNotNull();
       }
     }
@@ -143,22 +135,6 @@ final class MoveKnownIssuesIT {
     } finally {
       serverB.start();
       shard.waitUntil(() -> move.isOpen(Site.B));
-    }
-  }
-
-  @Test
-  @Order(6)
-  @ExpectedFailure("the generated value at the standby")
-  void generatedColumnOfAFalselyImmutableFunctionIsEqualAtBothSites() {
-    String query = "SELECT label FROM labels";
-    move.runSql(Site.B, "app", "SET bytea_output = escape; INSERT INTO labels VALUES ('a')");
-    try {
-      shard.waitUntil(() -> !shard.queryAsAdmin(Site.A, query).isEmpty());
-      assertThat(shard.queryAsAdmin(Site.A, query))
-          .as("the generated value at the standby")
-          .isEqualTo(shard.queryAsAdmin(Site.B, query));
-    } finally {
-      move.runSql(Site.B, "app", "DELETE FROM labels");
     }
   }
 
@@ -224,51 +200,5 @@ final class MoveKnownIssuesIT {
       admin.execute("ALTER SYSTEM RESET synchronous_standby_names");
       admin.execute("SELECT pg_reload_conf()");
     }
-  }
-
-  @Test
-  @Order(8)
-  @ExpectedFailure("the expired rows at the standby")
-  void rowThatExpiresBeforeItIsAppliedReachesTheStandby() {
-    assertThat(replicateRows(4, "offers", "INSERT INTO offers VALUES (now())"))
-        .as("the expired rows at the standby")
-        .hasSize(1);
-  }
-
-  @Test
-  @Order(9)
-  @ExpectedFailure("the rows of other time zones at the standby")
-  void rowThatPassesACheckOnlyInTheClientsTimeZoneReachesTheStandby() {
-    // Resumes the stream, which the previous test has stopped.
-    move.runDdl("ALTER TABLE offers DROP CONSTRAINT offers_due_check", Site.values());
-    // These zones are 26 hours apart, so at least one date differs from the standby's.
-    String insertSql =
-        """
-        SET TimeZone = 'Etc/GMT-14'; INSERT INTO payments VALUES (current_date);
-        SET TimeZone = 'Etc/GMT+12'; INSERT INTO payments VALUES (current_date)
-        """;
-    assertThat(replicateRows(5, "payments", insertSql))
-        .as("the rows of other time zones at the standby")
-        .hasSize(2);
-  }
-
-  /**
-   * Returns the standby's rows of {@code table} once it has applied or rejected {@code insertSql}.
-   * The unused key {@code noteId} first shows that the stream runs.
-   */
-  private List<String> replicateRows(int noteId, String table, String insertSql) {
-    SqlSession standby = shard.connect(Site.A, "admin", "public");
-    String errors =
-        "SELECT apply_error_count FROM pg_stat_subscription_stats WHERE subid IN (SELECT srsubid FROM pg_subscription_rel)";
-    move.runSql(Site.B, "app", "INSERT INTO notes VALUES (" + noteId + ")");
-    shard.waitUntil(
-        () -> standby.queryTexts("SELECT id FROM notes").contains(Integer.toString(noteId)));
-    long errorCount = standby.queryLong(errors);
-    move.runSql(Site.B, "app", insertSql);
-    shard.waitUntil(
-        () ->
-            standby.queryLong(errors) > errorCount
-                || !standby.queryTexts("TABLE " + table).isEmpty());
-    return standby.queryTexts("TABLE " + table);
   }
 }

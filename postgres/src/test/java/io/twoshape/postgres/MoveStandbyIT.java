@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
-import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.postgres.replication.HeartbeatWriter;
 import io.twoshape.postgres.sql.PostgresPrograms;
 import io.twoshape.postgres.sql.SqlSession;
@@ -309,7 +308,6 @@ final class MoveStandbyIT {
   }
 
   @Test
-  @ExpectedFailure("uses now")
   void literalThatResemblesAClockCallIsAccepted() {
     shard.createTables(
         NOTES
@@ -318,5 +316,9 @@ final class MoveStandbyIT {
             CREATE TABLE offers (price text PRIMARY KEY, label text GENERATED ALWAYS AS (format_label(price)) STORED)
             """);
     assertThat(shard.inspectPlan(MoveFixture.PLAN).blockers()).isEmpty();
+    move.runDdl(
+        "CREATE OR REPLACE FUNCTION format_label(price text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT now()' INTO price; RETURN price; END $$",
+        Site.A);
+    assertThat(shard.inspectPlan(MoveFixture.PLAN).blockers()).asString().contains("uses now");
   }
 }

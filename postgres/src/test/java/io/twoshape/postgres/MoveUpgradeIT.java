@@ -3,6 +3,7 @@ package io.twoshape.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.ShardStatus.Replication.State;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
 import io.twoshape.postgres.replication.HeartbeatWriter;
@@ -11,6 +12,7 @@ import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -63,7 +65,16 @@ final class MoveUpgradeIT {
   @Test
   void writeWithoutTriggersAtTheStandbyReachesNoClient() throws InterruptedException {
     shard.startNextTerm();
-    awaitHeartbeatSubscription(Site.B);
+    assertStandbyWriteReachesNoClient();
+  }
+
+  /** Writes as soon as status reports the stream. */
+  private void assertStandbyWriteReachesNoClient() throws InterruptedException {
+    shard.waitUntil(
+        () ->
+            Optional.ofNullable(shard.getStatus(Site.B))
+                .filter(status -> status.replication().state() == State.STREAMING)
+                .isPresent());
     move.runDdl(
         "ALTER TABLE notes DISABLE TRIGGER twoshape_fence; DELETE FROM notes WHERE id = 1", Site.A);
     try (SqlSession standby = shard.connect(Site.A, "twoshape", "public");
@@ -73,18 +84,22 @@ final class MoveUpgradeIT {
     }
   }
 
-  /** The server would write the records that advance a slot only every 15 s. */
+  @Test
+  void upgradeWaitsForAWriteTransactionAtTheStandby() throws InterruptedException {
+    try (SqlSession admin = shard.connect(Site.A, "admin", "public")) {
+      admin.execute("CREATE TABLE drafts (id int)");
+      long pid = admin.queryLong("BEGIN; INSERT INTO drafts VALUES (1); SELECT pg_backend_pid()");
+      shard.startNextTerm();
+      move.awaitProblem("of process " + pid);
+      admin.execute("COMMIT; DROP TABLE drafts");
+    }
+    assertStandbyWriteReachesNoClient();
+  }
+
   private void awaitHeartbeatSubscription(Site primary) {
-    shard.waitUntil(
-        () -> {
-          move.runSql(
-              primary.getOther(), "admin", "SELECT pg_log_standby_snapshot(), pg_sleep(0.05)");
-          return shard
-              .queryAsAdmin(
-                  primary,
-                  "SELECT subpublications FROM pg_subscription WHERE oid IN (SELECT srsubid FROM pg_subscription_rel)")
-              .contains("{twoshape_heartbeats}");
-        });
+    String query =
+        "SELECT subpublications FROM pg_subscription WHERE oid IN (SELECT srsubid FROM pg_subscription_rel)";
+    shard.waitUntil(() -> shard.queryAsAdmin(primary, query).contains("{twoshape_heartbeats}"));
   }
 
   private void restoreSite(Site site) throws IOException {

@@ -31,8 +31,13 @@ final class TestReplica implements AutoCloseable {
   }
 
   void startServer(int newPort) throws InterruptedException {
-    primary.runProgram(
-        "pg_ctl", "start", "-D", directory, "-l", "replica.log", "-o", "-F -p " + newPort);
+    // Beside its original, a copy's subscription could take the slot, which abandons the move's
+    // copy.
+    String options =
+        "-F -p "
+            + newPort
+            + (newPort == primary.port ? "" : " -c max_logical_replication_workers=0");
+    primary.runProgram("pg_ctl", "start", "-D", directory, "-l", "replica.log", "-o", options);
     port = newPort;
   }
 

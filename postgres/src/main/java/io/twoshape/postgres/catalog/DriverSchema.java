@@ -31,6 +31,7 @@ public final class DriverSchema {
           "twoshape.heartbeats",
           "twoshape.progress",
           "twoshape.queue",
+          "twoshape.row_hashes",
           "twoshape.truncations");
 
   /**

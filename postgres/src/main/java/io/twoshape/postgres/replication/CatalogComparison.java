@@ -10,9 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Compares the definitions, owners and grants of two databases' objects. */
 final class CatalogComparison {
-  private static final String OBJECTS =
-      ", time_dependent_checks AS (%s) %s"
-          .formatted(Sql.loadScript("time-dependent-checks"), Sql.loadScript("objects"));
+  private static final String OBJECTS = Sql.loadScript("objects");
 
   /** A row of objects.sql. */
   record Definition(String text, String script) {}

@@ -1,8 +1,10 @@
 package io.twoshape.postgres.replication;
 
+import io.twoshape.core.epoch.Epoch;
 import io.twoshape.postgres.catalog.DriverSchema;
 import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
+import io.twoshape.postgres.term.ShardTerm;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +18,13 @@ import java.util.TreeSet;
  * @param fence the statement that makes a change fail once it is stale
  */
 record StreamEndpoint(SqlSession session, String slotName, String fence) {
+  static StreamEndpoint createStandby(SqlSession session, ShardTerm term, Epoch epoch) {
+    return new StreamEndpoint(
+        session,
+        term.shard().formatSlotName(epoch.primarySite().getOther()),
+        term.formatCommand(epoch));
+  }
+
   boolean hasSlot() {
     return session.queryBoolean(
         "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = ?)", slotName);
@@ -126,19 +135,6 @@ record StreamEndpoint(SqlSession session, String slotName, String fence) {
                         + "ALTER SUBSCRIPTION twoshape SET (synchronous_commit = "
                         + Sql.quoteText(mode)
                         + ")"));
-  }
-
-  /** The next seal undoes this. */
-  void receiveOnlyHeartbeats(StreamEndpoint publisher) {
-    // The other site subscribes to this one's after a cutover.
-    var _ = prepareHeartbeatPublication();
-    if (publisher.prepareHeartbeatPublication()) {
-      session.execute(fence + "SELECT twoshape.select_publication('twoshape_heartbeats')");
-    }
-  }
-
-  private boolean prepareHeartbeatPublication() {
-    return session.queryBoolean("SELECT twoshape.prepare_heartbeat_publication(?)", slotName);
   }
 
   void stopReplication() {

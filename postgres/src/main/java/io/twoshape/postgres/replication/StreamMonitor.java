@@ -1,6 +1,7 @@
 package io.twoshape.postgres.replication;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Epoch;
 import io.twoshape.postgres.catalog.DriverSchema;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.term.Orders;
@@ -8,10 +9,14 @@ import io.twoshape.postgres.term.Reconciler;
 import io.twoshape.postgres.term.ShardTerm;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reports why one site's subscription makes no progress. Only the server's log has the error. */
 public final class StreamMonitor extends Reconciler {
+  private static final Logger LOG = LoggerFactory.getLogger(StreamMonitor.class);
   private static final Duration INTERVAL = Duration.ofMillis(500);
 
   /** By default, a server starts a missing worker every 5 s. */
@@ -44,12 +49,12 @@ public final class StreamMonitor extends Reconciler {
       lastProgress = null;
       closeSessions();
     } else if (DriverSchema.isCreated(getSession(site))) {
-      readSample().ifPresent(this::checkProgress);
+      readSample().ifPresent(sample -> checkProgress(sample, orders.epoch()));
     }
     return INTERVAL;
   }
 
-  private void checkProgress(Sample sample) {
+  private void checkProgress(Sample sample, Epoch epoch) {
     if (lastProgress == null || !sample.position().equals(lastProgress.position())) {
       lastProgress = sample;
       workersSeenNanos = System.nanoTime();
@@ -65,6 +70,7 @@ public final class StreamMonitor extends Reconciler {
       getSession(site)
           .execute(
               "SELECT twoshape.invalidate_verification(oid) FROM twoshape.user_relations WHERE relkind = 'r'");
+      tryExemption(epoch, CheckExemptions::exemptAllChecks);
       throw new DatabaseException(
           stream
               + " keeps failing to apply a change; correct the error that this server's log shows, such as DDL that ran at one site only, or, "
@@ -72,6 +78,7 @@ public final class StreamMonitor extends Reconciler {
     }
     if (sample.copyingTable() != null
         && sample.copyErrorCount() - lastProgress.copyErrorCount() >= ERROR_COUNT_MIN) {
+      tryExemption(epoch, CheckExemptions::exemptDomainChecks);
       throw new DatabaseException(
           "the copy keeps failing, and lacks table %s; correct the error that this server's log shows, and it continues"
               .formatted(sample.copyingTable()));
@@ -80,6 +87,18 @@ public final class StreamMonitor extends Reconciler {
       throw new DatabaseException(
           stream
               + " lacks a worker; this server's log shows whether it cannot connect there, or needs a higher max_logical_replication_workers or max_worker_processes");
+    }
+  }
+
+  /** The stream's error may have another cause, so a failure here must not replace its report. */
+  private void tryExemption(Epoch epoch, Consumer<CheckExemptions> exemption) {
+    try {
+      if (site != epoch.primarySite() && !epoch.sealed()) {
+        exemption.accept(
+            new CheckExemptions(StreamEndpoint.createStandby(getSession(site), term, epoch)));
+      }
+    } catch (DatabaseException e) {
+      LOG.debug("a time-dependent check at site {} is unchanged: {}", site, e.getMessage());
     }
   }
 

@@ -50,8 +50,11 @@ public final class StreamSetup extends Reconciler {
 
   private final BooleanSupplier isConverted;
   private final Map<Site, String> connections = new EnumMap<>(Site.class);
-  private final TruncationRepair truncationRepair = new TruncationRepair();
+  private final ConstraintRepair constraintRepair = new ConstraintRepair();
   private volatile StreamState stream = new StreamState(State.CONNECTING, 0, 0);
+
+  /** Whether the standby is known to have its constraints, and no throttle's trigger. */
+  private boolean isCopyFinished;
 
   /** A copy starts once {@code isConverted}, so that the standby receives each row once. */
   public StreamSetup(ShardTerm term, BooleanSupplier isConverted) {
@@ -82,10 +85,12 @@ public final class StreamSetup extends Reconciler {
               "DELETE FROM twoshape.timeline USING twoshape.control WHERE epoch = ?",
               epoch.number());
       getPrimary(epoch).changeTriggers(false);
+      new CheckExemptions(getPrimary(epoch)).removeExemptions();
       stream = new StreamState(State.OFF, 0, 0);
       if (term.shard().urls().containsKey(source.getOther())) {
         getSession(source.getOther()).close();
       }
+      restoreConstraints(source);
       return INTERVAL;
     }
     DriverSchema.ControlRow standby = readControlRow(source.getOther()).orElse(null);
@@ -96,6 +101,7 @@ public final class StreamSetup extends Reconciler {
       return INTERVAL;
     }
     stream = new StreamState(State.COPYING, 0, 0);
+    isCopyFinished = false;
     // StandbyGuard creates the control row.
     if (standby == null) {
       return Duration.ofMillis(100);
@@ -163,7 +169,7 @@ public final class StreamSetup extends Reconciler {
     }
   }
 
-  private void observeStream(Epoch epoch, WorkOrder work) {
+  private void observeStream(Epoch epoch, WorkOrder work) throws InterruptedException {
     Optional<Long> retained = getPrimary(epoch).findRetainedBytes();
     boolean reversed = !getPrimary(epoch).listSubscribedTables().isEmpty();
     Optional<String> failure =
@@ -194,6 +200,7 @@ public final class StreamSetup extends Reconciler {
         standby.queryTexts(
             "SELECT srrelid::regclass FROM pg_subscription_rel WHERE srsubstate <> 'r'");
     if (!uncopiedTables.isEmpty()) {
+      isCopyFinished = false;
       throttle.setRate(work);
       long copiedBytes =
           standby.queryLong(
@@ -203,18 +210,26 @@ public final class StreamSetup extends Reconciler {
       if (!getPrimary(epoch).listPublishedTables().containsAll(uncopiedTables)) {
         getStandby(epoch).refreshSubscription(true);
       }
-      truncationRepair.suspendConstraints(getPrimary(epoch), getStandby(epoch));
+      constraintRepair.suspendConstraints(getPrimary(epoch), getStandby(epoch));
       return;
     }
-    throttle.dropTriggers();
-    TruncationRepair.restoreForeignKeys(
-        standby, () -> term.createSession(epoch.primarySite().getOther(), Duration.ZERO));
+    if (!isCopyFinished) {
+      throttle.dropTriggers();
+      restoreConstraints(epoch.primarySite().getOther());
+      isCopyFinished = true;
+    }
     extendReverseStream(epoch, reversed);
-    getPrimary(epoch).receiveOnlyHeartbeats(getStandby(epoch));
+    new HeartbeatSubscription(getPrimary(epoch), getStandby(epoch), epoch.primarySite().getOther())
+        .selectHeartbeats();
     stream = new StreamState(State.STREAMING, 0, retainedBytes);
     getPrimary(epoch).changeTriggers(true);
     getStandby(epoch).changeTriggers(true);
     copyNewTables(epoch, work);
+  }
+
+  private void restoreConstraints(Site site) {
+    ConstraintRepair.restoreConstraints(
+        getSession(site), () -> term.createSession(site, Duration.ZERO));
   }
 
   /** Prepares the tables that have been copied for a cutover and its rollback. */
@@ -272,6 +287,7 @@ public final class StreamSetup extends Reconciler {
             .filter(name -> isReadyForCopy(epoch.primarySite(), name))
             .collect(Collectors.toSet());
     if (!tables.isEmpty()) {
+      isCopyFinished = false;
       StreamEndpoint primary = getPrimary(epoch);
       primary.publishTables(Sets.difference(tables, primary.listPublishedTables()));
       CopyThrottle throttle = new CopyThrottle(standby);

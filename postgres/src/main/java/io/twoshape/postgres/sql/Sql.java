@@ -8,11 +8,15 @@ import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Builds SQL text. */
 public final class Sql {
+  private static final Pattern INCLUDE = Pattern.compile("\\$\\{([a-z-]+)}");
+
   private Sql() {}
 
   public static String quoteName(String name) {
@@ -38,8 +42,14 @@ public final class Sql {
     return items.stream().map(formatter).collect(Collectors.joining(", "));
   }
 
-  /** Returns the resource {@code name}.sql. */
+  /** Returns the resource {@code name}.sql, with each ${other} replaced by other.sql. */
   public static String loadScript(String name) {
+    return INCLUDE
+        .matcher(readResource(name))
+        .replaceAll(include -> Matcher.quoteReplacement(loadScript(include.group(1))));
+  }
+
+  private static String readResource(String name) {
     try {
       return Resources.toString(
           Resources.getResource(Sql.class, name + ".sql"), StandardCharsets.UTF_8);

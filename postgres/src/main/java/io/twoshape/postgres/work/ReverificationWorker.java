@@ -99,12 +99,21 @@ public final class ReverificationWorker extends Reconciler {
 
   /** Dropping the plan's table would also drop its view and triggers. */
   private String describeRemedy(String table) {
+    return (hasTrigger(table, "twoshape_row_hash")
+            ? "if a generated column differs, run ALTER TABLE ... DROP EXPRESSION here and then at the primary, and update its rows there; otherwise, "
+            : "")
+        + (hasTrigger(table, "~twoshape_")
+            ? ""
+            : "to copy that table again, drop it here and create it empty, or, ")
+        + MoveChecks.NEW_COPY;
+  }
+
+  private boolean hasTrigger(String table, String namePrefix) {
     return getSession(primarySite)
-            .queryBoolean(
-                "SELECT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = to_regclass(?) AND tgname ^@ '~twoshape_')",
-                table)
-        ? MoveChecks.NEW_COPY
-        : "to copy that table again, drop it here and create it empty, or, " + MoveChecks.NEW_COPY;
+        .queryBoolean(
+            "SELECT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = to_regclass(?) AND tgname ^@ ?)",
+            table,
+            namePrefix);
   }
 
   private List<Candidate> listUnverifiedTables() {

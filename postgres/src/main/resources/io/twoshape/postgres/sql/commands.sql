@@ -1,25 +1,33 @@
 -- The commands that steer one database. Each is one statement, so a frozen caller holds no lock.
 
--- Each promotion of a physical replica starts a new timeline. A restart does not.
-CREATE OR REPLACE FUNCTION twoshape.get_timeline() RETURNS text RETURN left(pg_walfile_name('0/1'), 8);
+-- Each promotion of a physical replica starts a new timeline. A copy of the files differs only in its start time, as a restarted server does.
+CREATE OR REPLACE FUNCTION twoshape.get_timeline() RETURNS text RETURN left(pg_walfile_name('0/1'), 8) || ' ' || extract(epoch FROM pg_postmaster_start_time());
 
--- Lets a promoted server accept writes, unless it lacks the last handover.
+-- Lets a promoted or restarted server accept writes, unless it lacks the last handover.
 CREATE OR REPLACE FUNCTION twoshape.confirm_timeline(handover_epoch bigint) RETURNS void LANGUAGE sql AS $$
   INSERT INTO twoshape.timeline (id, table_id) SELECT twoshape.get_timeline(), 'twoshape.timeline'::regclass::oid FROM twoshape.control WHERE primary_since = handover_epoch
   EXCEPT SELECT id, table_id FROM twoshape.timeline ON CONFLICT (is_singleton) DO UPDATE SET id = excluded.id, table_id = excluded.table_id
 $$;
 
+-- A subscription's worker has no query.
+CREATE OR REPLACE FUNCTION twoshape.is_apply_worker() RETURNS boolean RETURN current_setting('session_replication_role') = 'replica' AND current_query() IS NULL;
+
 CREATE OR REPLACE FUNCTION twoshape.check_fence() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
-  -- A subscription's worker has no query.
-  IF current_setting('session_replication_role') = 'replica' AND current_query() IS NULL THEN
+  IF twoshape.is_apply_worker() THEN
     RETURN NULL;
   ELSIF NOT (SELECT is_open FROM twoshape.fence) THEN
     RAISE 'this database is not the primary site' USING ERRCODE = 'read_only_sql_transaction';
-  ELSIF (SELECT id FROM twoshape.timeline WHERE table_id = tableoid) <> twoshape.get_timeline() THEN
-    RAISE 'this server has been promoted, and the control leader has not confirmed that it is the primary site'
-    USING ERRCODE = 'read_only_sql_transaction', HINT = 'To accept writes without that, run DELETE FROM twoshape.timeline.';
-  ELSIF EXISTS (SELECT FROM pg_catalog.pg_replication_origin WHERE roname !~ '^pg_') THEN
+  END IF;
+  -- Waits for the control leader's next poll, unless the transaction's snapshot would hide its result.
+  WHILE (SELECT id FROM twoshape.timeline WHERE table_id = tableoid) <> twoshape.get_timeline() LOOP
+    IF clock_timestamp() > statement_timestamp() + '2 s' OR current_setting('transaction_isolation') <> 'read committed' THEN
+      RAISE 'this server has been promoted or restarted, and the control leader has not confirmed that it is the primary site'
+      USING ERRCODE = 'read_only_sql_transaction', HINT = 'To accept writes without that, run DELETE FROM twoshape.timeline as the role in the cluster''s URL.';
+    END IF;
+    PERFORM pg_catalog.pg_sleep(0.02);
+  END LOOP;
+  IF EXISTS (SELECT FROM pg_catalog.pg_replication_origin WHERE roname !~ '^pg_') THEN
     PERFORM twoshape.record_origins();
   END IF;
   RETURN NULL;
@@ -142,5 +150,5 @@ BEGIN
   WHERE database = current_database() AND (slot_name = stream_name OR slot_name ~ '^pg_\d+_sync_' AND copy_id IS NOT NULL);
   DROP PUBLICATION IF EXISTS twoshape, twoshape_heartbeats;
   PERFORM twoshape.set_role_default(unnest(pinned_settings), 'DEFAULT') FROM twoshape.control;
-  UPDATE twoshape.control SET copy_id = NULL, pinned_settings = NULL, heartbeat_publication_lsn = NULL;
+  UPDATE twoshape.control SET copy_id = NULL, pinned_settings = NULL;
 END $$;

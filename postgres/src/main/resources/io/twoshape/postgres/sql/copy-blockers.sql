@@ -46,7 +46,7 @@ FROM row_functions, regexp_matches(regexp_replace(lower(prosrc), '--[^\n]*', '',
 WHERE word[2] = objects.name AND word[CASE kind WHEN 'f' THEN 3 ELSE 1 END] IS NOT NULL AND schema::regnamespace::text !~ '^(pg_|twoshape)'
 UNION ALL
 SELECT format('constraint %I of domain %s is not validated, and the standby would refuse a row that violates it; run ALTER DOMAIN %2$s VALIDATE CONSTRAINT %1$I', conname, contypid::regtype)
-FROM pg_constraint WHERE contypid <> 0 AND NOT convalidated
+FROM pg_constraint WHERE contypid <> 0 AND NOT convalidated AND oid NOT IN (${time-dependent-checks})
 UNION ALL
 SELECT format('publication %I would not move; drop it, and create it again after the move', pubname) FROM pg_publication WHERE pubname NOT IN ('twoshape', 'twoshape_heartbeats')
 UNION ALL
@@ -65,7 +65,8 @@ SELECT DISTINCT format('function %s computes a generated column, which replicati
 FROM generating_functions WHERE coalesce(proconfig::text, '') !~* 'timezone=' AND definition ~* 'timestamptz|with time zone|to_timestamp'
 UNION ALL
 SELECT DISTINCT format('function %s uses %s, so the standby would compute another value for a generated column; run ALTER TABLE %s ALTER %I DROP EXPRESSION, and fill it in a trigger', function_id, call[1], attrelid::regclass, attname)
--- Comments are removed. Literals stay, because they may be dynamic SQL.
-FROM generating_functions, regexp_match(regexp_replace(lower(definition), '(''[^'']*'')|--[^\n]*|/\*(?:[^*]|\*+[^*/])*\*+/', '\1 ', 'g'),
-  '\m((?:current_setting|now|(?:clock|statement|transaction)_timestamp|random|gen_random_uuid|nextval)(?=\s*\()|(?:current_(?:user|date|timestamp)|session_user)\M)') AS call
+FROM generating_functions, regexp_replace(lower(definition), '(''[^'']*'')|' || ${comment-pattern}, '\1 ', 'g') AS code, regexp_match(
+  -- A literal may be dynamic SQL, and a backslash may escape its quote.
+  CASE WHEN code ~ '\m(execute\M|query_to_xml|ts_stat|dblink)|\\''' THEN code ELSE regexp_replace(code, '''[^'']*''', ' ', 'g') END,
+  ${clock-pattern} || '|\m(?:(?:current_setting|random|gen_random_uuid|nextval)(?=\s*\()|(?:current|session)_user\M)') AS call
 WHERE attinhcount = 0 AND call IS NOT NULL

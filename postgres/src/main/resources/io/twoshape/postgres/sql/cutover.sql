@@ -61,7 +61,7 @@ BEGIN
   PERFORM pg_terminate_backend(pid) FROM pg_stat_get_activity(session_pid)
   WHERE wait_event_type IN ('Client', 'Lock') OR backend_type <> 'client backend'
     OR state !~ '^idle' AND coalesce(wait_event, '') !~* '^(syncrep|wal)'
-      AND regexp_replace(query, '/\*([^*]|\*+[^*/])*\*+/|--[^\n]*', ' ', 'g') !~* '^\s*(commit|end)\M[\w\s]*[;\s]*$';
+      AND regexp_replace(query, ${comment-pattern}, ' ', 'g') !~* '^\s*(commit|end)\M[\w\s]*[;\s]*$';
 END $$;
 
 -- Gives the writing transactions of the last second 100 ms to finish, while new ones queue.

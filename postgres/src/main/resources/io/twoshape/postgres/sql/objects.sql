@@ -1,6 +1,7 @@
 -- Everything that must be equal at both sites: a name, a definition, and a script that prints the object's expressions.
 -- A restored expression can print differently, so unequal scripts are compared by their results.
-, extension_families AS (SELECT objid FROM pg_depend WHERE classid = 'pg_opfamily'::regclass AND deptype = 'e'),
+, time_dependent_checks AS (${time-dependent-checks}),
+extension_families AS (SELECT objid FROM pg_depend WHERE classid = 'pg_opfamily'::regclass AND deptype = 'e'),
 candidates (catalog, id, owner, acl, acl_kind, fields) AS (
   SELECT tableoid, oid, relowner, relacl, CASE relkind WHEN 'S' THEN 's' ELSE 'r' END, NULL::jsonb FROM pg_class WHERE relkind NOT IN ('i', 'I', 't', 'c')
   UNION ALL SELECT tableoid, oid, nspowner, nspacl, 'n', NULL FROM pg_namespace WHERE nspname !~ '^(pg_|information_schema$|twoshape)'
@@ -72,11 +73,11 @@ definitions (name, definition, query) AS (
   SELECT format('constraint %I on %s', conname, name),
     CASE WHEN contype IN ('c', 'x') THEN ROW(contype, convalidated OR conname ^@ 'twoshape_' OR pg_constraint.oid IN (TABLE time_dependent_checks), connoinherit, condeferrable, condeferred, conexclop::regoperator[], to_jsonb(pg_constraint) @> '{"conenforced": false}')::text
       ELSE pg_get_constraintdef(pg_constraint.oid) END,
-    'SELECT ' || pg_get_expr(conbin, conrelid) || ' AS value FROM ' || name
+    'SELECT ' || ${original-check} || ' AS value FROM ' || name
   FROM relations JOIN pg_constraint ON conrelid = relations.oid WHERE contype <> 'n' AND conparentid = 0 AND coninhcount = 0
   UNION ALL
-  SELECT format('constraint %I on %s', conname, name), convalidated::text,
-    format('SELECT %s FROM CAST(NULL AS %s) AS value', pg_get_expr(conbin, 0), format_type(typbasetype, typtypmod))
+  SELECT format('constraint %I on %s', conname, name), (convalidated OR pg_constraint.oid IN (TABLE time_dependent_checks))::text,
+    format('SELECT %s FROM CAST(NULL AS %s) AS value', ${original-check}, format_type(typbasetype, typtypmod))
   FROM objects JOIN pg_type ON catalog = pg_type.tableoid AND oid = id JOIN pg_constraint ON contypid = id WHERE contype = 'c'
   UNION ALL
   SELECT format('trigger %I on %s', tgname, name), tgenabled::text || regexp_replace(text, ' WHEN \(.*\) EXECUTE FUNCTION', ''),

@@ -45,19 +45,10 @@ BEGIN
   RETURN (SELECT holder FROM twoshape.list_lock_holders(table_id) WHERE transaction_id = ANY (transaction_ids) ORDER BY start_time LIMIT 1);
 END $$;
 
--- The first lock blocks no client, and cancels autovacuum after deadlock_timeout. Clients queue behind the second.
-CREATE OR REPLACE FUNCTION twoshape.lock_table(table_id regclass, view_name text) RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-  SET LOCAL lock_timeout = '2s';
-  EXECUTE format('LOCK %s IN SHARE UPDATE EXCLUSIVE MODE', table_id);
-  PERFORM set_config('lock_timeout', lock_timeout_ms::text, true) FROM twoshape.control;
-  -- Clients also lock the view before its table.
-  EXECUTE 'LOCK ' || concat_ws(', ', to_regclass(view_name), table_id);
-EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
-  RAISE 'lock timeout on table %, whose oldest holder is %; wait for it or, if transactions always overlap, raise twoshape.control.lock_timeout_ms', table_id, (
-    SELECT holder FROM twoshape.list_lock_holders(table_id) ORDER BY start_time LIMIT 1)
-  USING ERRCODE = 'lock_not_available';
-END $$;
+-- Clients also lock the view before its table.
+CREATE OR REPLACE FUNCTION twoshape.lock_table(table_id regclass, view_name text) RETURNS void LANGUAGE sql AS $$
+  SELECT twoshape.change_table(table_id, 'LOCK ' || concat_ws(', ', to_regclass(view_name), table_id), true)
+$$;
 
 -- Leaves the catalog as it was. Its lock blocks no read or write.
 CREATE OR REPLACE FUNCTION twoshape.invalidate_plans(table_id regclass) RETURNS boolean LANGUAGE plpgsql STRICT AS $$

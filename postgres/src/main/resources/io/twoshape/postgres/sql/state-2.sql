@@ -18,13 +18,11 @@ ALTER TABLE twoshape.control
   ADD dropped_origin_count bigint,           -- how many replication origins the server had dropped at the last check
   ADD pinned_settings text[];                -- what the move has set for the driver's role
 
--- A copy of format 1 lacks this publication. The position is at or after its commit, and starts at the maximum.
-ALTER TABLE twoshape.control ADD heartbeat_publication_lsn pg_lsn;
+-- A copy of format 1 lacks this publication.
 DO $$
 BEGIN
   IF EXISTS (SELECT FROM pg_publication, twoshape.control WHERE pubname = 'twoshape') THEN
     CREATE PUBLICATION twoshape_heartbeats FOR TABLE twoshape.heartbeats;
-    UPDATE twoshape.control SET heartbeat_publication_lsn = 'FFFFFFFF/FFFFFFFF';
   END IF;
 END $$;
 
@@ -34,10 +32,13 @@ CREATE TABLE twoshape.verified_tables (table_id oid PRIMARY KEY, fingerprint tex
 -- Has a row only during a TRUNCATE. The standby fills the script.
 CREATE TABLE twoshape.truncations (table_name text PRIMARY KEY, script text);
 
+-- Carries the hashes of written rows through the stream. A transaction deletes each row that it inserts.
+CREATE TABLE twoshape.row_hashes (hash bigint, id uuid DEFAULT gen_random_uuid(), table_name text NOT NULL, PRIMARY KEY (hash, id)) WITH (vacuum_truncate = false);
+
 -- Changes with a write while the server has a new replication origin. Unlike a row, it makes no writer wait or fail.
 CREATE SEQUENCE twoshape.origin_version;
 
--- Not replicated. The timeline on which the control leader last found this database to be the primary.
+-- Not replicated. The timeline and server start time with which the control leader last found this database to be the primary.
 -- A physical replica keeps this table's id. A restored dump does not, and its server's timelines are unrelated.
 CREATE TABLE twoshape.timeline (is_singleton boolean PRIMARY KEY DEFAULT true, id text NOT NULL, table_id oid NOT NULL);
 

@@ -42,7 +42,7 @@ BEGIN
       -- The stream skips what another origin or subscription writes, a trigger can be made to fire at both sites, and the fence can be disabled.
       (SELECT sum(hashtext(xmin::text)) FROM pg_replication_origin WHERE roname !~ '^pg_'), (SELECT last_value FROM twoshape.origin_version),
       (SELECT array_agg(DISTINCT srsubid) FROM pg_subscription_rel),
-      (SELECT sum(hashtext(pg_trigger.xmin::text)) FROM pg_trigger WHERE tgrelid = user_relations.oid AND NOT tgisinternal AND (tgname !~ 'twoshape_' OR tgname = 'twoshape_fence')),
+      (SELECT sum(hashtext(pg_trigger.xmin::text)) FROM pg_trigger WHERE tgrelid = user_relations.oid AND NOT tgisinternal AND (tgname !~ 'twoshape_' OR tgname IN ('twoshape_fence', 'twoshape_row_hash'))),
       -- The standby skips a change whose row it does not find. It searches by the key or, without one, by any index.
       (SELECT sum(hashtext(pg_index.xmin::text)) FROM pg_index
        WHERE indrelid = user_relations.oid AND (indisprimary OR indisreplident OR NOT EXISTS (SELECT FROM pg_index WHERE indrelid = user_relations.oid AND indisprimary))),
@@ -97,6 +97,35 @@ BEGIN
   RETURN NULL;
 END $$;
 
+-- Each site computes its generated columns, and a function can be falsely declared IMMUTABLE. So both sites hash each row that they write.
+-- A sequential scan would make SERIALIZABLE writers conflict.
+CREATE OR REPLACE FUNCTION twoshape.record_row_hash() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off
+SET TimeZone = 'UTC' SET DateStyle = ISO SET IntervalStyle = postgres SET extra_float_digits = 1 SET bytea_output = hex SET lc_monetary = 'C' AS $$
+DECLARE
+  row_id tid;
+BEGIN
+  INSERT INTO twoshape.row_hashes (hash, table_name) VALUES (hashtextextended(NEW::text, 0), TG_RELID::regclass) RETURNING ctid INTO row_id;
+  IF NOT twoshape.is_apply_worker() THEN
+    DELETE FROM twoshape.row_hashes WHERE ctid = row_id;
+  END IF;
+  RETURN NULL;
+END $$;
+
+-- The primary's hash arrives after its row, so the standby must have recorded an equal one.
+CREATE OR REPLACE FUNCTION twoshape.compare_row_hash() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
+BEGIN
+  DELETE FROM twoshape.row_hashes WHERE ctid = (SELECT ctid FROM twoshape.row_hashes WHERE hash = OLD.hash AND table_name = OLD.table_name LIMIT 1);
+  IF NOT FOUND THEN
+    -- Once per transaction, because each further update of that row would be slower.
+    PERFORM twoshape.invalidate_verification(id) FROM to_regclass(OLD.table_name) AS id
+    WHERE id IS NOT NULL AND NOT EXISTS (SELECT FROM twoshape.verified_tables WHERE table_id = id AND xmin = pg_current_xact_id()::xid);
+  END IF;
+  RETURN NULL;
+END $$;
+CREATE OR REPLACE TRIGGER compare_row_hash AFTER DELETE ON twoshape.row_hashes
+FOR EACH ROW WHEN (pg_trigger_depth() = 0) EXECUTE FUNCTION twoshape.compare_row_hash();
+ALTER TABLE twoshape.row_hashes ENABLE REPLICA TRIGGER compare_row_hash;
+
 CREATE OR REPLACE FUNCTION twoshape.format_constraint(id oid) RETURNS text LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
   SELECT format('ALTER TABLE %s ADD CONSTRAINT %I %s; COMMENT ON CONSTRAINT %2$I ON %1$s IS %4$L;',
                 conrelid::regclass, conname, pg_get_constraintdef(oid), obj_description(oid, 'pg_constraint'))
@@ -147,19 +176,21 @@ BEGIN
     EXECUTE coalesce(creation, '');
   EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR foreign_key_violation THEN
   WHEN check_violation THEN
-    EXECUTE regexp_replace(creation, '(?=; COMMENT ON CONSTRAINT )', ' NOT VALID');
+    -- A script that only validates has no such form.
+    EXECUTE coalesce(nullif(regexp_replace(creation, '(?=; COMMENT ON CONSTRAINT )', ' NOT VALID'), creation), '');
   END;
   RETURN creation IS NOT NULL;
 END $$;
 
--- The first lock blocks no client, and cancels autovacuum. Clients queue behind that of the statement.
-CREATE OR REPLACE FUNCTION twoshape.change_table(table_id regclass, statement text) RETURNS void LANGUAGE plpgsql SET lock_timeout = '2s' AS $$
+-- The first lock blocks no client, and cancels autovacuum after deadlock_timeout. Clients queue behind that of the statement, whose timeout lasts until the commit.
+CREATE OR REPLACE FUNCTION twoshape.change_table(table_id regclass, statement text, includes_partitions boolean DEFAULT false) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', table_id);
+  SET LOCAL lock_timeout = '2s';
+  EXECUTE format('LOCK %s %s IN SHARE UPDATE EXCLUSIVE MODE', CASE WHEN NOT includes_partitions THEN 'ONLY' END, table_id);
   PERFORM set_config('lock_timeout', lock_timeout_ms::text, true) FROM twoshape.control;
   EXECUTE statement;
-EXCEPTION WHEN lock_not_available THEN
-  RAISE 'the move''s triggers need the lock of table %, whose oldest holder is %; wait for it or, if transactions always overlap, raise twoshape.control.lock_timeout_ms', table_id, (
+EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
+  RAISE 'lock timeout on table %, whose oldest holder is %; wait for it or, if transactions always overlap, raise twoshape.control.lock_timeout_ms', table_id, (
     SELECT holder FROM twoshape.list_lock_holders(coalesce(pg_partition_root(table_id), table_id)) ORDER BY start_time LIMIT 1)
   USING ERRCODE = 'lock_not_available';
 END $$;
@@ -168,13 +199,6 @@ END $$;
 CREATE OR REPLACE FUNCTION twoshape.select_publication(publication text) RETURNS void LANGUAGE sql AS $$
   SELECT twoshape.run_script(format('ALTER SUBSCRIPTION twoshape SET PUBLICATION %I WITH (refresh = false)', publication))
   FROM pg_subscription WHERE subname = 'twoshape' AND oid IN (SELECT srsubid FROM pg_subscription_rel) AND subpublications <> ARRAY[publication]
-$$;
-
--- A slot cannot decode WAL that is older than a publication, so one that the upgrade has added is usable only once the slot has passed it.
-CREATE OR REPLACE FUNCTION twoshape.prepare_heartbeat_publication(stream_name name) RETURNS boolean LANGUAGE sql AS $$
-  UPDATE twoshape.control SET heartbeat_publication_lsn = pg_current_wal_insert_lsn() WHERE heartbeat_publication_lsn > pg_current_wal_insert_lsn();
-  SELECT EXISTS (SELECT FROM pg_publication, pg_replication_slots, twoshape.control
-                 WHERE pubname = 'twoshape_heartbeats' AND slot_name = stream_name AND restart_lsn >= coalesce(heartbeat_publication_lsn, '0/0'))
 $$;
 
 CREATE OR REPLACE FUNCTION twoshape.find_apply_worker() RETURNS int LANGUAGE sql AS $$

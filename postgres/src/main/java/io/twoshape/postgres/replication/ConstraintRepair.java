@@ -8,7 +8,7 @@ import java.util.function.Supplier;
  * Lets the stream pass a TRUNCATE of which the standby has copied only some tables, and a copy pass
  * the rows that violate a NOT VALID or time-dependent constraint.
  */
-final class TruncationRepair {
+final class ConstraintRepair {
   /**
    * A file and a publication's entry take their numbers from one counter, which may wrap around.
    */
@@ -42,11 +42,11 @@ final class TruncationRepair {
   }
 
   /** {@code connector} returns a session at the standby that has no statement timeout. */
-  static void restoreForeignKeys(SqlSession standby, Supplier<SqlSession> connector) {
+  static void restoreConstraints(SqlSession standby, Supplier<SqlSession> connector) {
     if (standby.queryBoolean("SELECT EXISTS (SELECT FROM twoshape.suspended_constraints)")) {
       try (SqlSession session = connector.get()) {
         while (session.queryBoolean("SELECT twoshape.restore_constraint()")) {
-          // Each transaction locks the tables of one key.
+          // Each transaction locks the tables of one constraint.
         }
       }
     }

@@ -1,0 +1,112 @@
+package io.twoshape.postgres;
+
+import static io.twoshape.postgres.MoveFixture.NOTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.epoch.Transition;
+import io.twoshape.postgres.replication.HeartbeatWriter;
+import io.twoshape.postgres.sql.SqlSession;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Checks and generated columns that have another result in the apply worker than in a client. */
+final class MoveExpressionsIT {
+  private final DrivenShard shard = new DrivenShard();
+  @AutoClose private final MoveFixture move = new MoveFixture(shard);
+
+  MoveExpressionsIT() throws Exception {}
+
+  @Test
+  void timeDependentChecksRefuseOnlyClients() {
+    shard.createTables(
+        NOTES
+            + """
+            CREATE DOMAIN deadline AS timestamptz CHECK (VALUE >= now()); CREATE TABLE jobs (due deadline PRIMARY KEY); INSERT INTO jobs VALUES (now());
+            CREATE TABLE payments (paid_on date PRIMARY KEY CHECK (paid_on = current_date OR paid_on = 'infinity') NO INHERIT, created timestamptz CHECK (created <= now()));
+            CREATE TABLE offers (due timestamptz PRIMARY KEY CONSTRAINT "Is due?" CHECK (due >= now())) PARTITION BY RANGE (due);
+            CREATE TABLE all_offers PARTITION OF offers DEFAULT; COMMENT ON CONSTRAINT "Is due?" ON offers IS '100% of ''offers'''
+            """);
+    String checksQuery =
+        "SELECT ROW(conname, conislocal, connoinherit, pg_get_expr(conbin, conrelid), obj_description(oid, 'pg_constraint'))::text FROM pg_constraint WHERE contype = 'c' AND connamespace = 'public'::regnamespace ORDER BY 1";
+    List<String> expectedChecks = shard.queryAsAdmin(Site.A, checksQuery);
+    move.prepareCutover();
+    insertExpiringRows(Site.A);
+    shard.advanceTo(Phase.SITE_CUTOVER);
+    insertExpiringRows(Site.B);
+    shard.rollBackTo(Phase.READ_FLIP);
+    shard.advanceTo(Phase.CONTRACT);
+    shard.applyTransition(new Transition.Detach());
+
+    assertThat(shard.queryAsAdmin(Site.B, "TABLE jobs")).hasSize(3);
+    assertThat(shard.queryAsAdmin(Site.B, checksQuery)).isEqualTo(expectedChecks);
+    shard.waitUntil(
+        () -> shard.queryAsAdmin(Site.B, "TABLE twoshape.suspended_constraints").isEmpty());
+    assertThat(
+            shard.queryAsAdmin(
+                Site.B,
+                "SELECT convalidated FROM pg_constraint WHERE conname = 'payments_created_check'"))
+        .containsExactly("t");
+  }
+
+  @Test
+  void generatedValueThatDiffersAtTheStandbyStopsTheSeal() throws InterruptedException {
+    shard.createTables(
+        NOTES
+            + """
+            CREATE FUNCTION format_code(code bytea) RETURNS text IMMUTABLE RETURN concat(code);
+            CREATE TABLE labels (code bytea PRIMARY KEY, created timestamptz DEFAULT now(), label text GENERATED ALWAYS AS (format_code(code)) STORED)
+            """);
+    move.prepareCutover();
+    move.endTerm();
+    try (SqlSession first = shard.connect(Site.A, "app", "public");
+        SqlSession second = shard.connect(Site.A, "app", "public");
+        SqlSession primary = shard.connect(Site.A, "twoshape", "public");
+        SqlSession standby = shard.connect(Site.B, "twoshape", "public")) {
+      first.execute(
+          "BEGIN ISOLATION LEVEL SERIALIZABLE; SET TimeZone = 'Etc/GMT-14'; INSERT INTO labels VALUES ('a'), ('b')");
+      second.execute("BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO labels VALUES ('c')");
+      first.execute("COMMIT");
+      second.execute("COMMIT; UPDATE labels SET code = code || code");
+      HeartbeatWriter.awaitReplication(Site.A, primary, standby, Duration.ofMinutes(1));
+      assertThat(standby.queryTexts("SELECT twoshape.list_unverified_tables()")).isEmpty();
+      first.execute("SET bytea_output = escape; INSERT INTO labels VALUES ('d')");
+    }
+    shard.commitTransition(MoveFixture.CUTOVER);
+    shard.startNextTerm();
+    move.assertSealDoesNotDrain();
+    move.awaitBlocker("\"labels\" differs between the sites; if a generated column differs");
+
+    move.runDdl("ALTER TABLE labels ALTER label DROP EXPRESSION", Site.B);
+    move.runDdl(
+        "ALTER TABLE labels ALTER label DROP EXPRESSION; UPDATE labels SET label = label || ''",
+        Site.A);
+    shard.advanceTo(Phase.SITE_CUTOVER);
+    assertThat(shard.queryAsAdmin(Site.B, "SELECT label FROM labels WHERE code = 'd'"))
+        .containsExactly("d");
+  }
+
+  /** Returns once the standby has the rows, and no gate is open on an earlier inspection. */
+  private void insertExpiringRows(Site primary) {
+    try (SqlSession app = shard.connect(primary, "app", "public")) {
+      ShapeFixture.assertRefused(app, "INSERT INTO jobs VALUES ('epoch')", "deadline_check");
+      ShapeFixture.assertRefused(app, "INSERT INTO offers VALUES ('epoch')", "Is due?");
+      ShapeFixture.assertRefused(app, "INSERT INTO payments VALUES ('epoch')", "paid_on_check");
+      // These zones are 26 hours apart, so at least one date differs from the standby's.
+      app.execute(
+          """
+          INSERT INTO jobs VALUES (now()); INSERT INTO offers VALUES (now()); DELETE FROM payments;
+          SET TimeZone = 'Etc/GMT-14'; INSERT INTO payments VALUES (current_date);
+          SET TimeZone = 'Etc/GMT+12'; INSERT INTO payments VALUES (current_date)
+          """);
+    }
+    String query =
+        "SELECT jobs::text FROM jobs UNION ALL SELECT offers::text FROM offers UNION ALL SELECT payments::text FROM payments ORDER BY 1";
+    List<String> expectedRows = shard.queryAsAdmin(primary, query);
+    shard.waitUntil(() -> shard.queryAsAdmin(primary.getOther(), query).equals(expectedRows));
+    shard.startNextTerm();
+  }
+}
