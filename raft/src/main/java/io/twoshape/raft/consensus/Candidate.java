@@ -5,6 +5,7 @@ import io.twoshape.raft.log.Configuration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the pre-votes or the votes of one ballot. */
 final class Candidate implements Role {
@@ -13,10 +14,16 @@ final class Candidate implements Role {
   private final Configuration configuration;
   private final Set<Integer> grantedIds = new HashSet<>();
   private final int timeoutTicks;
+
+  /** This term's timed-out ballot. Voters on slow disks can complete it during the pre-vote. */
+  private final @Nullable Candidate expiredBallot;
+
   private int elapsedTicks;
 
-  Candidate(Replica replica, boolean preVote) {
+  Candidate(Replica replica, boolean preVote, Role previous) {
     this.replica = replica;
+    expiredBallot =
+        preVote && previous instanceof Candidate ballot ? ballot.findTermBallot() : null;
     RandomGenerator random = replica.node.loop.getRandom();
     request =
         new VoteRequest(
@@ -78,18 +85,30 @@ final class Candidate implements Role {
   }
 
   void onVoteGranted(int voterId, long ballotId) {
-    if (ballotId != request.ballotId() || !replica.hasRole(this)) {
+    if (!replica.hasRole(this)) {
       return;
     }
-    grantedIds.add(voterId);
-    if (grantedIds.contains(replica.node.nodeId)
-        && Quorum.hasQuorum(configuration, grantedIds::contains)) {
-      if (request.preVote()) {
-        replica.transitionToCandidate();
-      } else {
-        replica.transitionToLeader();
-      }
+    Candidate termBallot = findTermBallot();
+    if (termBallot != null && termBallot.countVote(voterId, ballotId)) {
+      replica.transitionToLeader();
+    } else if (request.preVote() && countVote(voterId, ballotId)) {
+      replica.transitionToCandidate();
     }
+  }
+
+  /** Returns the ballot for which this replica has voted in its current term, if it is open. */
+  private @Nullable Candidate findTermBallot() {
+    return request.preVote() ? expiredBallot : this;
+  }
+
+  /** Returns whether the vote is for this ballot, and it now has a quorum. */
+  private boolean countVote(int voterId, long ballotId) {
+    if (ballotId != request.ballotId()) {
+      return false;
+    }
+    grantedIds.add(voterId);
+    return grantedIds.contains(replica.node.nodeId)
+        && Quorum.hasQuorum(configuration, grantedIds::contains);
   }
 
   /** During a swap, votes may cross a link whose round trip exceeds the election timeout. */

@@ -20,6 +20,12 @@ final class Elections {
   /** Counts from another leader's last message, through all roles and terms. */
   private long leaderSilentTicks = Integer.MAX_VALUE;
 
+  /**
+   * Counts down after a vote whose fsync outlasted the election timeout. Every other timeout has
+   * expired by then, so the next term would start before the candidate has the vote.
+   */
+  private int voteGraceTicks;
+
   Elections(Replica replica, NodeContext node, GroupLog log) {
     this.replica = replica;
     this.node = node;
@@ -32,6 +38,7 @@ final class Elections {
 
   void onTick() {
     leaderSilentTicks++;
+    voteGraceTicks = Math.max(0, voteGraceTicks - 1);
   }
 
   void onElected() {
@@ -84,6 +91,7 @@ final class Elections {
    */
   boolean canCampaign() {
     return !node.isSyncStalled()
+        && voteGraceTicks == 0
         && node.allowsElections()
         && replica.recovery.supportsCandidate(log.getLastPosition())
         && replica.isVoter();
@@ -113,7 +121,7 @@ final class Elections {
   }
 
   void onPreVoteRequest(int candidateId, VoteRequest request, Role role) {
-    if (node.isSyncStalled() || !role.allowsPreVote(candidateId, request)) {
+    if (node.isSyncStalled() || voteGraceTicks > 0 || !role.allowsPreVote(candidateId, request)) {
       return;
     }
     if (isSupported(request)) {
@@ -133,8 +141,18 @@ final class Elections {
       replica.hardState.storeVote(request.term(), candidateId);
     }
     if (replica.hardState.getVotedFor() == candidateId) {
-      log.runWhenDurable(() -> node.send(candidateId, createGrant(request)));
+      long requestNanos = node.loop.nanoTime();
+      log.runWhenDurable(() -> sendVote(candidateId, request, requestNanos));
     }
+  }
+
+  private void sendVote(int candidateId, VoteRequest request, long requestNanos) {
+    int electionTicks = node.timing.electionTicks();
+    if (node.loop.hasElapsed(
+        node.timing.tickInterval().multipliedBy(electionTicks), requestNanos)) {
+      voteGraceTicks = electionTicks + node.roundTrips.getTicks(candidateId);
+    }
+    node.send(candidateId, createGrant(request));
   }
 
   private boolean isSupported(VoteRequest request) {

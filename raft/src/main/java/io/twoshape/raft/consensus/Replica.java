@@ -401,12 +401,12 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
   }
 
   void transitionToPreCandidate() {
-    startBallot(new Candidate(this, true));
+    startBallot(new Candidate(this, true, role));
   }
 
   void transitionToCandidate() {
     startTerm(elections.selectNextTerm(), node.nodeId);
-    startBallot(new Candidate(this, false));
+    startBallot(new Candidate(this, false, role));
   }
 
   void transitionToLeader() {
