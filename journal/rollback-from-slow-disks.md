@@ -10,4 +10,4 @@
 
 **Tests:** `RollbackExitTest.rollbackLeavesASiteThatNeedsLongerThanTheDrainTimeoutToSeal` and `timeoutNamesTheAbortedAttempts`.
 
-**Cost:** such an attempt can pause writes for 1.5 s. The first version [allowed 16 s](slow-disk-rollback-pause.md). A slow target or a cut link lengthens nothing.
+**Cost:** such an attempt can pause writes for 1.5 s. Still slower disks needed [another fix](slow-disk-rollback-pause.md). A slow target or a cut link lengthens nothing.

@@ -1,16 +1,25 @@
-# The rollback from slow disks could refuse writes for 16 s
+# A rollback could not leave disks that need over 1.5 s for a commit
 
-**Found by** a review of the [fix](rollback-from-slow-disks.md) against the promise of 2 s. Release 0.2.0 ended every seal after 500 ms.
+**Found by** a review of the [first fix](rollback-from-slow-disks.md), and independent tests of the control log.
 
-**Cause.** The drain timeout doubled up to five times.
+**How it showed.** With fsyncs of 2 s, every seal was aborted. With 900 ms, four of five were, and a write took 4.5 s.
 
-**Fix.** A slow source gets one longer timeout, of 1.5 s. An attempt that still fails names the remedy.
-At first only the attempt after an abort got it. An independent test then measured writes of 2.7 to 3.4 s with fsyncs of 900 ms, because the abort needs further slow commits. The running attempt is now extended instead.
-With fsyncs of 600 ms, the slowest write then fell from 2.4 s to the usual 1.2 s. At 900 ms a commit can wait for two fsyncs, so attempts are still aborted before one succeeds.
+**Cause.** The drain timeout included the source's own commit of the seal. An abort follows the seal in each shard's log, so it cannot shorten that wait, and adds another commit.
 
-**Test.** `RollbackExitTest.noSealOfARollbackFromSlowDisksLastsTwoSeconds`.
+**Failed attempts.** Doubling the timeout allowed a pause of 16 s whatever the cause. A fixed 1.5 s left slower sites without an exit.
 
-**Still open.** A source that needs over 1.5 s to commit cannot be left with the default `drain_timeout_ms`; `rollbackLeavesASiteThatNeedsOverTwoSecondsToSeal` is the expected failure.
-The source refuses writes from the moment it appends the seal, and the target may open only with every earlier write, which the source streams once it has committed them. So the pause is at least one commit.
-A shorter one would need the target to open on uncommitted entries, which a new source leader may replace, and a durable fence before the seal that stops such a leader. That second cutover protocol was not tried.
-Such a site already takes about 2 s for each write, and the operator can accept the longer pause by raising the setting.
+**Fix.** For a rollback, or with `--allow-saturated`, `DrainTimeouts` does not count the time until the first source shard has committed the seal, nor as long again for the others, since a commit waits for at most two fsyncs.
+This needs current reports from the source, and ends after 15 s. It does not apply to PostgreSQL, whose seal can be abandoned at any time.
+If only some shards are slow, waiting would pause the healthy ones. The attempt is then aborted after 1.5 s and names `--allow-saturated`, which waits for every shard.
+
+A first version took a cut link for slow disks when the target decided. `CutoverScheduleTest` caught it, and the source must now have reported within 400 ms.
+
+| Real processes, one run each | Before | After |
+| --- | --- | --- |
+| 900 ms fsyncs: aborted seals; slowest write | 4; 4.5 s | 0; 1.9 s |
+| 2 s fsyncs | Every seal for 60 s; 7.7 s | 0; 4.1 s |
+
+**Tests.** `SlowDiskScheduleTest` and `RollbackExitTest`. The first also found that [the voters could not follow](election-on-slow-disks.md).
+
+**What remains.** The pause is one commit at the source plus one of the control log: at most three fsyncs, or two if the control nodes' disks are sound. Those runs recorded 2.4 and 5.8 s from the seal until every shard was open.
+The target may open only with every earlier write, behind a fence that survives a crash, and after a durable decision, so none of these commits can be omitted. `SlowDiskScheduleTest.slowStoreAndControlNodesKeepTheBound` is expected to fail.

@@ -2,12 +2,14 @@ package io.twoshape.orchestrator;
 
 import io.twoshape.core.driver.Gate;
 import io.twoshape.core.driver.ShardStatus;
+import java.time.Duration;
 
 /** Tracks which shards have the current epoch. */
 final class EpochTracker {
   private final LeaderContext context;
   private final ShardBarrier primary;
   private final ShardBarrier standby;
+  private long primaryStatusNanos;
 
   EpochTracker(LeaderContext context) {
     this.context = context;
@@ -22,8 +24,19 @@ final class EpochTracker {
 
   /** Returns whether {@code status} was the last one missing at its site. */
   boolean observeStatus(ShardStatus status) {
+    if (status.site() == context.getEpoch().primarySite()) {
+      primaryStatusNanos = context.loop().nanoTime();
+    }
     return (status.site() == context.getEpoch().primarySite() ? primary : standby)
         .recordAcknowledgement(status.epoch(), status);
+  }
+
+  boolean hasPrimaryReportedWithin(Duration age) {
+    return !context.loop().hasElapsed(age, primaryStatusNanos);
+  }
+
+  boolean isCommittedByAnyShard() {
+    return !primary.getAcknowledgements().isEmpty();
   }
 
   boolean isActive() {

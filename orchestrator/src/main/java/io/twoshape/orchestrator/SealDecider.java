@@ -1,5 +1,6 @@
 package io.twoshape.orchestrator;
 
+import com.google.common.collect.Comparators;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
@@ -20,6 +21,8 @@ import java.util.function.Consumer;
  * compare-and-set lets the first one win.
  */
 final class SealDecider {
+  private static final Duration EXTENSION_INTERVAL = Duration.ofMillis(25);
+
   private final LeaderContext context;
   private final EpochTracker epochs;
   private final CutoverTracer tracer;
@@ -88,24 +91,29 @@ final class SealDecider {
     deadline.cancel();
     if (epoch.sealed()) {
       Duration timeout = drainTimeouts.startSeal();
-      deadline = context.loop().schedule(timeout, () -> extendOrAbort(timeout));
+      long sealNanos = context.loop().nanoTime();
+      deadline = context.loop().schedule(timeout, () -> extendOrAbort(timeout, sealNanos));
     }
   }
 
-  private void extendOrAbort(Duration timeout) {
-    Duration extension = drainTimeouts.computeExtension();
-    Runnable abort =
-        () ->
-            proposeAbort(
-                "after "
-                    + timeout.plus(extension).toMillis()
-                    + " ms, "
-                    + epochs.describeDrain()
-                    + drainTimeouts.describeRemedy());
-    if (extension.isZero()) {
-      abort.run();
+  private void extendOrAbort(Duration age, long sealNanos) {
+    if (drainTimeouts.tryExtendSeal(age)) {
+      Duration nextAge = age.plus(EXTENSION_INTERVAL);
+      deadline =
+          context
+              .loop()
+              .schedule(
+                  Comparators.max(
+                      Duration.ZERO,
+                      nextAge.minusNanos(context.loop().computeElapsedNanos(sealNanos))),
+                  () -> extendOrAbort(nextAge, sealNanos));
     } else {
-      deadline = context.loop().schedule(extension, abort);
+      proposeAbort(
+          "after "
+              + age.toMillis()
+              + " ms, "
+              + epochs.describeDrain()
+              + drainTimeouts.describeRemedy(age));
     }
   }
 

@@ -6,13 +6,13 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.FailedRows;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
-import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandRequest;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -69,18 +69,54 @@ class RollbackExitTest {
     }
 
     cluster.runForSeconds(30);
-    cluster.assertRefused(request, "raise drain_timeout_ms");
+    cluster.assertRefused(request, "pass --allow-saturated");
   }
 
   @Test
-  @ExpectedFailure("the primary site")
+  void allowSaturatedWaitsForOneShardThatNeedsOverTwoSecondsToSeal() {
+    slowDownSource(3000, true);
+
+    cluster.runCommand(new Command.Rollback(null, true, true, null));
+
+    assertThat(cluster.getStatus().switches().abortedCount()).isZero();
+  }
+
+  @Test
+  void sealOnHungDisksIsAborted() {
+    cluster.migrateTo(Phase.SITE_CUTOVER);
+    setSourceStall(Epoch::sealed);
+
+    cluster.assertRefused(createRequest(ROLLBACK, 10_000), "raise drain_timeout_ms");
+  }
+
+  @Test
+  void stalledTargetGetsOneDrainTimeoutAfterASlowCommit() {
+    slowDownSource(800, false);
+    setSourceStall(store.getShard(Site.B, 1).stallsAt);
+    store.getShard(Site.A, 1).stallsAt = Epoch::sealed;
+
+    cluster.startCommand(ROLLBACK);
+    cluster.waitUntil(() -> cluster.getEpoch().sealed());
+    cluster.world.runFor(Duration.ofMillis(1400));
+
+    assertThat(cluster.getStatus().switches().abortedCount()).isEqualTo(1);
+  }
+
+  @Test
   void rollbackLeavesASiteThatNeedsOverTwoSecondsToSeal() {
     slowDownSource(3000, true);
+    setSourceStall(store.getShard(Site.B, 1).stallsAt);
 
     cluster.startCommand(ROLLBACK);
     cluster.runForSeconds(60);
 
     assertThat(cluster.getEpoch().primarySite()).as("the primary site").isEqualTo(Site.A);
+  }
+
+  private void setSourceStall(Predicate<Epoch> stallsAt) {
+    store.shards.stream()
+        .filter(shard -> shard.site == Site.B)
+        .forEach(shard -> shard.stallsAt = stallsAt);
   }
 
   private void slowDownSource(long commitMillis, boolean hasRequests) {

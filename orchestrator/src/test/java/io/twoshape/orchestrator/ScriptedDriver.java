@@ -72,6 +72,11 @@ final class ScriptedDriver implements ShardDriver, NodeDriver, NodeDirectory {
   }
 
   @Override
+  public boolean isAbortOrderedAfterSeal() {
+    return true;
+  }
+
+  @Override
   public void assignWork(WorkOrder order) {
     if (term == store.controlTerm) {
       store.workOrders.add(order);

@@ -38,6 +38,14 @@ public interface ShardDriver {
    */
   void installEpoch(Epoch epoch);
 
+  /**
+   * Returns whether a shard refuses writes until it has committed its seal, even if that seal has
+   * been aborted.
+   */
+  default boolean isAbortOrderedAfterSeal() {
+    return false;
+  }
+
   /** Sets the backfill, purge and verification that primary shards run. */
   void assignWork(WorkOrder order);
 

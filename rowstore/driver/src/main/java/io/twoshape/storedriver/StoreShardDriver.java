@@ -107,6 +107,11 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
   }
 
   @Override
+  public boolean isAbortOrderedAfterSeal() {
+    return true;
+  }
+
+  @Override
   public void assignWork(WorkOrder order) {
     getTerm().orders().setWork(order);
   }

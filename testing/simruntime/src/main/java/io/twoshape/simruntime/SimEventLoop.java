@@ -19,6 +19,7 @@ public final class SimEventLoop implements EventLoop {
   private final SimWorld world;
   private final SimProcess process;
   private final SplittableRandom random;
+  private final Map<Pool, Duration> offloadDelays = new EnumMap<>(Pool.class);
   private final Map<Pool, Duration> offloadLatencies = new EnumMap<>(Pool.class);
   private final Map<Pool, List<Runnable>> heldWork = new EnumMap<>(Pool.class);
   private long wallClockOffsetMillis = WALL_CLOCK_START_MILLIS;
@@ -52,6 +53,11 @@ public final class SimEventLoop implements EventLoop {
   /** Sets the longest time from {@link #offload} to its result. The default is 1 ms. */
   public void setOffloadLatency(Pool pool, Duration latencyMax) {
     offloadLatencies.put(pool, latencyMax);
+  }
+
+  /** Adds {@code delay} to the random latency of all later work in {@code pool}. */
+  public void setOffloadDelay(Pool pool, Duration delay) {
+    offloadDelays.put(pool, delay);
   }
 
   /** Keeps work that is offloaded to {@code pool} from starting until {@link #releasePool}. */
@@ -116,7 +122,9 @@ public final class SimEventLoop implements EventLoop {
 
   private void scheduleOffloadStep(Pool pool, Runnable step) {
     long latencyMaxNanos = offloadLatencies.getOrDefault(pool, Duration.ofMillis(1)).toNanos();
-    process.scheduleAt(world.nanoTime() + random.nextLong(latencyMaxNanos / 2 + 1), step);
+    long delayNanos = offloadDelays.getOrDefault(pool, Duration.ZERO).toNanos();
+    process.scheduleAt(
+        world.nanoTime() + delayNanos / 2 + random.nextLong(latencyMaxNanos / 2 + 1), step);
   }
 
   private static <T> T callWork(Callable<T> work) {
