@@ -9,4 +9,6 @@ Writes alone could carry the app server's name in the log, but the totals would 
 
 **Why no gate is misled.** `shape-quiet` uses no count, and its period starts again when a store node restarts.
 
-**Test.** `StatusScheduleTest.writeJustBeforeACrashIsCounted` is expected to fail.
+**What was changed.** `migrate clients` presented its list as complete, and the dashboard said that no app server uses the old shape. The command now says that its counts are lower bounds (`MigrationIT`), and the dashboard that none is known to.
+
+**Tests.** `StatusScheduleTest.readJustBeforeACrashIsCounted` and `writeJustBeforeACrashIsCounted` are expected to fail.

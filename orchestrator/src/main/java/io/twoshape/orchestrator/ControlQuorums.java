@@ -1,5 +1,7 @@
 package io.twoshape.orchestrator;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.Gate;
@@ -25,7 +27,14 @@ final class ControlQuorums {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
   private static final Duration PROBE_AGE_MAX = Duration.ofSeconds(4);
 
+  /** The first of this many has been outstanding for 1.5 s. */
+  private static final int FAILED_PROBE_COUNT_MIN = 4;
+
   private final LeaderContext context;
+
+  /** The successive probes that a node has not answered while it followed the control log. */
+  private final Multiset<Integer> unansweredProbeNodeIds = HashMultiset.create();
+
   private final Map<Integer, Long> connectedNanosByNode = new HashMap<>();
   private final Set<Integer> unconfirmedNodeIds = new HashSet<>();
   private Runnable onConfirmed = () -> {};
@@ -45,9 +54,11 @@ final class ControlQuorums {
       return;
     }
     nextProbeNanos = context.loop().nanoTime() + RETRY_INTERVAL.toNanos();
+    unansweredProbeNodeIds.retainAll(context.group().getStatus().healthyMembers());
     for (Site site : Site.values()) {
       for (int nodeId : listNodeIds(site)) {
         if (unconfirmedNodeIds.contains(nodeId) || !hasConnectedWithin(PROBE_INTERVAL, nodeId)) {
+          unansweredProbeNodeIds.add(nodeId);
           context.directory().probeConnection(nodeId, () -> onConnected(nodeId));
         }
       }
@@ -70,6 +81,7 @@ final class ControlQuorums {
 
   private void onConnected(int nodeId) {
     connectedNanosByNode.put(nodeId, context.loop().nanoTime());
+    unansweredProbeNodeIds.setCount(nodeId, 0);
     if (unconfirmedNodeIds.remove(nodeId) && Stream.of(Site.values()).allMatch(this::isConfirmed)) {
       unconfirmedNodeIds.clear();
       onConfirmed.run();
@@ -117,7 +129,9 @@ final class ControlQuorums {
         problems.add(
             "node "
                 + nodeId
-                + " has accepted no new connection (check its certificate and firewall)");
+                + (unansweredProbeNodeIds.count(nodeId) >= FAILED_PROBE_COUNT_MIN
+                    ? " has accepted no new connection (check its certificate and firewall)"
+                    : " has a connection probe pending"));
       }
     }
     return problems;

@@ -175,6 +175,36 @@ class DecisionSiteTest {
   }
 
   @Test
+  void noCertificateIsBlamedWhileAPendingHandoverSuspendsTheProbes() {
+    cluster.runCommand(CUTOVER);
+    store.getShard(Site.A, 1).stallsAt = epoch -> epoch.primarySite() == Site.A;
+
+    cluster.assertRefused(
+        new CommandRequest("id", "alice", CommandRequest.ANY_EPOCH, ROLLBACK, 0, 10_000),
+        "still pending");
+
+    assertThat(cluster.getStatus().nextStep().gates())
+        .filteredOn(gate -> gate.name().equals("control-quorum"))
+        .singleElement()
+        .asString()
+        .doesNotContain("certificate");
+  }
+
+  @Test
+  void returningNodesAreNotBlamedForTheProbesThatTheyMissed() {
+    List<ControlCluster.Member> majority = cluster.members.subList(3, 5);
+    majority.forEach(member -> member.process.crash());
+    cluster.runForSeconds(6);
+    majority.forEach(cluster::restartMember);
+
+    for (int millis = 0; millis < 2000; millis += 10) {
+      assertThat(cluster.getStatus().nextStep().gates())
+          .noneMatch(gate -> gate.reason().contains("certificate"));
+      cluster.world.runFor(Duration.ofMillis(10));
+    }
+  }
+
+  @Test
   void rollbackDecidesAtItsSourceIfItsTargetHasNoControlQuorum() {
     cluster.runCommand(CUTOVER);
     cluster.members.subList(0, 3).forEach(member -> member.process.crash());

@@ -155,6 +155,8 @@ public final class MigrateCommand {
       throw CommandException.forBadInput("no table has a shape " + shape + "; see 'table list'");
     }
     System.out.print(StatusText.formatAppServers(usages));
+    System.err.println(
+        "Counts are lower bounds: requests that were not yet reported, as before a node's crash, are missing. Only the shape-quiet gate shows that a shape is unused.");
   }
 
   @Command(

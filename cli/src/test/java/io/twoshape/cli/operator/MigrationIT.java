@@ -201,7 +201,9 @@ class MigrationIT {
     cluster.runCommand(2, "migrate advance --to nowhere");
     assertThat(cluster.runCommand(0, "migrate status").output())
         .contains("paused", "500 rows/s", "speed");
-    assertThat(cluster.runCommand(0, "migrate clients --shape v1").output()).contains("billing-7");
+    var clients = cluster.runCommand(0, "migrate clients --shape v1");
+    assertThat(clients.output()).contains("billing-7");
+    assertThat(clients.errors()).contains("lower bounds");
 
     cluster.runCommand(0, "migrate resume");
     cluster.waitUntil(status -> status.blocker().isEmpty());

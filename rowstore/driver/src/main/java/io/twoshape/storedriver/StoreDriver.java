@@ -242,6 +242,11 @@ public final class StoreDriver implements DatabaseDriver {
             : conflicts.getFirst());
   }
 
+  /** A new control leader has not yet heard from any node. */
+  private boolean isSilent(int nodeId) {
+    return nodes.getHeartbeatAge(nodeId).compareTo(ReportTable.REPORT_AGE_MAX) >= 0;
+  }
+
   private String describeStoppedShard(Epoch epoch, Site site, int shard) {
     List<Integer> nodeIds = placement.getMap().getReplicas(site, shard);
     String subject = "shard " + shard + " at site " + site;
@@ -262,10 +267,13 @@ public final class StoreDriver implements DatabaseDriver {
         }
       }
     }
+    if (nodeIds.stream().anyMatch(nodeId -> !nodes.isLive(nodeId) && !isSilent(nodeId))) {
+      return subject + " has not yet reported to the new control leader";
+    }
     return subject
         + " has no reporting leader among nodes "
         + nodeIds
-        + (site == epoch.primarySite()
+        + (site == epoch.primarySite() || nodeIds.stream().noneMatch(this::isSilent)
             ? ""
             : "; if machines are lost, 'node add' one for each, and then 'node remove' them");
   }

@@ -120,7 +120,7 @@ export function renderStragglers({ migration, app_servers: usages }) {
     `app servers seen using ${migration.source_shape}: ${stragglers.length}`,
   );
   const headings = ["App server", "Last seen", "Reads", "Writes", "Refused"];
-  renderTable("stragglers", headings, rows, "No app server uses the old shape.");
+  renderTable("stragglers", headings, rows, "No app server is known to use the old shape.");
 }
 
 export function renderTimeline(epochs) {

@@ -11,6 +11,7 @@ import io.twoshape.orchestrator.api.Status;
 import io.twoshape.protocol.Result;
 import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simulator.cluster.SimNode;
+import io.twoshape.simulator.workload.Submission;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -86,6 +87,39 @@ class StatusScheduleTest extends ScriptedCluster {
     assertThat(getStatus().nodes())
         .as("nodes with a waiting erasure")
         .noneMatch(health -> health.disk() != null && health.disk().erasureWaiting());
+  }
+
+  @Test
+  void newControlLeaderAdvisesNoReplacementOfRunningNodes() {
+    advanceTo(Phase.READ_FLIP);
+    Submission cutover = submitAdvance(Phase.SITE_CUTOVER);
+    waitUntil(() -> getEpoch().primarySite() == Site.B);
+
+    for (int millis = 0; millis < 2000; millis += 2) {
+      runMillis(2);
+      assertThat(getStatus().problems()).noneMatch(problem -> problem.contains("node add"));
+    }
+    assertThat(cutover.isFinished()).isTrue();
+
+    getStoreNodes(Site.A).forEach(SimNode::losePower);
+    runMillis(2000);
+    assertThat(getStatus().problems()).anyMatch(problem -> problem.contains("node add"));
+  }
+
+  @Test
+  @ExpectedFailure("reads counted for shape v1")
+  void readJustBeforeACrashIsCounted() {
+    writeRow(createPut(findKey(0), "status", "new"));
+    runMillis(3000);
+
+    readRow("v1", findKey(0));
+    getStoreNodes(Site.A).forEach(SimNode::losePower);
+    getStoreNodes(Site.A).forEach(cluster::restartNode);
+    runMillis(3000);
+
+    assertThat(getStatus().appServers().stream().mapToLong(ShapeUsage::readCount).sum())
+        .as("reads counted for shape v1")
+        .isPositive();
   }
 
   @Test
