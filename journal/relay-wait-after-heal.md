@@ -1,11 +1,15 @@
-# A client without a direct route resumes 1 s after a partition
+# A client without a direct route resumed 1 s after a partition
 
 **Found by** a [search for schedules](unexplained-pauses.md) in which recovery lags the heal.
 
-**Cause.** After a partition of 2 s, a client waits 1 s for its direct connection before it adopts a relay. Under load that [shortened the usual recovery](partition-recovery.md), since a busy leader drops a relayed backlog.
+**Cause.** After a partition of 2 s, a client waited 1 s for its direct connection before it adopted a relay. With 3,100 calls per client that [shortened the usual recovery](partition-recovery.md), since a busy leader drops a relayed backlog.
 
-**Failed attempt.** The wait was made proportional to the client's backlog, reaching 1 s at 1,500 calls. The expected failure then passed, but two cases of `RelayScheduleTest` failed.
-One requires that no write is relayed if the direct route returns after 700 ms. Until then a client cannot tell that run from this one, so no wait satisfies both.
-A client also knows only its own backlog, and many small ones overload a leader as well. The change was undone, because it would slow the recovery from one fault to speed up that from two.
+**Failed attempt.** A wait in proportion to the backlog failed `RelayScheduleTest`: a client that was itself isolated must not relay if its direct route returns after 700 ms.
 
-**Test.** `PauseCausesScheduleTest.writesResumeSoonAfterTheLinkHealsWithoutADirectRoute` is expected to fail.
+**Fix.** A client that has lost only the leader's site, and has at most 512 calls outstanding, adopts a relay at once. A busy client already relays more than that after a shorter cut.
+
+**Cost.** Many such clients can together overload a leader, and repeat their calls once the direct route is back. The wait saved about 0.25 s at six times that backlog; the smaller one was not measured.
+
+**Still open.** A client with a larger backlog, or one that reached no node at all, still waits. Until the second has passed it cannot tell whether its direct route will return, so removing the wait would slow the recovery from one fault to speed up that from two.
+
+**Tests.** `PauseCausesScheduleTest.writesResumeSoonAfterTheLinkHealsWithoutADirectRoute`. `largeBacklogResumesSoonAfterTheLinkHealsWithoutADirectRoute` is expected to fail.

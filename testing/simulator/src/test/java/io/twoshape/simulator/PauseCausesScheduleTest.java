@@ -20,6 +20,8 @@ class PauseCausesScheduleTest extends ScriptedCluster {
   private static final long CUT_MILLIS = 2500;
   private static final long RECOVERY_MILLIS_MAX = 500;
 
+  private Duration requestInterval = Duration.ofMillis(10);
+
   @Test
   void streamIsRelayedWhenOnlyItsReplicationConnectionFails() {
     advanceTo(Phase.SITE_CUTOVER);
@@ -50,8 +52,16 @@ class PauseCausesScheduleTest extends ScriptedCluster {
   }
 
   @Test
-  @ExpectedFailure("simulated microseconds")
   void writesResumeSoonAfterTheLinkHealsWithoutADirectRoute() {
+    cutLinkAtDecision(getStoreNodes(Site.B));
+
+    assertWritesCompleteWithin(CUT_MILLIS + RECOVERY_MILLIS_MAX);
+  }
+
+  @Test
+  @ExpectedFailure("simulated microseconds")
+  void largeBacklogResumesSoonAfterTheLinkHealsWithoutADirectRoute() {
+    requestInterval = Duration.ofMillis(3);
     cutLinkAtDecision(getStoreNodes(Site.B));
 
     assertWritesCompleteWithin(CUT_MILLIS + RECOVERY_MILLIS_MAX);
@@ -96,7 +106,7 @@ class PauseCausesScheduleTest extends ScriptedCluster {
 
   private void runToDecision() {
     advanceTo(Phase.READ_FLIP);
-    load.addClient(client, Duration.ofMillis(10));
+    load.addClient(client, requestInterval);
     submitAdvance(Phase.SITE_CUTOVER);
     waitUntil(() -> getEpoch().primarySite() == Site.B);
   }

@@ -16,12 +16,19 @@ final class CallTable {
 
   private @Nullable ShardCalls[] callsByShard = new ShardCalls[0];
 
+  private int callCount;
+
+  int getCallCount() {
+    return callCount;
+  }
+
   boolean isEmpty() {
     return activeShards.isEmpty();
   }
 
   void addCall(int shard, Call call) {
     call.assignShard(shard);
+    callCount++;
     activeShards.set(shard);
     getCalls(shard).insertSorted(call, Call.DEADLINE_ORDER);
   }
@@ -30,6 +37,7 @@ final class CallTable {
   boolean removeCall(Call call) {
     ShardCalls calls = getCalls(call.getShard());
     calls.remove(call);
+    callCount--;
     if (calls.isEmpty()) {
       activeShards.clear(call.getShard());
     }

@@ -47,6 +47,7 @@ final class ClusterView {
   private long epochObservedNanos;
   private int lastContactId;
   private long nextRefreshNanos;
+  private long lastDescriptionNanos;
   private boolean polling;
 
   ClusterView(EventLoop loop, Network network, List<NodeInfo> seeds) {
@@ -167,7 +168,12 @@ final class ClusterView {
     }
   }
 
+  boolean hasDescriptionSince(long sinceNanos) {
+    return lastDescriptionNanos - sinceNanos > 0;
+  }
+
   void onDescription(ClusterDescription description) {
+    lastDescriptionNanos = loop.nanoTime();
     if (description.map().version() > map.version()) {
       map = description.map();
       mapVersion = map.version();

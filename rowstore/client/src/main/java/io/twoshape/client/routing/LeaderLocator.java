@@ -36,11 +36,15 @@ final class LeaderLocator {
   /** A search of this length means that the transport has closed the unresponsive connections. */
   private static final long PARTITION_NANOS = 2_000_000_000;
 
+  /** A busy client relays as many calls after a fault that is too short to count as a partition. */
+  private static final int RELAYED_BACKLOG_COUNT_MAX = 512;
+
   private static final int OUTSTANDING_PROBE_COUNT_MAX = 32;
 
   private final ClusterView cluster;
   private final RpcClient rpcClient;
   private final FailureDetector detector;
+  private final CallTable calls;
   private final int shard;
   private final Site site;
   private final BiConsumer<NodeChannel, Reply> onProbeReply;
@@ -52,6 +56,7 @@ final class LeaderLocator {
 
   private long mapVersion;
   private boolean searching;
+  private boolean siteUnreachable;
   private long searchStartNanos;
   private long nextProbeNanos;
   private int replicaIndex;
@@ -60,12 +65,14 @@ final class LeaderLocator {
       ClusterView cluster,
       RpcClient rpcClient,
       FailureDetector detector,
+      CallTable calls,
       int shard,
       Site site,
       BiConsumer<NodeChannel, Reply> onProbeReply) {
     this.cluster = cluster;
     this.rpcClient = rpcClient;
     this.detector = detector;
+    this.calls = calls;
     this.shard = shard;
     this.site = site;
     this.onProbeReply = onProbeReply;
@@ -125,7 +132,9 @@ final class LeaderLocator {
             PROBE_INTERVAL_NANOS_MAX,
             Math.max(PROBE_INTERVAL_NANOS_MIN, elapsedNanos / PROBE_INTERVAL_DIVISOR));
     nextProbeNanos = nowNanos + intervalNanos;
-    if (leader != null && elapsedNanos >= PARTITION_NANOS) {
+    if (elapsedNanos < PARTITION_NANOS) {
+      siteUnreachable = elapsedNanos >= REFRESH_AFTER_NANOS && isSiteUnresponsive();
+    } else if (leader != null && !canRelayAtOnce()) {
       leader.postponeRelay(nowNanos);
     }
     // An unresponsive leader may only be overloaded, and probes would keep it so.
@@ -179,6 +188,16 @@ final class LeaderLocator {
         && preferred.tryAcquireDirectProbe(nowNanos, PROBE_INTERVAL_NANOS_MAX)) {
       sendProbe(preferred, preferred, call, nowNanos);
     }
+  }
+
+  /**
+   * Returns whether a small backlog waits for the link between the sites. A client that has reached
+   * no node must reconnect to a relay too, which takes as long as reconnecting to the leader.
+   */
+  private boolean canRelayAtOnce() {
+    return siteUnreachable
+        && cluster.hasDescriptionSince(searchStartNanos)
+        && calls.getCallCount() <= RELAYED_BACKLOG_COUNT_MAX;
   }
 
   private @Nullable NodeChannel findPreferredLeader() {

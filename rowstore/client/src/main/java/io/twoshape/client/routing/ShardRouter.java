@@ -53,7 +53,9 @@ final class ShardRouter {
     this.mirror = mirror;
     this.shard = shard;
     this.calls = calls;
-    view = new ShardView(loop, cluster, rpcClient, detector, warmer, shard, this::dispatchCalls);
+    view =
+        new ShardView(
+            loop, cluster, rpcClient, detector, warmer, calls, shard, this::dispatchCalls);
     sessions = new SessionAllocator(loop);
   }
 

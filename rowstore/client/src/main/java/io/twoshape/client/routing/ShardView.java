@@ -43,6 +43,7 @@ final class ShardView {
       RpcClient rpcClient,
       FailureDetector detector,
       ConnectionWarmer warmer,
+      CallTable calls,
       int shard,
       Runnable onProbeChangedLeader) {
     this.loop = loop;
@@ -51,8 +52,10 @@ final class ShardView {
     this.shard = shard;
     this.onProbeChangedLeader = onProbeChangedLeader;
     nextFollowerWarmUpNanos = loop.nanoTime();
-    locatorA = new LeaderLocator(cluster, rpcClient, detector, shard, Site.A, this::onProbeReply);
-    locatorB = new LeaderLocator(cluster, rpcClient, detector, shard, Site.B, this::onProbeReply);
+    locatorA =
+        new LeaderLocator(cluster, rpcClient, detector, calls, shard, Site.A, this::onProbeReply);
+    locatorB =
+        new LeaderLocator(cluster, rpcClient, detector, calls, shard, Site.B, this::onProbeReply);
   }
 
   EpochSummary getEpoch() {
