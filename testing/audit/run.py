@@ -173,8 +173,7 @@ class MigrationAudit(Audit):
         self.run_command("advance", to="read-flip")
 
     def switch_sites(self, duration_seconds):
-        """Passes the mirror gate, which under these faults would allow few switches."""
-        run_switch = partial(self.run_command, delay_seconds=0.2, is_switch=True, allow_saturated=True)
+        run_switch = partial(self.run_command, delay_seconds=0.2, is_switch=True)
         deadline = time.monotonic() + duration_seconds
         while time.monotonic() < deadline:
             run_switch("advance", to="site-cutover")
@@ -259,7 +258,7 @@ def create_parser(description):
     parser.add_argument("--decide-at", choices=["source", "target"],
                         help="where cutovers are decided (default: the cluster chooses)")
     parser.add_argument("--allow-saturated", action="store_true",
-                        help="for an overloaded machine, where the gates would start no cutover")
+                        help="skip the saturation and mirror gates, so that more cutovers overlap faults")
     parser.add_argument("--jvm-options", default="-XX:ActiveProcessorCount=4",
                         help="for the nodes; the default enables I/O threads on any machine")
     parser.add_argument("--executable", type=Path, default=ROOT / "twoshape")

@@ -45,15 +45,10 @@ final class MirrorGate {
   /** For a minority of clients that the mirroring has overloaded. */
   private static final Duration OVERLOAD_COOL_DOWN = Duration.ofSeconds(2);
 
-  /** An overload that mirroring has caused ends sooner, because clients then nearly stop it. */
-  private static final Duration OVERLOAD_PERIOD = Duration.ofMillis(800);
+  /** A shorter overload may be a burst, or the mirroring's own, and must not skip the proof. */
+  private static final Duration OVERLOAD_PERIOD = Duration.ofMillis(1800);
 
   private static final Duration OVERLOAD_GAP_MAX = Duration.ofMillis(700);
-
-  /**
-   * A node reports its highest delay of the last second, so a brief backlog shows for that long.
-   */
-  private static final Duration SATURATION_PERIOD = OVERLOAD_PERIOD.plusSeconds(1);
 
   private record Proof(String summary, long nanos, Duration coolDown) {}
 
@@ -70,7 +65,7 @@ final class MirrorGate {
   MirrorGate(LeaderContext context) {
     this.context = context;
     lastOverloadNanos = context.loop().nanoTime() - OVERLOAD_GAP_MAX.toNanos();
-    lastUnsaturatedMirroringNanos = context.loop().nanoTime() - SATURATION_PERIOD.toNanos();
+    lastUnsaturatedMirroringNanos = context.loop().nanoTime() - OVERLOAD_PERIOD.toNanos();
   }
 
   /**
@@ -101,7 +96,7 @@ final class MirrorGate {
    * not explain.
    */
   boolean isSourceOverloaded() {
-    if (sourceSaturated && hasElapsed(SATURATION_PERIOD, lastUnsaturatedMirroringNanos)) {
+    if (sourceSaturated && hasElapsed(OVERLOAD_PERIOD, lastUnsaturatedMirroringNanos)) {
       return true;
     }
     return !hasElapsed(OVERLOAD_GAP_MAX, lastOverloadNanos)

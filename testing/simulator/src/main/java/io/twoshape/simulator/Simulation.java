@@ -44,6 +44,9 @@ public final class Simulation {
 
   private int contractedPlanCount;
   private boolean migratingAfterFaults;
+  private boolean faultsEnded;
+  private boolean maySkipGates = true;
+  private boolean cutoverGateSkipped;
 
   private Simulation(SimWorld world) {
     random = world.getRandom().split();
@@ -71,11 +74,21 @@ public final class Simulation {
   /**
    * Runs {@code seed} on the calling thread. {@code tracer} gets a line for each message and fault.
    * If the faults leave a migration in progress, the seed is replayed with the other ending, so
-   * that both start from the same state.
+   * that both start from the same state. If a cutover among the faults may have had {@code
+   * allowSaturated}, it is also replayed without that option.
    */
   public static SimulationResult run(long seed, @Nullable Consumer<String> tracer) {
     Simulation first = createSimulation(seed, tracer);
     SimulationResult result = first.runOnce(seed, false);
+    if (result.failure() == null && first.cutoverGateSkipped) {
+      Simulation gated = createSimulation(seed, tracer);
+      gated.maySkipGates = false;
+      SimulationResult gatedResult = gated.runOnce(seed, false);
+      if (gatedResult.failure() != null) {
+        return gatedResult;
+      }
+      result.coverage().count("command: replayed with the default gates");
+    }
     if (result.failure() != null || !first.migratingAfterFaults) {
       return result;
     }
@@ -165,7 +178,13 @@ public final class Simulation {
             harness.coverage);
     SimOperator operator =
         new SimOperator(
-            cluster, harness.epochs, harness.coverage, harness.plans.subList(0, planCount));
+            cluster,
+            harness.epochs,
+            harness.coverage,
+            harness.plans.subList(0, planCount),
+            maySkipGates);
+    harness.epochs.addCommitListener(
+        epoch -> cutoverGateSkipped |= epoch.sealed() && !faultsEnded && operator.hasSkippedGate());
     NodeReplacer replacer = new NodeReplacer(cluster, harness.coverage);
     int replacementCount = RandomChoices.pickOne(random, List.of(0, 0, 1, 2));
     if (singleFault) {
@@ -185,6 +204,7 @@ public final class Simulation {
         () -> contractedPlanCount == planCount, RandomChoices.drawDuration(random, 3000, 20_000));
     harness.world.runFor(RandomChoices.drawDuration(random, 300, 3000));
     faults.heal();
+    faultsEnded = true;
     operator.stop();
     replacer.stop();
     // Cancel is refused if no goal is left. Resume then commits after every abandoned command.

@@ -277,11 +277,10 @@ class MirrorScheduleTest extends ScriptedCluster {
     long epoch = getEpoch().number();
 
     Submission rollback = harness.submitCommand(new Command.Rollback(Phase.READ_FLIP, false));
-    runMillis(1000);
-    backlog.release();
-    runMillis(1000);
+    runMillis(2000);
 
     assertThat(getEpoch().number()).isEqualTo(epoch);
+    backlog.release();
     harness.awaitSuccess(rollback);
   }
 

@@ -25,6 +25,7 @@ class SimulationTest {
             "command: RemoveNode",
             "command: Pause",
             "command: both a rollback and a finish after the faults",
+            "command: replayed with the default gates",
             "fault: long site link",
             "fault: slow disk",
             "fault: standby machines lost permanently",

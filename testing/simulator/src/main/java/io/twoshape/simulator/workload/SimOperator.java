@@ -30,15 +30,22 @@ public final class SimOperator {
   private final RandomGenerator random;
   private final List<String> plans;
   private final int planCount;
+  private final boolean maySkipGates;
   private final double rollbackRate;
   private final double correctionRate;
   private @Nullable Submission current;
   private int commandCount;
   private boolean paused;
+  private boolean gateSkipped;
 
   /** Creates an operator that starts only {@code plans}. */
   public SimOperator(
-      SimCluster cluster, EpochInvariants epochs, Coverage coverage, List<String> plans) {
+      SimCluster cluster,
+      EpochInvariants epochs,
+      Coverage coverage,
+      List<String> plans,
+      boolean maySkipGates) {
+    this.maySkipGates = maySkipGates;
     this.cluster = cluster;
     this.epochs = epochs;
     this.coverage = coverage;
@@ -47,6 +54,11 @@ public final class SimOperator {
     random = cluster.getWorld().getRandom().split();
     rollbackRate = RandomChoices.pickOne(random, List.of(0.03, 0.1, 0.3));
     correctionRate = RandomChoices.pickOne(random, List.of(0.0, 0.05, 0.5));
+  }
+
+  /** Returns whether any command has had {@code allowSaturated}. */
+  public boolean hasSkippedGate() {
+    return gateSkipped;
   }
 
   public void start() {
@@ -169,6 +181,8 @@ public final class SimOperator {
 
   /** Most faults close the mirror gate, and cutovers must also overlap them. */
   private boolean drawAllowSaturated() {
-    return random.nextInt(3) > 0;
+    boolean allowSaturated = random.nextInt(3) > 0 && maySkipGates;
+    gateSkipped |= allowSaturated;
+    return allowSaturated;
   }
 }
