@@ -1,11 +1,14 @@
-# A hot shard delays its neighbors (open)
+# A hot shard's writes stopped yielding to its neighbors
 
-**Found by:** the [measurements of hot shards](hot-shards.md): at 300,000 requests/s to one shard, its neighbors' read p50 was 8 ms, against 2 to 4 ms on other nodes. No answer is wrong, and the leader balancer moves the neighbors within 15 s if another node has room.
+**Found by:** the [measurements of hot shards](hot-shards.md), and a review of the write queues.
 
-**Cause:** A client's requests for all shards of a node share one connection. The node must read and decode each request of the hot shard to reach the next one. Its queues are bounded, and past the bound the hot shard's requests run in order of arrival.
+**Cause:** Once a node's write queues held 16 MiB, every write ran in order of arrival, so the hot shard's writes preceded its neighbors' again.
 
-**Tried:** Reads on a pool, a write queue per shard, and shorter turns under a backlog, as that entry describes. They cut the delay from about 500 ms. Nothing further has been built.
+**Fix:** At that bound, a shard with a backlog refuses further writes with `OVERLOADED`, as it does at 4,096 calls. Its clients back off. The other shards' writes run at once.
 
-**Why no change to the node can remove it:** Refusing a request also takes time, so some rate exceeds any node, and the backlog is then in the shared connection. Isolation needs a limit per shard in every client, or a connection per shard. Both would cost ordinary loads throughput.
+**Tests:** `WriteSchedulerTest.neighborOvertakesAHotShardThatHasFilledTheQueues` and `noWriteIsQueuedWhileTheQueuesExceedTheirMemory`.
 
-**Test:** `WriteSchedulerTest.neighborOvertakesAHotShardThatHasFilledTheQueues`, an expected failure.
+**Cost:** a refused write is sent again.
+
+**What this does not change:** a node's shards share its cores and each client's connection. At 300,000 requests/s to one shard, its neighbors' read p50 was 8 ms, against 2 to 4 ms on other nodes; that was not measured again.
+Decoding and refusing a request take time, so some rate saturates any node. The leader balancer moves the neighbors within 15 s if another node has room.

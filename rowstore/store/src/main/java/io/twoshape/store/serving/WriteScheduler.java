@@ -30,7 +30,9 @@ public final class WriteScheduler {
   /** Further writes of the shard are refused, and their clients back off. */
   static final int SHARD_CALL_COUNT_MAX = 4096;
 
-  /** Beyond this, writes run at once, which slows the reading of further requests. */
+  /**
+   * Beyond this, a shard with a backlog refuses writes, and the other shards' writes run at once.
+   */
   static final long QUEUED_BYTES_MAX = 16 << 20;
 
   private final EventLoop loop;
@@ -60,7 +62,8 @@ public final class WriteScheduler {
   /** Passes {@code call} to the handler now or later, or returns false if its queue is full. */
   public boolean trySchedule(ServerCall call, int rowCount) {
     ShardQueue queue = queuesByShard.computeIfAbsent(call.request().shard(), _ -> new ShardQueue());
-    if (queue.entries.size() == SHARD_CALL_COUNT_MAX) {
+    if (queue.entries.size() == SHARD_CALL_COUNT_MAX
+        || (queuedBytes >= QUEUED_BYTES_MAX && !queue.entries.isEmpty())) {
       return false;
     }
     if (queuedBytes >= QUEUED_BYTES_MAX

@@ -4,7 +4,6 @@ import static io.twoshape.store.serving.TestCalls.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
-import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.simruntime.SimProcess;
 import io.twoshape.simruntime.SimWorld;
 import java.time.Duration;
@@ -56,17 +55,20 @@ class WriteSchedulerTest {
   }
 
   @Test
-  void writesRunAtOnceWhileTheQueuesExceedTheirMemory() {
+  void noWriteIsQueuedWhileTheQueuesExceedTheirMemory() {
     scheduleWrites(0, BURST_COUNT);
     scheduler.trySchedule(createWrite(0, (int) WriteScheduler.QUEUED_BYTES_MAX), 1);
 
-    scheduleWrites(0, 5);
+    assertThat(scheduler.trySchedule(createWrite(0, 10), 1)).isFalse();
+    scheduleWrites(1, BURST_COUNT + 5);
+    assertThat(handledShards).hasSize(2 * BURST_COUNT + 5);
 
-    assertThat(handledShards).hasSize(BURST_COUNT + 5);
+    world.runFor(Duration.ofMillis(1));
+    assertThat(handledShards).hasSize(2 * BURST_COUNT + 6);
+    scheduleWrites(0, 1);
   }
 
   @Test
-  @ExpectedFailure("writes ahead of the neighbor")
   void neighborOvertakesAHotShardThatHasFilledTheQueues() {
     scheduleWrites(0, BURST_COUNT);
     scheduler.trySchedule(createWrite(0, (int) WriteScheduler.QUEUED_BYTES_MAX), 1);
