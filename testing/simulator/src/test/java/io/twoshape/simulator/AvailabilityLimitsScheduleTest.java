@@ -7,6 +7,7 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.protocol.Result;
+import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.SimNode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +30,18 @@ class AvailabilityLimitsScheduleTest extends ScriptedCluster {
     runMillis(5000);
 
     assertWriteIsAcknowledged();
+  }
+
+  @Test
+  @ExpectedFailure("the control leader")
+  void controlLogRunsWithOneDeadAndOneRestartedVoter() {
+    List<SimNode> nodes = cluster.getNodes(NodeInfo.Role.CONTROL, Site.A).subList(0, 2);
+
+    nodes.forEach(SimNode::losePower);
+    cluster.restartNode(nodes.getFirst());
+    runMillis(5000);
+
+    assertThat(cluster.findLeader(Group.CONTROL)).as("the control leader").isNotNull();
   }
 
   @Test
