@@ -39,6 +39,7 @@ final class Ambiguities {
   static boolean isAmbiguous(Tokens tokens, DeliveryLine line, int cityEnd, TokenClass country) {
     return mayBeRoadNumber(tokens, line)
         || mayBeHouseNumberList(tokens, line)
+        || mayBeLetteredStreet(tokens, line)
         || mayLackCity(tokens, line, cityEnd)
         || (country == US_COUNTRY && mayEndWithUnitLetter(tokens, line))
         || mayHaveLongerCity(tokens, line.getCityStart(), cityEnd, country)
@@ -50,6 +51,10 @@ final class Ambiguities {
   static boolean isAmbiguousContinental(
       Tokens tokens, int streetEnd, int postalStart, int countryStart) {
     return (streetEnd < postalStart && matchesText(tokens, streetEnd, postalStart, FURTHER_HOUSE))
+        || (countryStart == tokens.getCount() - 1
+            && tokens.hasClass(countryStart, TokenClass.CONTINENTAL_COUNTRY_CODE)
+            && tokens.matchesPattern(postalStart, "99999")
+            && ContinentalFormat.mayHaveProvince(tokens))
         || (countryStart < tokens.getCount()
             && matchesText(tokens, countryStart, tokens.getCount(), SPAIN_OR_ESPIRITO_SANTO)
             && !matchesText(tokens, 0, 1, SPANISH_TYPE));
@@ -76,6 +81,16 @@ final class Ambiguities {
         && areNeighbors(
             tokens.getText(line.unitStart(), line.unitEnd()),
             tokens.getText(line.streetStart(), line.streetEnd()));
+  }
+
+  /** "8120 - 128 A Street" may be house 8120 on 128A Street. */
+  private static boolean mayBeLetteredStreet(Tokens tokens, DeliveryLine line) {
+    int nameStart = line.streetStart() + 1;
+    return (line.unitHyphen() > 0 || line.streetStart() == 1)
+        && tokens.countLeadingDigits(0) > 0
+        && tokens.getLength(nameStart) == 1
+        && tokens.countLeadingDigits(nameStart) == 0
+        && StreetGrammar.isStrongType(tokens, nameStart + 1);
   }
 
   private static boolean areNeighbors(String unit, String street) {

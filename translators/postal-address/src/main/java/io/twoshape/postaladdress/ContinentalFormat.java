@@ -99,7 +99,7 @@ final class ContinentalFormat {
   }
 
   /** In an Italian address, "FR" and "CH" after the city are provinces. */
-  private static boolean mayHaveProvince(Tokens tokens) {
+  static boolean mayHaveProvince(Tokens tokens) {
     return tokens.isVersion2()
         || (tokens.hasClass(0, ITALIAN_TYPE)
             && !Ascii.equalsIgnoreCase(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
 import io.twoshape.core.codec.ByteSlice;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.plan.spi.TextFields;
 import io.twoshape.plan.spi.Translator;
 import java.io.IOException;
@@ -184,6 +185,12 @@ class PostalAddressTranslatorTest {
     assertThat(TRANSLATOR.split("12 Main St East Selkirk MB R0E 0M0")).isNull();
     assertThat(TRANSLATOR.split("12 Main St E Selkirk MB")).isNull();
     assertThat(TRANSLATOR.split("12 King St East Hamilton ON L8N 1A1")).isNotNull();
+  }
+
+  @Test
+  @ExpectedFailure("12 Elm St.*Gate")
+  void declinesARemarkThatIsAlsoACity() {
+    assertThat(TRANSLATOR.split("12 Elm St, Gate, OK, USA")).isNull();
   }
 
   @Property(tries = 2000, seed = "1")
