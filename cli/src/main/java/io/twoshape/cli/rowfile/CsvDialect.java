@@ -33,6 +33,7 @@ final class CsvDialect {
   private final Origin origin;
   private final boolean tabSeparated;
   private final boolean hasVersionColumn;
+  private final boolean hasQuotedHeader;
   private final ReadOptions options;
   private final NumberDialect numbers;
 
@@ -48,10 +49,12 @@ final class CsvDialect {
       char separator,
       boolean hasVersionColumn,
       boolean hasExportHeader,
+      boolean hasQuotedHeader,
       ReadOptions options) {
     this.origin = origin;
     this.tabSeparated = separator == '\t';
     this.hasVersionColumn = hasVersionColumn;
+    this.hasQuotedHeader = hasQuotedHeader;
     this.options = options;
     numbers =
         new NumberDialect(
@@ -140,16 +143,19 @@ final class CsvDialect {
       throw createDumpRefusal(
           "quotes in column '" + column.name() + "' that may be part of the text");
     }
+    // R quotes its header and all text, and writes a missing value as NA.
     if (!cell.quoted()
-        && text.equals(TextDumpReader.MYSQL_CLIENT_NULL)
+        && (text.equals(TextDumpReader.MYSQL_CLIENT_NULL) || (hasQuotedHeader && text.equals("NA")))
         && options.nullText() == null) {
-      String evidence = "the word NULL in column '" + column.name() + "'";
+      String evidence = "the word " + text + " in column '" + column.name() + "'";
       throw mayBeDump
           ? createDumpRefusal(evidence)
           : FileColumns.createRefusal(
               "the file has "
                   + evidence
-                  + "; give --null NULL if it means null, or --no-escapes if it is text");
+                  + "; give --null "
+                  + text
+                  + " if it means null, or --no-escapes if it is text");
     }
   }
 

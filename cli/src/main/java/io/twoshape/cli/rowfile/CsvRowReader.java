@@ -83,6 +83,7 @@ final class CsvRowReader implements RowReader {
                 shape.getColumnNames().stream()
                     .filter(name -> !name.equals(FileShape.VERSION.name()))
                     .toList()),
+            header.indexOf('"') >= 0,
             options);
   }
 

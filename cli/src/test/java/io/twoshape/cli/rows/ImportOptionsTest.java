@@ -46,6 +46,8 @@ class ImportOptionsTest {
         arguments(dittoMarks, "--no-escapes", "note", "\nm\tok\nn\t"),
         arguments("\"id\",\"note\"\n\"k\",NULL\n", "--null NULL", "note", null),
         arguments("id,note\nk,\"NULL\"\nm,NULL\n", "--null NULL", "note", "NULL"),
+        arguments("\"id\",\"note\"\n\"k\",NA\n", "--null NA", "note", null),
+        arguments("\"id\",\"note\"\r\n\"k\",NA\r\n", "--no-escapes", "note", "NA"),
         arguments("id,note\nk,NULL\n", "--no-escapes", "note", "NULL"),
         arguments("id;ratio\r\nk;1.250\r\n", "--decimal comma", "ratio", 1250.0),
         arguments("id\tratio\r\nk\t1.250\r\n", "--decimal point", "ratio", 1.25),
