@@ -10,4 +10,4 @@
 
 **Test.** `WrittenValuesTest.correctionOfAFailedRowAppliesTheAmendmentToItsOtherColumns`.
 
-**Cost.** A derived value that the correcting PUT saved unchanged reads back as the amended plan derives it.
+**Cost.** A correcting PUT that saves such a derived value unchanged [is refused](correcting-save-reads-back.md).

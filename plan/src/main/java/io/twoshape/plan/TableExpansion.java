@@ -137,6 +137,9 @@ final class TableExpansion {
                   + previous.planName());
     }
     for (PlanOperation earlier : Plan.restore(table, previous).operations()) {
+      if (earlier.sharesCell()) {
+        requireSameRename(earlier, previous);
+      }
       if (earlier.sharesCell() || earlier.getTargets().isEmpty()) {
         continue;
       }
@@ -155,6 +158,25 @@ final class TableExpansion {
       previous.target().columns().stream()
           .filter(column -> names.contains(column.name()))
           .forEach(column -> retainedIds.put(column.name(), column.id()));
+    }
+  }
+
+  /** A renamed column's cell does not record which shape wrote it. */
+  private void requireSameRename(PlanOperation rename, Migration previous) {
+    String name = rename.getOutputNames(Direction.UP).getFirst();
+    for (PlanOperation later : plan.operations()) {
+      if (later.getOutputNames(Direction.UP).contains(name)
+          && !(later.sharesCell()
+              && later.getInputNames(Direction.UP).equals(rename.getInputNames(Direction.UP)))) {
+        throw plan.document()
+            .createError(
+                "this plan would change what clients wrote to column %s, which the rolled-back plan %s only renamed; keep that rename, or correct such values in column %s and run 'migrate discard --table %s' first"
+                    .formatted(
+                        name,
+                        previous.planName(),
+                        rename.getInputNames(Direction.UP).getFirst(),
+                        table.name()));
+      }
     }
   }
 

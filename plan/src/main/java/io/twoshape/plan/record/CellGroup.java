@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -157,10 +158,16 @@ sealed class CellGroup permits PartialCellGroup {
    * Updates the outputs of {@code direction} after a client changed some of its inputs.
    *
    * @param written the result of {@link #findWrittenSlots} before the write
+   * @param isDetermined whether the write determines the column of that name
    * @param mayRefuse whether to refuse the write rather than replace an independent value
    */
   void applyChange(
-      Cells cells, Direction direction, BitSet changed, BitSet written, boolean mayRefuse) {
+      Cells cells,
+      Direction direction,
+      BitSet changed,
+      BitSet written,
+      Predicate<String> isDetermined,
+      boolean mayRefuse) {
     @Nullable Object[] edited =
         direction == Direction.UP && isTargetWritten(cells)
             ? operation.carryEdit(readValues(cells, targetSlots), readValues(cells, sourceSlots))

@@ -11,6 +11,7 @@ import io.twoshape.plan.operation.PlanOperation;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class PartialCellGroup extends CellGroup {
   /** The slots that count as written after a write, and the outputs that depend on it. */
   private record Change(BitSet writtenSlots, BitSet affectedSlots) {}
+
+  private record Values(@Nullable Object[] sources, @Nullable Object[] targets) {}
 
   private final ColumnDependencies dependencies;
 
@@ -42,20 +45,48 @@ final class PartialCellGroup extends CellGroup {
 
   @Override
   void applyChange(
-      Cells cells, Direction direction, BitSet changed, BitSet written, boolean mayRefuse) {
+      Cells cells,
+      Direction direction,
+      BitSet changed,
+      BitSet written,
+      Predicate<String> isDetermined,
+      boolean mayRefuse) {
     Change change = describeChange(direction, changed, written);
     int[] outputSlots = getOutputSlots(direction);
     // Outputs that are all null hold nothing to keep, and no expression has run on them.
     if (Arrays.stream(outputSlots).anyMatch(change.writtenSlots()::get)
         && Arrays.stream(outputSlots).anyMatch(cells::hasValue)) {
-      if (tryDeriveCells(cells, change)) {
+      Values values = deriveAgreeingValues(cells, change);
+      String replacedName =
+          values == null ? null : findReplacedInput(cells, direction, values, isDetermined);
+      if (values != null && replacedName == null) {
+        storeCells(cells, values, change);
         return;
       }
       if (mayRefuse) {
-        throw new RefusalException(ErrorCode.BAD_REQUEST, dependencies.describeConflict(direction));
+        throw new RefusalException(
+            ErrorCode.BAD_REQUEST,
+            replacedName == null
+                ? dependencies.describeConflict(direction)
+                : "the amended plan derives another value for column '%s' of this failed row; patch only the column that fails, or change this one too"
+                    .formatted(replacedName));
       }
     }
     replaceOutputs(cells, direction);
+  }
+
+  /** Returns a column that an earlier attempt derived, and that would not read back as saved. */
+  private @Nullable String findReplacedInput(
+      Cells cells, Direction direction, Values values, Predicate<String> isDetermined) {
+    int[] slots = getInputSlots(direction);
+    @Nullable Object[] inputs = direction == Direction.UP ? values.sources() : values.targets();
+    for (int i = 0; i < slots.length; i++) {
+      if (!Objects.equals(cells.get(slots[i]), inputs[i])
+          && isDetermined.test(getInputNames(direction).get(i))) {
+        return getInputNames(direction).get(i);
+      }
+    }
+    return null;
   }
 
   @Override
@@ -81,9 +112,12 @@ final class PartialCellGroup extends CellGroup {
 
   @Override
   void convertBothShapes(Cells cells) {
-    if (!tryDeriveCells(cells, new Change(findWrittenSlots(cells), new BitSet()))) {
+    Change change = new Change(findWrittenSlots(cells), new BitSet());
+    Values values = deriveAgreeingValues(cells, change);
+    if (values == null) {
       throw createDisagreement();
     }
+    storeCells(cells, values, change);
   }
 
   @Override
@@ -110,18 +144,20 @@ final class PartialCellGroup extends CellGroup {
    * Derives every cell that is not written, unless the shapes would disagree. An unaffected one
    * changes only if an earlier attempt derived it.
    */
-  private boolean tryDeriveCells(Cells cells, Change change) {
+  private @Nullable Values deriveAgreeingValues(Cells cells, Change change) {
     @Nullable Object[] sources =
         deriveValues(cells, Direction.DOWN, readValues(cells, targetSlots), change);
     @Nullable Object[] targets = deriveValues(cells, Direction.UP, sources, change);
-    if (!dependencies.checkAgreement(Direction.UP, sources, targets)) {
-      return false;
-    }
-    storeValues(cells, sourceSlots, sources, change);
-    storeValues(cells, targetSlots, targets, change);
+    return dependencies.checkAgreement(Direction.UP, sources, targets)
+        ? new Values(sources, targets)
+        : null;
+  }
+
+  private void storeCells(Cells cells, Values values, Change change) {
+    storeValues(cells, sourceSlots, values.sources(), change);
+    storeValues(cells, targetSlots, values.targets(), change);
     clearSourceTombstones(cells);
     markWritten(cells, change.writtenSlots());
-    return true;
   }
 
   private @Nullable Object[] deriveValues(

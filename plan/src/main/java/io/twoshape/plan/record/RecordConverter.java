@@ -26,8 +26,9 @@ final class RecordConverter {
    * Why the current plan cannot convert a group.
    *
    * @param readable whether an earlier plan has converted it instead
+   * @param untranslated whether a source value failed when it was written
    */
-  record Failure(RefusalException cause, boolean readable) {}
+  record Failure(RefusalException cause, boolean readable, boolean untranslated) {}
 
   private final List<CellGroup> groups;
   private final List<EarlierAttempt> earlierAttempts;
@@ -88,11 +89,13 @@ final class RecordConverter {
       }
       return null;
     } catch (RefusalException e) {
+      boolean untranslated = group.isMarkedUntranslated(cells);
       return new Failure(
           e,
-          !group.isMarkedUntranslated(cells)
+          !untranslated
               && !group.operation.lacksTimeZoneDatabase()
-              && tryEarlierPlans(cells, group));
+              && tryEarlierPlans(cells, group),
+          untranslated);
     }
   }
 

@@ -40,6 +40,16 @@ public final class TableMapper implements RecordMapper {
       return failure == null || failure.readable() ? null : failure.cause();
     }
 
+    boolean wasUntranslated(CellGroup group) {
+      Failure failure = failures.get(group);
+      return failure != null && failure.untranslated();
+    }
+
+    /** A PUT also determines the columns that it omits. */
+    boolean determinesColumn(String name) {
+      return replace || row.contains(name);
+    }
+
     boolean namesAllTargets(CellGroup group) {
       return group.getInputNames(Direction.DOWN).stream().allMatch(row::contains);
     }
@@ -262,7 +272,7 @@ public final class TableMapper implements RecordMapper {
       RefusalException unreadable = write.findUnreadableCause(group);
       boolean groupChanged = write.insert() || group.containsAny(changed);
       boolean sourceUnreadable =
-          unreadable != null && group.isTargetWritten(cells) && !group.isMarkedUntranslated(cells);
+          unreadable != null && group.isTargetWritten(cells) && !write.wasUntranslated(group);
       if (sourceUnreadable) {
         // The source cells are an earlier attempt's, so the write must replace all or none.
         List<String> names = group.getInputNames(Direction.UP);
@@ -280,7 +290,8 @@ public final class TableMapper implements RecordMapper {
         if (write.insert() || sourceUnreadable) {
           group.replaceOutputs(cells, Direction.UP);
         } else {
-          group.applyChange(cells, Direction.UP, changed, written[i], targetWritable);
+          group.applyChange(
+              cells, Direction.UP, changed, written[i], write::determinesColumn, targetWritable);
         }
       } catch (RefusalException e) {
         // A defective plan must not stop the old application, so the row stays unconverted for
@@ -329,7 +340,8 @@ public final class TableMapper implements RecordMapper {
           || (group.isAddedColumn() && !write.replace() && write.namesAllTargets(group))) {
         group.replaceOutputs(cells, Direction.DOWN);
       } else if (group.containsAny(changed)) {
-        group.applyChange(cells, Direction.DOWN, changed, written[i], true);
+        group.applyChange(
+            cells, Direction.DOWN, changed, written[i], write::determinesColumn, true);
       } else {
         group.markWritten(cells, written[i]);
         converted &= !write.failures().containsKey(group);

@@ -24,6 +24,8 @@ class WrittenValuesTest {
       "transform: {columns: [dollars], into: [{name: cents, type: integer}], up: {cents: dollars * 100}, down: {dollars: cents / 10}}";
   private static final String SIZES =
       "transform: {columns: [kg, cm], into: [{name: g, type: integer}, {name: mm, type: integer}], up: {g: 'kg != null && kg >= 0 ? dyn(kg * 1000) : null', mm: 'cm != null ? int(cm) * 10 : 0'}, down: {kg: 'g != null ? dyn(g / 1000) : null', cm: string(mm / 10)}}";
+  private static final String GROSS_WEIGHT =
+      "transform: {columns: [net, tare], into: [{name: net_g, type: integer}, {name: gross_g, type: integer}], up: {net_g: net * 1000, gross_g: (net + tare) * 1000}, down: {net: net_g / 1000, tare: (gross_g - net_g) / 1000}}";
   private static final String TWO_COPIES =
       "transform: {columns: [body], into: [{name: raw, type: text}, {name: search, type: text}], up: {raw: body, search: body.lowerAscii()}, down: {body: raw}}";
 
@@ -60,8 +62,7 @@ class WrittenValuesTest {
   void writeThatCannotKeepAnIndependentValueIsRefusedWhileBothShapesAreWritable() {
     StoredRow row =
         new StoredRow(parseTable("net integer, tare integer"))
-            .runPlan(
-                "transform: {columns: [net, tare], into: [{name: net_g, type: integer}, {name: gross_g, type: integer}], up: {net_g: net * 1000, gross_g: (net + tare) * 1000}, down: {net: net_g / 1000, tare: (gross_g - net_g) / 1000}}")
+            .runPlan(GROSS_WEIGHT)
             .putRow("v2", "{'net_g':1750,'gross_g':2750}");
 
     assertThatThrownBy(() -> row.patchRow("v1", "{'tare':2}"))
@@ -84,6 +85,70 @@ class WrittenValuesTest {
         .patchRow(shape, patch)
         .assertRow("v1", "{'kg':5,'cm':'30'}")
         .assertRow("v2", "{'g':5000,'mm':300}");
+  }
+
+  @Test
+  void correctingSaveIsRefusedIfAValueWouldNotReadBack() {
+    StoredRow row =
+        new StoredRow(parseTable("kg integer, cm text"))
+            .runPlan(SIZES.replace("1000", "100").replace("int(cm)", "size(cm)"))
+            .putRow("v1", "{'kg':5,'cm':'long'}")
+            .runPlan(SIZES)
+            .assertRow("v2", "{'g':500,'mm':40}");
+
+    assertThatThrownBy(() -> row.putRow("v2", "{'g':500,'mm':300}"))
+        .hasMessageContaining("another value for column 'g'");
+    row.putRow("v2", "{'g':5000,'mm':300}").assertRow("v1", "{'kg':5,'cm':'30'}");
+  }
+
+  @Test
+  void correctingSaveAfterARollbackReadsBack() {
+    new StoredRow(parseTable("kg integer, cm text"))
+        .runPlan(SIZES.replace("1000", "100"))
+        .putRow("v2", "{'g':5000,'mm':0}")
+        .runPlan(SIZES.replace("mm / 10", "mm * mm / mm / 10"))
+        .enterStage(Stage.RETAINED)
+        .assertRow("v1", "{'kg':50,'cm':'0'}")
+        .putRow("v1", "{'kg':50,'cm':'30'}")
+        .assertRow("v1", "{'kg':50,'cm':'30'}");
+  }
+
+  @Test
+  void untranslatableValueBesideAWrittenNullCanBeCorrected() {
+    new StoredRow(parseTable("kg integer, cm text"))
+        .runPlan(SIZES)
+        .putRow("v2", "{'g':null,'mm':300}")
+        .enterStage(Stage.RETAINED)
+        .patchRow("v1", "{'cm':'30 cm'}")
+        .patchRow("v1", "{'cm':'31'}")
+        .assertRow("v2", "{'g':null,'mm':310}");
+  }
+
+  @Test
+  @ExpectedFailure("1750.*1000")
+  void conflictingWriteAfterARollbackKeepsAnIndependentValue() {
+    StoredRow row =
+        new StoredRow(parseTable("net integer, tare integer"))
+            .runPlan(GROSS_WEIGHT)
+            .putRow("v2", "{'net_g':1750,'gross_g':2750}")
+            .enterStage(Stage.RETAINED)
+            .patchRow("v1", "{'tare':2}");
+
+    assertThat(row.readRow("v2").get("net_g")).isEqualTo(1750L);
+  }
+
+  @Test
+  void secondAttemptCannotDeriveARenamedColumn() {
+    StoredRow row =
+        new StoredRow(parseTable("dollars integer"))
+            .runPlan("rename_column: {from: dollars, to: cents}")
+            .putRow("v2", "{'cents':550}")
+            .enterStage(Stage.RETAINED);
+
+    assertThatThrownBy(() -> row.runPlan(CENTS))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("would change what clients wrote to column cents");
+    row.runPlan("rename_column: {from: dollars, to: amount}").assertRow("v2", "{'amount':550}");
   }
 
   @Test

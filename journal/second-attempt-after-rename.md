@@ -1,0 +1,13 @@
+# A second attempt changed what a client wrote to a renamed column
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** A plan renamed `weight_kg` to `grams` and forgot the factor. A client wrote 2,000 grams. After a rollback, the corrected plan made them 2,000,000.
+
+**Cause.** Both shapes share a renamed column's cell, which does not record who wrote it. The check of a later plan skipped such columns.
+
+**Fix.** A later plan that gives that name to another cell is refused. The operator must decide which values are meant, and discard.
+
+**Test.** `WrittenValuesTest.secondAttemptCannotDeriveARenamedColumn`.
+
+**Rejected.** The same refusal for a column that the first plan left alone. It has one name and one meaning in both shapes, so translating it is right.
