@@ -48,6 +48,25 @@ final class ColumnDefaultsIT extends ShapeFixture {
   }
 
   @Test
+  void ownersDefaultSurvivesADropOfTheView() {
+    migrateTo(Phase.DUAL_SHAPE, WEIGHT_TABLE + "; ALTER TABLE t ADD status text", GRAMS_PLAN);
+    executeAsAdmin("ALTER VIEW t_v2.t ALTER grams SET DEFAULT 1000");
+    shard.rollBackTo(Phase.BASELINE);
+    shard.startMigration(GRAMS_PLAN + "  - rename_column: {from: note, to: remark}");
+    shard.advanceTo(Phase.DUAL_SHAPE);
+    assertThat(newApp.queryLong("INSERT INTO t VALUES (2) RETURNING grams")).isEqualTo(1000);
+
+    executeAsAdmin("ALTER VIEW t_v2.t ALTER grams SET DEFAULT 2000");
+    shard.waitUntil(
+        () ->
+            owner.queryBoolean(
+                "SELECT obj_description('twoshape_table_1.count_write'::regproc) ~ '2000'"));
+    owner.execute("ALTER TABLE t DROP status CASCADE");
+    shard.waitUntil(() -> owner.queryBoolean("SELECT to_regclass('t_v2.t') IS NOT NULL"));
+    assertThat(newApp.queryLong("INSERT INTO t VALUES (3) RETURNING grams")).isEqualTo(2000);
+  }
+
+  @Test
   void defaultThatIsTooLongIsRefused() {
     migrateTo(
         Phase.DUAL_SHAPE,

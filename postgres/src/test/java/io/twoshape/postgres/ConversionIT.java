@@ -74,6 +74,35 @@ final class ConversionIT extends ShapeFixture {
   }
 
   @Test
+  void addressThatAForeignKeyRejectsStaysUnparsed() {
+    migrateTo(Phase.DUAL_SHAPE, PARTITIONED_TABLE, readAddressPlan());
+    owner.execute(
+        "CREATE TABLE cities (name text PRIMARY KEY); INSERT INTO cities VALUES ('Boston'); ALTER TABLE t_low ADD FOREIGN KEY (twoshape_6_city) REFERENCES cities");
+    oldApp.execute(
+        "INSERT INTO t (id, address) VALUES (2, '2 Oak Ave, Salem, OR 97301'), (3, '3 Elm St, Boston, MA 02108'), (100, '2 Oak Ave, Salem, OR 97301')");
+    awaitRefinement();
+    assertThat(newApp.queryTexts("SELECT city FROM t ORDER BY id"))
+        .containsExactly("Boston", null, "Boston", "Salem");
+  }
+
+  @Test
+  void editAtBaselineKeepsTheFieldsThatAClientWrote() {
+    migrateTo(Phase.DUAL_SHAPE, ADDRESS_TABLE, readAddressPlan());
+    newApp.execute("UPDATE t SET unit = 'rear dock'");
+    shard.rollBackTo(Phase.BASELINE);
+    oldApp.execute("UPDATE t SET address = replace(address, '02108', '02109')");
+    migrateTo(
+        Phase.CONTRACT,
+        "CREATE TABLE u (id int PRIMARY KEY, weight int)",
+        GRAMS_PLAN.replace("table: t", "table: u"));
+    shard.startMigration(readAddressPlan());
+    shard.advanceTo(Phase.DUAL_SHAPE);
+    awaitRefinement();
+    assertThat(newApp.queryTexts(READ_ADDRESS))
+        .containsExactly("(\"1 Elm St\",\"rear dock\",Boston,02109,)");
+  }
+
+  @Test
   void refinementFollowsAChangedKey() {
     migrateTo(Phase.DUAL_SHAPE, ADDRESS_TABLE, readAddressPlan());
     oldApp.execute("UPDATE t SET address = '2 Oak Ave, Salem, OR 97301'; UPDATE t SET id = 2");

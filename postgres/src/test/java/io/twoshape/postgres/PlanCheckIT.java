@@ -246,13 +246,22 @@ final class PlanCheckIT extends ShapeFixture {
         WEIGHT_TABLE
             + """
             ; CREATE FUNCTION list_rows() RETURNS SETOF t LANGUAGE sql AS 'SELECT id, weight, note FROM public.t';
+            ALTER TABLE t ADD number serial;
+            CREATE FUNCTION generate_number() RETURNS bigint LANGUAGE sql SET search_path = public AS $$SELECT nextval('t_number_seq')$$;
+            CREATE FUNCTION valid_number() RETURNS bigint LANGUAGE sql AS $$SELECT nextval('t_number_seq')$$;
+            CREATE FUNCTION record_history() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN EXECUTE format('DELETE FROM %I.history', TG_TABLE_SCHEMA); END$$;
+            CREATE TRIGGER record_history AFTER DELETE ON t EXECUTE FUNCTION record_history();
             CREATE FUNCTION add_item() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE t SET weight = weight + 1; RETURN NEW; END'
             """);
     assertThat(describePlanBlockers(GRAMS_PLAN)).contains("public.list_rows()");
     owner.execute("DROP FUNCTION list_rows");
     shard.startMigration(GRAMS_PLAN);
     shard.advanceTo(Phase.SITE_CUTOVER);
-    shard.waitUntil(() -> shard.describeBlockers().contains("public.add_item()"));
+    for (String name : List.of("add_item", "generate_number", "record_history")) {
+      shard.waitUntil(() -> shard.describeBlockers().contains("public." + name + "()"));
+      owner.execute("DROP FUNCTION " + name + " CASCADE");
+    }
+    shard.waitUntil(() -> !shard.describeBlockers().contains("function"));
   }
 
   private String describeBlockersWithTrigger(String statement) {

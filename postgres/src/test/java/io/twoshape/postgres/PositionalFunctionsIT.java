@@ -53,6 +53,25 @@ final class PositionalFunctionsIT extends ShapeFixture {
   }
 
   @Test
+  void nameThatWouldBindToAnotherColumnOrAParameterIsRefused() {
+    shard.createTables(
+        WEIGHT_TABLE
+            + """
+            ; CREATE TABLE labels (item_id int, note text, remark text);
+            CREATE PROCEDURE unsafe_removed() LANGUAGE sql AS 'UPDATE labels SET note = (SELECT upper(note) FROM t WHERE id = item_id)';
+            CREATE PROCEDURE unsafe_added() LANGUAGE sql AS 'DELETE FROM labels WHERE EXISTS (SELECT FROM t WHERE remark IS NULL)';
+            CREATE PROCEDURE unsafe_parameter(remark text) LANGUAGE sql AS 'DELETE FROM t WHERE id::text = remark';
+            CREATE PROCEDURE valid_qualified() LANGUAGE sql AS 'UPDATE labels SET note = note || (SELECT t.note FROM t WHERE id = item_id)';
+            CREATE PROCEDURE valid_inner() LANGUAGE sql AS 'DELETE FROM t WHERE id IN (SELECT item_id FROM labels WHERE note = remark)';
+            CREATE PROCEDURE valid_insert(note text) LANGUAGE sql AS 'INSERT INTO t (id, note) VALUES (1, note)';
+            CREATE FUNCTION valid_output() RETURNS TABLE (note text) LANGUAGE sql AS 'INSERT INTO labels (note) SELECT note FROM t RETURNING note'
+            """);
+    assertThat(describePlanBlockers(HEADER + "  - rename_column: {from: note, to: remark}"))
+        .contains("unsafe_removed", "unsafe_added", "unsafe_parameter")
+        .doesNotContain("valid_");
+  }
+
+  @Test
   void blockerNamesTheLinesOfAFunctionThatIsPinnedToTheNewShape() {
     shard.createTables(
         WEIGHT_TABLE

@@ -6,6 +6,7 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
 import io.twoshape.core.row.RowProblem;
+import io.twoshape.postgres.shape.UpdateGuards;
 import org.junit.jupiter.api.Test;
 
 /** The states that release 0.2.0 can leave are repaired, by the driver or by the upgrade steps. */
@@ -35,8 +36,9 @@ final class UpgradeRemediesIT extends ShapeFixture {
             .getFirst();
     // The conversion's own update, applied to other rows.
     owner.execute(
-        "UPDATE t SET twoshape_3_street = '1 Elm St', %s = 0 WHERE id BETWEEN 2 AND 4"
-            .formatted(origin));
+        UpdateGuards.EXEMPTION
+            + "UPDATE t SET twoshape_3_street = '1 Elm St', %s = 0 WHERE id BETWEEN 2 AND 4"
+                .formatted(origin));
     assertThat(listProblemKeys(RowProblem.FAILED))
         .containsExactlyInAnyOrder("{\"id\": 2}", "{\"id\": 3}", "{\"id\": 4}");
     assertThat(shard.verifyRows().mismatch()).contains("migrate rows --failed", "migrate amend");

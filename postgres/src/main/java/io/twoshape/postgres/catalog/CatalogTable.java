@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 
 /**
  * A table as the catalog describes it.
@@ -146,12 +147,12 @@ public record CatalogTable(
 
   /** Returns the key of the row {@code alias} as jsonb, whose text no session setting changes. */
   public String formatJsonKey(String alias) {
-    return formatJsonObject(listKeyNames(), alias);
+    return formatJsonObject(listKeyNames(), column -> alias + "." + column.quoteName());
   }
 
   /** As {@link #formatJsonKey}, with {@link #listQueueKeyNames}. */
   public String formatQueueKey(String alias) {
-    return formatJsonObject(listQueueKeyNames(), alias);
+    return formatQueueKeyFrom(column -> alias + "." + column.quoteName());
   }
 
   /**
@@ -164,16 +165,17 @@ public record CatalogTable(
         + "]::text[])";
   }
 
-  private String formatJsonObject(List<String> names, String alias) {
+  /** As {@link #formatQueueKey(String)}, with the given expression for each column of the key. */
+  public String formatQueueKeyFrom(Function<CatalogColumn, String> formatValue) {
+    return formatJsonObject(listQueueKeyNames(), formatValue);
+  }
+
+  private String formatJsonObject(List<String> names, Function<CatalogColumn, String> formatValue) {
     return "jsonb_build_object("
         + Sql.formatList(
             key,
             column ->
-                Sql.quoteText(names.get(key.indexOf(column)))
-                    + ", "
-                    + alias
-                    + "."
-                    + column.quoteName())
+                Sql.quoteText(names.get(key.indexOf(column))) + ", " + formatValue.apply(column))
         + ")";
   }
 

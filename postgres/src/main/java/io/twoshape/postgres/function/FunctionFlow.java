@@ -5,6 +5,7 @@ import static io.twoshape.postgres.function.Token.getToken;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import io.twoshape.postgres.function.FunctionBody.Declaration;
 import io.twoshape.postgres.function.FunctionBody.Statement;
 import java.util.ArrayList;
@@ -37,6 +38,10 @@ final class FunctionFlow {
   private final Map<String, RowContent> createdRelations = new HashMap<>();
   private final SortedSet<Integer> matchLines = new TreeSet<>();
   private final SortedSet<Integer> unknownUseLines = new TreeSet<>();
+
+  /** The unqualified names that are looked up in the table. */
+  private final Map<String, Boolean> hasOtherColumnByName = new HashMap<>();
+
   private int line;
 
   private FunctionFlow(
@@ -49,20 +54,36 @@ final class FunctionFlow {
   }
 
   /**
-   * Returns the lines that use the table's whole rows in a way that is not known to be harmless.
+   * Analyzes every statement of {@code body}.
    *
    * @param columnsByRelation the columns of the relations and composite types that the body names
    * @param returnsRows whether the result of the last statement is the function's
    */
-  static SortedSet<Integer> listUnsafeLines(
+  static FunctionFlow traceFunction(
       FunctionBody body,
       SetMultimap<String, String> columnsByRelation,
       Predicate<Token> tableMatcher,
       boolean returnsRows) {
     FunctionFlow flow = new FunctionFlow(body, columnsByRelation, tableMatcher);
     flow.traceBody(returnsRows);
-    flow.matchLines.addAll(flow.unknownUseLines);
-    return flow.matchLines;
+    return flow;
+  }
+
+  /**
+   * Returns the lines that use the table's whole rows in a way that is not known to be harmless.
+   */
+  SortedSet<Integer> listUnsafeLines() {
+    return new TreeSet<>(Sets.union(matchLines, unknownUseLines));
+  }
+
+  /**
+   * Returns whether a query looks for {@code name} in the table, and would also find it elsewhere.
+   */
+  boolean hasSecondMeaning(String name, List<String> parameterNames) {
+    return hasOtherColumnByName.containsKey(name)
+        && (hasOtherColumnByName.get(name)
+            || parameterNames.contains(name)
+            || typesByVariable.containsKey(name));
   }
 
   /**
@@ -100,6 +121,14 @@ final class FunctionFlow {
     return name.equals(FunctionBody.COMPUTED_NAME)
         || typesByVariable.containsKey(name)
         || columnsByRelation.containsValue(name);
+  }
+
+  Set<String> getColumnNames(Token relation) {
+    return columnsByRelation.get(relation.text());
+  }
+
+  void reportLookup(String name, boolean hasOtherColumn) {
+    hasOtherColumnByName.merge(name, hasOtherColumn, Boolean::logicalOr);
   }
 
   void reportMatch() {

@@ -5,7 +5,6 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
-import io.twoshape.postgres.catalog.CatalogTable;
 import io.twoshape.postgres.sql.SqlSession;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,18 +15,19 @@ import java.util.Set;
 import java.util.function.Function;
 
 /**
- * Finds the functions that depend on the positions of a table's columns. The view, and the table
- * after contract, have other columns at those positions. PostgreSQL keeps only the text of such a
- * function, and resolves its names by each caller's search_path.
+ * Finds the functions that depend on the positions of a table's columns, or on which names it has.
+ * Both differ in the view, and in the table after contract. PostgreSQL keeps only the text of such
+ * a function, and resolves its names by each caller's search_path.
  */
-public record PositionalFunctions(SqlSession session, CatalogTable table, String viewSchema) {
+public record PositionalFunctions(SqlSession session, String qualifiedName, ShapeChange change) {
   private static final String CANDIDATES =
       """
       WITH plan (table_id, view_schema) AS (SELECT ?::regclass, ?::text),
       triggers AS (SELECT tgfoid FROM plan, pg_trigger WHERE tgrelid = table_id OR tgrelid IN (SELECT relid FROM plan, pg_partition_tree(table_id)))
       SELECT pg_proc.oid::regprocedure::text, lanname, prosrc, coalesce(proconfig::text, '') !~ 'search_path' OR strpos(proconfig::text, view_schema) > 0,
         pg_proc.oid IN (TABLE triggers), lanname = 'sql' AND prorettype <> 'void'::regtype,
-        prorettype IN (reltype, typarray) OR EXISTS (SELECT FROM unnest(proallargtypes, proargmodes) AS parameters (type_id, mode) WHERE type_id IN (reltype, typarray) AND mode <> 'i')
+        prorettype IN (reltype, typarray) OR EXISTS (SELECT FROM unnest(proallargtypes, proargmodes) AS parameters (type_id, mode) WHERE type_id IN (reltype, typarray) AND mode <> 'i'),
+        ARRAY(SELECT name FROM unnest(proargnames, proargmodes) AS parameters (name, mode) WHERE name <> '' AND (lanname <> 'sql' OR coalesce(mode, 'i') NOT IN ('o', 't')))
       FROM plan JOIN pg_class ON pg_class.oid = table_id JOIN pg_type ON pg_type.oid = reltype, pg_proc JOIN pg_language ON pg_language.oid = prolang
       WHERE pg_proc.oid >= 16384 AND lanname NOT IN ('c', 'internal') AND pronamespace::regnamespace::text !~ '^(pg_|information_schema$|twoshape)'
         AND (prosrc ~* regexp_replace(relname, '\\W', '.+', 'g') OR pg_proc.oid IN (TABLE triggers))
@@ -57,10 +57,10 @@ public record PositionalFunctions(SqlSession session, CatalogTable table, String
                     row.getBoolean(5),
                     row.getBoolean(6),
                     row.getBoolean(7),
-                    table.name(),
-                    viewSchema),
-            table.quoteName(),
-            viewSchema);
+                    SqlSession.readTexts(row, 8),
+                    change),
+            qualifiedName,
+            change.viewSchema());
     SetMultimap<String, String> columnsByRelation = readColumns(functions);
     List<String> blockers = new ArrayList<>();
     for (StoredFunction function : functions) {

@@ -6,9 +6,12 @@ import io.twoshape.postgres.function.Token.Kind;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows the table's whole rows through one query or expression, up to its result. Every use that
@@ -86,6 +89,7 @@ final class QueryFlow {
   };
 
   private final FunctionFlow function;
+  private final @Nullable QueryFlow outer;
   private final List<Token> tokens;
   private final Map<String, RowContent> queriesByName;
   private final Map<String, RowContent> relationsByAlias;
@@ -97,15 +101,21 @@ final class QueryFlow {
   private final BitSet relationIndexes = new BitSet();
 
   private final List<RowContent> sources = new ArrayList<>();
+
+  /** The columns of the sources other than the table. */
+  private final Set<String> otherColumnNames = new HashSet<>();
+
   private RowContent insertTarget = RowContent.NONE;
   private boolean isInsert;
 
   private QueryFlow(
       FunctionFlow function,
+      @Nullable QueryFlow outer,
       List<Token> tokens,
       Map<String, RowContent> queriesByName,
       Map<String, RowContent> relationsByAlias) {
     this.function = function;
+    this.outer = outer;
     this.tokens = tokens;
     this.queriesByName = queriesByName;
     this.relationsByAlias = relationsByAlias;
@@ -113,7 +123,7 @@ final class QueryFlow {
 
   /** Returns the content of the result of {@code tokens}. */
   static RowContent traceQuery(FunctionFlow function, List<Token> tokens) {
-    return new QueryFlow(function, tokens, Map.of(), Map.of()).traceNested(tokens, "");
+    return new QueryFlow(function, null, tokens, Map.of(), Map.of()).traceNested(tokens, "");
   }
 
   /** The later operands of a set operation can read the first one under {@code recursiveName}. */
@@ -125,7 +135,11 @@ final class QueryFlow {
       int end = findIndex(query, start, SET_OPERATORS);
       RowContent operand =
           new QueryFlow(
-                  function, query.subList(start, end), queries, new HashMap<>(relationsByAlias))
+                  function,
+                  this,
+                  query.subList(start, end),
+                  queries,
+                  new HashMap<>(relationsByAlias))
               .traceResult();
       if (start > 0 && operand.hasRow() != result.hasRow()) {
         function.reportMatch();
@@ -250,11 +264,14 @@ final class QueryFlow {
       // The aliases in a parenthesized join are visible outside it.
       List<Token> join = new ArrayList<>(Lexer.splitText("SELECT * FROM"));
       join.addAll(source.children());
-      content = new QueryFlow(function, join, queriesByName, relationsByAlias).traceResult();
+      QueryFlow joined = new QueryFlow(function, this, join, queriesByName, relationsByAlias);
+      content = joined.traceResult();
+      otherColumnNames.addAll(joined.otherColumnNames);
     } else if (getToken(end).isGroup()) {
       content = traceGroup(end++);
     } else {
       content = getRelationContent(source);
+      otherColumnNames.addAll(content.hasRow() ? Set.of() : function.getColumnNames(source));
     }
     end += getToken(end).isAnyOf("as") ? 1 : 0;
     Token alias = getToken(end);
@@ -332,7 +349,27 @@ final class QueryFlow {
     if (previous.isAnyOf("::")) {
       return traceCast(getToken(index - 2), token);
     }
-    return isReference(index) ? getValueContent(token.text()) : RowContent.NONE;
+    if (!isReference(index)) {
+      return RowContent.NONE;
+    }
+    // ORDER BY looks at the result's names first.
+    if (!clauses.get(index).equals("by")) {
+      traceLookup(token.text());
+    }
+    return getValueContent(token.text());
+  }
+
+  /** An unqualified name belongs to the innermost query that has such a column. */
+  private void traceLookup(String name) {
+    if (sources.stream().anyMatch(RowContent::hasRow)) {
+      function.reportLookup(name, hasOtherColumn(name));
+    } else if (outer != null && !otherColumnNames.contains(name)) {
+      outer.traceLookup(name);
+    }
+  }
+
+  private boolean hasOtherColumn(String name) {
+    return otherColumnNames.contains(name) || (outer != null && outer.hasOtherColumn(name));
   }
 
   private RowContent traceCast(Token value, Token type) {

@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * A function that may use the table {@code tableName}.
+ * A function that may use the table of {@code change}.
  *
  * @param resolvesView whether the table's unqualified name can lead to the view
  * @param isTrigger whether a trigger of the table calls it
@@ -25,8 +25,8 @@ record StoredFunction(
     boolean isTrigger,
     boolean returnsQueryResult,
     boolean returnsTableRow,
-    String tableName,
-    String viewSchema) {
+    List<String> parameterNames,
+    ShapeChange change) {
   Set<String> listNames() {
     List<Token> tokens = Lexer.splitText(source);
     return Stream.concat(
@@ -44,8 +44,29 @@ record StoredFunction(
     List<Token> tokens = Lexer.splitText(source);
     FunctionBody body = new FunctionBody(language, tokens);
     Predicate<Token> tableMatcher = createTableMatcher(tokens);
-    SortedSet<Integer> lines =
-        FunctionFlow.listUnsafeLines(body, columnsByRelation, tableMatcher, returnsQueryResult);
+    FunctionFlow flow =
+        FunctionFlow.traceFunction(body, columnsByRelation, tableMatcher, returnsQueryResult);
+    return (change.movesColumns()
+            ? findPositionalUse(body, columnsByRelation, tableMatcher, flow.listUnsafeLines())
+            : Optional.<String>empty())
+        .or(
+            () ->
+                change.unsharedNames().stream()
+                    .filter(name -> flow.hasSecondMeaning(name, parameterNames))
+                    .sorted()
+                    .findFirst()
+                    .map(
+                        name ->
+                            "function %s uses the name %s in a query of table %s, where it means a column of that table in one shape and something else in the other; qualify it"
+                                .formatted(signature, name, change.tableName())));
+  }
+
+  private Optional<String> findPositionalUse(
+      FunctionBody body,
+      SetMultimap<String, String> columnsByRelation,
+      Predicate<Token> tableMatcher,
+      SortedSet<Integer> lines) {
+    String tableName = change.tableName();
     if (returnsTableRow) {
       body.getStatements().stream()
           .filter(
@@ -76,6 +97,7 @@ record StoredFunction(
 
   /** If the table's name is a literal, any computed name in dynamic SQL may be that one. */
   private Predicate<Token> createTableMatcher(List<Token> tokens) {
+    String tableName = change.tableName();
     boolean hasLiteralName =
         Token.flattenGroups(tokens)
             .anyMatch(
@@ -83,6 +105,8 @@ record StoredFunction(
     return name ->
         (name.text().equals(tableName)
                 || (hasLiteralName && name.text().equals(FunctionBody.COMPUTED_NAME)))
-            && (name.qualifier().isEmpty() ? resolvesView : name.qualifier().equals(viewSchema));
+            && (name.qualifier().isEmpty()
+                ? resolvesView
+                : name.qualifier().equals(change.viewSchema()));
   }
 }

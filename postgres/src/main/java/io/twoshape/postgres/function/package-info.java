@@ -1,4 +1,4 @@
-/** Finds the functions of an application that match the columns of a table by position. */
+/** Finds the functions of an application that would use other columns in the new shape. */
 @NullMarked
 package io.twoshape.postgres.function;
 

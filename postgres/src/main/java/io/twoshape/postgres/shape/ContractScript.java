@@ -18,6 +18,10 @@ record ContractScript(SqlSession session, ShapeLayout layout) {
   String formatChanges() {
     List<String> actions = new ArrayList<>();
     layout.listReplacedColumns().forEach(column -> actions.add("DROP " + column.quoteName()));
+    layout
+        .stored()
+        .findColumn(UpdateGuards.MARKER.name())
+        .ifPresent(marker -> actions.add("DROP " + marker.quoteName()));
     for (Translation translation : layout.listTranslations()) {
       actions.add("DROP " + translation.origin().quoteName());
       actions.add("ALTER " + layout.getMarkedTarget(translation).quoteName() + " DROP DEFAULT");
@@ -55,11 +59,8 @@ record ContractScript(SqlSession session, ShapeLayout layout) {
     // The defaults that the owner has given the new shape.
     actions.addAll(
         session.queryTexts(
-            """
-        SELECT format('ALTER %I SET DEFAULT %s', attname, expression) FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum, pg_get_expr(adbin, adrelid) AS expression
-        WHERE adrelid = to_regclass(?) AND NOT starts_with(expression, 'COALESCE(NULL::') AND strpos(expression, ?) = 0
-        """,
-            layout.quoteViewName(), ViewDefaults.COPY_MARK));
+            "SELECT format('ALTER %I SET DEFAULT %s', column_name, expression) FROM twoshape.list_view_defaults(to_regclass(?))",
+            layout.quoteViewName()));
     String retiredSchema =
         ShapeLayout.formatShapeSchema(layout.table().name(), layout.table().shape().name());
     return formatRequiredFieldTriggers()

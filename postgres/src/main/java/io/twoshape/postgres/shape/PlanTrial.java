@@ -1,5 +1,6 @@
 package io.twoshape.postgres.shape;
 
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import io.twoshape.core.schema.Migration;
 import io.twoshape.plan.operation.Direction;
@@ -9,12 +10,14 @@ import io.twoshape.postgres.catalog.CatalogColumn;
 import io.twoshape.postgres.catalog.CatalogTable;
 import io.twoshape.postgres.catalog.DriverSchema;
 import io.twoshape.postgres.function.PositionalFunctions;
+import io.twoshape.postgres.function.ShapeChange;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Tests a plan against one database, without changing it. */
 public record PlanTrial(SqlSession session, ShapeLayout layout) {
@@ -99,10 +102,19 @@ public record PlanTrial(SqlSession session, ShapeLayout layout) {
                     .toList(),
                 changesColumns,
                 layout.migration().stage() == Migration.Stage.EXPANDED));
-    if (changesColumns) {
-      blockers.addAll(
-          new PositionalFunctions(session, layout.stored(), layout.getViewSchema()).listBlockers());
-    }
+    blockers.addAll(
+        new PositionalFunctions(
+                session,
+                layout.stored().quoteName(),
+                new ShapeChange(
+                    layout.stored().name(),
+                    layout.getViewSchema(),
+                    changesColumns,
+                    Sets.symmetricDifference(
+                            Set.copyOf(changedNames),
+                            Set.copyOf(layout.listColumnNames(Direction.DOWN)))
+                        .immutableCopy()))
+            .listBlockers());
     blockers.addAll(
         session.queryTexts(Sql.loadScript("subscriptions"), layout.stored().quoteName()));
     layout
@@ -136,17 +148,8 @@ public record PlanTrial(SqlSession session, ShapeLayout layout) {
   /** Returns a message for each function that seems to fail after contract, judged by its text. */
   public List<String> listBoundFunctions() {
     return session.queryTexts(
-        """
-        WITH functions AS (SELECT * FROM pg_proc, regexp_replace(?, '\\W', '.', 'g') AS schema, regexp_replace(?, '\\W', '.', 'g') AS name
-        WHERE pronamespace::regnamespace::text !~ '^(pg_|information_schema$|twoshape)' AND prosrc ~* ('\\m' || name || '\\M'))
-        SELECT format('function %s would not find the table after contract; let it use the new shape''s schema', oid::regprocedure) FROM functions
-        WHERE prosrc ~* ('\\m' || schema || '"?\\."?' || name || '\\M') OR proconfig::text ~ 'search_path' AND strpos(proconfig::text, ?) = 0
-        UNION ALL
-        SELECT format('function %s mentions the table and column %I, which contract removes; change or drop it', oid::regprocedure, removed)
-        FROM functions, unnest(?::text[]) AS removed WHERE prosrc ~* ('\\m' || regexp_replace(removed, '\\W', '.', 'g') || '\\M')
-        """,
-        layout.stored().schema(),
-        layout.stored().name(),
+        Sql.loadScript("bound-functions"),
+        layout.stored().quoteName(),
         layout.getViewSchema(),
         layout.listColumnNames(Direction.UP).stream()
             .filter(name -> !layout.migration().target().getColumnNames().contains(name))

@@ -270,6 +270,7 @@ public record ShapeLayout(Table table, Migration migration, Plan plan, CatalogTa
     Map<String, String> names = new LinkedHashMap<>();
     stored.columns().forEach(column -> names.put(column.name(), column.name()));
     listConflictingNames().forEach(names::remove);
+    names.remove(UpdateGuards.MARKER.name());
     listReplacedColumns().forEach(column -> names.remove(column.name()));
     listTranslations().forEach(translation -> names.remove(translation.origin().name()));
     for (PlanOperation operation : plan.operations()) {

@@ -34,6 +34,13 @@ public record ShapeRepairs(SqlSession session, ShapeLayout layout) {
             + new ShapeScripts(session, layout).formatInstallation(lossFenceId);
   }
 
+  public String planDefaultRecord() {
+    ViewDefaults defaults = new ViewDefaults(layout);
+    return session.queryBoolean("SELECT " + defaults.formatRecordChange() + " = ''")
+        ? ""
+        : defaults.formatRecording();
+  }
+
   /** After the primary key has got other columns, only a scan finds the queued rows again. */
   public String planKeyReplacement() {
     return layout.stored().hasUnrecordedKey()

@@ -119,8 +119,20 @@ public final class ShapeScripts {
     }
     return new Script(
         TableLock.formatLock(layout)
-            + (!writable && expected.isTargetWritable() ? checks.formatDualShapeCheck() : ""),
+            + (!writable && expected.isTargetWritable() ? checks.formatDualShapeCheck() : "")
+            + installed.map(previous -> formatQueueAdoption(layout, previous)).orElse(""),
         new ShapeScripts(session, layout).formatInstallation(0));
+  }
+
+  /** A new attempt carries the edits that the previous one has not refined, as at baseline. */
+  private static String formatQueueAdoption(ShapeLayout layout, Installation previous) {
+    return previous.attempt() == layout.migration().attempt()
+        ? ""
+        : "UPDATE twoshape.queue SET attempt = %s WHERE attempt = %s AND written_fields IS NOT NULL AND %s;\n"
+            .formatted(
+                layout.migration().attempt(),
+                previous.attempt(),
+                layout.stored().formatEntryFilter());
   }
 
   private Script planClosing(Installation installed) {
@@ -166,10 +178,7 @@ public final class ShapeScripts {
   private String formatColumns() {
     StringBuilder script = new StringBuilder();
     BiConsumer<CatalogColumn, String> addColumn =
-        (column, options) ->
-            script.append(
-                "ALTER TABLE %s ADD COLUMN IF NOT EXISTS %s %s%s;\n"
-                    .formatted(table, column.quoteName(), column.type(), options));
+        (column, options) -> script.append(formatAddition(column, options));
     for (PlanOperation operation : layout.plan().operations()) {
       for (CatalogColumn target : layout.listTargets(operation)) {
         if (operation instanceof AddColumn) {
@@ -182,6 +191,11 @@ public final class ShapeScripts {
     }
     layout.listTranslations().forEach(translation -> addColumn.accept(translation.origin(), ""));
     return script.toString();
+  }
+
+  private String formatAddition(CatalogColumn column, String options) {
+    return "ALTER TABLE %s ADD COLUMN IF NOT EXISTS %s %s%s;\n"
+        .formatted(table, column.quoteName(), column.type(), options);
   }
 
   /** A target compares as its sources do, if they agree. */
@@ -207,10 +221,19 @@ public final class ShapeScripts {
     Optional<Installation> previous = Installation.findInstalled(session, layout.table());
     boolean sameAttempt =
         previous.filter(installed -> installed.attempt() == expected.attempt()).isPresent();
+    UpdateGuards guards = new UpdateGuards(layout);
+    // A repair runs at each site by itself, so a column that it added would stop a move's stream.
+    boolean hasMarker =
+        guards.needsMarker()
+            && (!sameAttempt
+                || layout.stored().findColumn(UpdateGuards.MARKER.name()).isPresent()
+                || session.queryBoolean("SELECT copy_id IS NULL FROM twoshape.control"));
+    script.append(hasMarker ? formatAddition(UpdateGuards.MARKER, "") : "");
     // A new attempt scans every partition, and format 1 marked none.
     boolean marksPartitions = !sameAttempt || previous.orElseThrow().tableHash().isEmpty();
     previous.ifPresent(
         installed -> {
+          script.append(new ViewDefaults(layout).formatRecording());
           script.append("ALTER SCHEMA %1$s RENAME TO %1$s_replaced;\n".formatted(schema));
           if (!installed.viewSchema().equals(expected.viewSchema())) {
             script.append(
@@ -237,8 +260,11 @@ public final class ShapeScripts {
         + triggers.formatTranslationTrigger()
         + triggers.formatCounter()
         + new ShapeView(session, layout).formatCreation(expected.isTargetWritable(), sameAttempt)
+        + new ViewDefaults(layout).formatRestoration(schema + "_replaced")
         + new WriterMarks(layout).formatCreation()
+        + guards.formatCreation(hasMarker)
         + new ViewDefaults(layout).formatCreation()
+        + new ViewDefaults(layout).formatRecording()
         + formatRemoval(schema + "_replaced")
         + """
         SELECT twoshape.run_script(format(%3$s, relid)) FROM pg_partition_tree(%2$s) WHERE level > 0;

@@ -28,6 +28,9 @@ public record Translation(
   static final int VIEW_INSERT_ORIGIN = -1;
   static final int TABLE_INSERT_ORIGIN = 1;
 
+  /** In an update: a client assigns null to a field of unparsed text. */
+  static final int CLEARED_FIELD_ORIGIN = -1;
+
   /** In an update: the driver has split the source. */
   public static final int REFINED_ORIGIN = 0;
 

@@ -82,7 +82,11 @@ record TriggerFunction(ShapeLayout layout, Mode mode) {
         .listTranslations()
         .forEach(
             translation ->
-                body.append(formatDirection(translation))
+                body.append(
+                        translation.isDeferred()
+                            ? new UpdateGuards(layout).formatPendingFieldCheck(translation)
+                            : "")
+                    .append(formatDirection(translation))
                     .append(formatSourceRules(translation))
                     .append(formatTranslation(translation)));
     if (layout.stored().partitioned()) {
@@ -245,7 +249,7 @@ record TriggerFunction(ShapeLayout layout, Mode mode) {
             .formatted(
                 translation.origin().quoteName(),
                 source,
-                translation.index(),
+                translation.origin().name(),
                 CatalogColumn.formatReferences("OLD", translation.targets()));
     return "IF NEW.%s IS NOT NULL THEN PERFORM %s; END IF;"
         .formatted(source, formatEnqueue("NULL", writtenFields));

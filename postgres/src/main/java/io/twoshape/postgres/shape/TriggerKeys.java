@@ -45,12 +45,9 @@ record TriggerKeys(ShapeLayout layout) {
 
   /** As {@link CatalogTable#formatQueueKey}, for the record new_key or old_key. */
   String formatQueueKey(String recordName) {
-    List<String> names = layout.stored().listQueueKeyNames();
-    return "jsonb_build_object("
-        + Sql.formatList(
-            names,
-            name -> Sql.quoteText(name) + ", " + recordName + ".f" + (names.indexOf(name) + 1))
-        + ")";
+    CatalogTable stored = layout.stored();
+    return stored.formatQueueKeyFrom(
+        column -> recordName + ".f" + (stored.key().indexOf(column) + 1));
   }
 
   private String formatCalls(String row) {

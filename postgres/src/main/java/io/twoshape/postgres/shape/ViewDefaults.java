@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
  */
 record ViewDefaults(ShapeLayout layout) {
   /** Tells a copy from a default that the owner has given the view. */
-  static final String COPY_MARK = "twoshape.evaluate_default(";
+  private static final String COPY_MARK = "twoshape.evaluate_default(";
 
   /** A copy checks that the table still has its default, so the owner's DDL applies at once. */
   String formatCreation() {
@@ -30,6 +30,26 @@ record ViewDefaults(ShapeLayout layout) {
             .filter(column -> column.hasDefault() && names.containsKey(column.name()))
             .map(column -> formatCopy(column, names.getOrDefault(column.name(), "")))
             .collect(Collectors.joining());
+  }
+
+  /** Returns a statement that records the owner's defaults outside the view. */
+  String formatRecording() {
+    return "SELECT twoshape.run_script(" + formatRecordChange() + ");\n";
+  }
+
+  /**
+   * Returns an expression for the DDL that updates that record, which is empty if it is current.
+   */
+  String formatRecordChange() {
+    return "twoshape.format_default_record(to_regclass(%s), to_regproc('%s.count_write'))"
+        .formatted(
+            Sql.quoteText(layout.quoteViewName()),
+            ShapeLayout.formatFunctionSchema(layout.table()));
+  }
+
+  String formatRestoration(String previousFunctionSchema) {
+    return "SELECT twoshape.restore_view_defaults(to_regclass(%s), to_regproc('%s.count_write'));\n"
+        .formatted(Sql.quoteText(layout.quoteViewName()), previousFunctionSchema);
   }
 
   private String formatCopy(CatalogColumn column, String viewColumnName) {

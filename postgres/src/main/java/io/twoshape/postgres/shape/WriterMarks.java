@@ -122,7 +122,7 @@ record WriterMarks(ShapeLayout layout) {
     return "twoshape.has_write_lock(" + Sql.quoteText(layout.quoteViewName()) + ")";
   }
 
-  private String formatTrigger(String name, String events, String condition, String statements) {
+  String formatTrigger(String name, String events, String condition, String statements) {
     String function = ShapeLayout.formatFunctionSchema(layout.table()) + ".mark_" + name;
     return "CREATE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql AS %s;\n"
             .formatted(function, Sql.quoteText("BEGIN " + statements + " RETURN NEW; END"))

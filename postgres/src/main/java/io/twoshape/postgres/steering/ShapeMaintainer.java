@@ -110,6 +110,7 @@ public final class ShapeMaintainer extends Reconciler {
     runScript.accept(
         reinstallation
             + (converts && !reinstallation.isEmpty() ? repairs.planKeyReplacement() : ""));
+    runScript.accept(repairs.planDefaultRecord());
     runScript.accept(repairs.planDetachedPartitions());
     if (converts) {
       reportBypass(repairs.findBypass(), runScript);

@@ -7,6 +7,7 @@ import io.twoshape.core.driver.WorkOrder;
 import io.twoshape.core.driver.WorkPriority;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Transitions;
+import io.twoshape.core.schema.Table;
 import io.twoshape.postgres.catalog.DriverSchema;
 import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.shape.ShapeRepairs;
@@ -18,6 +19,7 @@ import io.twoshape.postgres.term.Reconciler;
 import io.twoshape.postgres.term.ShardTerm;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -244,8 +246,20 @@ public final class BulkWorker extends Reconciler {
   /** Validating a constraint scans its table in one statement, but blocks no client. */
   private void purgeState(Epoch epoch) {
     try (SqlSession session = term.createSession(epoch.primarySite(), Duration.ZERO)) {
+      // The next attempt of a rolled-back table adopts its edits.
+      List<String> keptAttempts =
+          epoch.tables().stream()
+              .filter(Table::isRolledBack)
+              .map(table -> Long.toString(Objects.requireNonNull(table.migration()).attempt()))
+              .toList();
       session.execute(
-          term.formatFence(epoch) + "SET LOCAL lock_timeout = '50ms'; TRUNCATE twoshape.queue");
+          term.formatFence(epoch)
+              + "SET LOCAL lock_timeout = '50ms'; "
+              + (keptAttempts.isEmpty()
+                  ? "TRUNCATE twoshape.queue"
+                  : "DELETE FROM twoshape.queue WHERE written_fields IS NULL OR attempt NOT IN ("
+                      + String.join(", ", keptAttempts)
+                      + ")"));
       while (session.queryBoolean(
           term.formatFence(epoch)
               + "SET LOCAL lock_timeout = '500ms'; SELECT twoshape.reserve_names()")) {

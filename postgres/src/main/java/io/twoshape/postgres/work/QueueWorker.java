@@ -130,7 +130,7 @@ public final class QueueWorker extends Reconciler {
     String obsolete =
         "FROM twoshape.queue WHERE attempt < "
             + current.migration().attempt()
-            + " OR failure IS NOT NULL AND "
+            + " AND written_fields IS NULL OR failure IS NOT NULL AND "
             + current.stored().formatEntryFilter()
             + " AND NOT "
             + unconverted;

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.twoshape.postgres.catalog.CatalogColumn;
 import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.shape.Translation;
+import io.twoshape.postgres.shape.UpdateGuards;
 import io.twoshape.postgres.shape.WrittenFields;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.Sql;
@@ -53,14 +54,12 @@ final class RowConverter {
   private final ShapeLayout layout;
   private final String fence;
   private final List<Translation> deferred;
-  private final String update;
 
   /** Every update runs after the statement {@code fence}, in the same transaction. */
   RowConverter(ShapeLayout layout, String fence) {
     this.layout = layout;
     this.fence = fence;
     deferred = layout.listTranslations().stream().filter(Translation::isDeferred).toList();
-    update = fence + formatUpdate();
   }
 
   Counts convertRange(SqlSession session, KeyRange range) {
@@ -109,7 +108,7 @@ final class RowConverter {
                         .formatted(
                             translation.sources().getFirst().quoteName(),
                             writtenFields,
-                            translation.index()))
+                            translation.origin().name()))
             .collect(Collectors.joining());
   }
 
@@ -172,7 +171,11 @@ final class RowConverter {
                 Stream.of(rows.stream().flatMap(row -> row.entryIds().stream()).toList()))
             .toArray();
     try {
-      return session.queryLong(update, arrays);
+      return session.queryLong(
+          fence
+              + UpdateGuards.EXEMPTION
+              + formatUpdate(ForeignKeyChecks.formatChecks(session, layout)),
+          arrays);
     } catch (DatabaseException e) {
       if (!e.getSqlState().matches(ROW_ERROR_STATES)) {
         throw e;
@@ -201,7 +204,7 @@ final class RowConverter {
     }
   }
 
-  private String formatUpdate() {
+  private String formatUpdate(String keyChecks) {
     List<String> assignments = new ArrayList<>();
     StringBuilder valueNames = new StringBuilder();
     int valueCount = 0;
@@ -236,9 +239,9 @@ final class RowConverter {
           SELECT * FROM unnest(?::jsonb[], ?::xid[], ?::jsonb[]%2$s) AS item (key, version) WHERE version IS NOT NULL),
         locked AS (SELECT batch.*, t.* FROM batch, LATERAL (
           SELECT %8$s FROM %3$s WHERE %4$s AND t.xmin = batch.version FOR NO KEY UPDATE SKIP LOCKED) AS t (%9$s)),
-        updated AS (UPDATE %3$s SET %5$s FROM locked AS batch WHERE (%8$s) = (%9$s) RETURNING batch.key),
+        updated AS (UPDATE %3$s SET %5$s FROM locked AS batch WHERE (%8$s) = (%9$s) RETURNING batch.key%10$s),
         dequeued AS (DELETE FROM twoshape.queue WHERE id = ANY (?::uuid[])),
-        queued AS (INSERT INTO twoshape.queue (attempt, key, written_fields) SELECT %6$s, key, written_fields FROM batch WHERE key NOT IN (TABLE updated) RETURNING 1)
+        queued AS (INSERT INTO twoshape.queue (attempt, key, written_fields) SELECT %6$s, key, written_fields FROM batch WHERE key NOT IN (SELECT key FROM updated) RETURNING 1)
         SELECT count(*), twoshape.raise_if_present(coalesce(twoshape.find_disabled_trigger(%7$s), twoshape.find_fired_trigger(%7$s))) FROM queued
         """
         .formatted(
@@ -250,7 +253,7 @@ final class RowConverter {
             layout.migration().attempt(),
             layout.stored().formatId(),
             CatalogColumn.formatReferences("t", key),
-            Sql.formatList(
-                key, column -> ShapeLayout.COLUMN_PREFIX + "key_" + key.indexOf(column)));
+            Sql.formatList(key, column -> ShapeLayout.COLUMN_PREFIX + "key_" + key.indexOf(column)),
+            keyChecks);
   }
 }

@@ -8,6 +8,11 @@ BEGIN
   RETURN value;
 END $$;
 
+CREATE OR REPLACE FUNCTION twoshape.refuse_foreign_key() RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE 'a translated value violates a foreign key' USING ERRCODE = 'foreign_key_violation';
+END $$;
+
 CREATE OR REPLACE FUNCTION twoshape.require_match(value text, pattern text) RETURNS text LANGUAGE sql IMMUTABLE
 RETURN twoshape.require_value(CASE WHEN value ~ pattern THEN value END);
 

@@ -8,8 +8,8 @@ $$;
 CREATE OR REPLACE FUNCTION twoshape.enqueue_row(attempt bigint, key jsonb, failure text, written_fields jsonb) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
-  -- The caller's snapshot may be older than the control row.
-  IF NOT EXISTS (SELECT FROM twoshape.control WHERE ended_attempt >= attempt) THEN
+  -- The caller's snapshot may be older than the control row. The next attempt adopts the entries with written fields.
+  IF written_fields IS NOT NULL OR NOT EXISTS (SELECT FROM twoshape.control WHERE ended_attempt >= attempt) THEN
     INSERT INTO twoshape.queue (attempt, key, failure, written_fields) VALUES ($1, $2, $3, $4);
   END IF;
 END $$;

@@ -49,10 +49,11 @@ final class FunctionFlowTest {
   }
 
   private static Set<Integer> listUnsafeLines(String text, String tableName) {
-    return FunctionFlow.listUnsafeLines(
-        new FunctionBody("plpgsql", Lexer.splitText(text)),
-        ImmutableSetMultimap.of(),
-        name -> name.text().equals(tableName),
-        false);
+    return FunctionFlow.traceFunction(
+            new FunctionBody("plpgsql", Lexer.splitText(text)),
+            ImmutableSetMultimap.of(),
+            name -> name.text().equals(tableName),
+            false)
+        .listUnsafeLines();
   }
 }

@@ -1,0 +1,12 @@
+# The owner's default of the view was lost
+
+**Found by:** an independent test of the PostgreSQL schema change.
+
+**Symptom:** After `DROP COLUMN ... CASCADE`, or a second attempt with another rename, new-shape inserts stored null instead of the default from `ALTER VIEW`.
+
+**Cause:** Both drop the view, which was the default's only record.
+
+**Fix:** The driver copies those defaults into the comment of one of its functions, before it replaces the view and at each look at the table, and sets them on a new view.
+So a default must have existed for one such look, half a second, before the owner drops the view.
+
+**Test:** `ColumnDefaultsIT.ownersDefaultSurvivesADropOfTheView`.

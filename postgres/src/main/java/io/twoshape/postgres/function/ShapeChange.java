@@ -1,0 +1,12 @@
+package io.twoshape.postgres.function;
+
+import java.util.Set;
+
+/**
+ * How the view of a new shape differs from its table.
+ *
+ * @param movesColumns whether it has other columns at the same positions
+ * @param unsharedNames the names of the columns that only one of the two has
+ */
+public record ShapeChange(
+    String tableName, String viewSchema, boolean movesColumns, Set<String> unsharedNames) {}

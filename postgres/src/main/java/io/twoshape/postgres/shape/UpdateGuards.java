@@ -1,0 +1,114 @@
+package io.twoshape.postgres.shape;
+
+import io.twoshape.plan.operation.AddColumn;
+import io.twoshape.postgres.catalog.CatalogColumn;
+import io.twoshape.postgres.sql.Sql;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Generates the triggers that depend on which columns an update assigns, which no value shows. */
+public record UpdateGuards(ShapeLayout layout) {
+  /** Exempts the rest of a transaction, which converts rows. */
+  public static final String EXEMPTION = "SET LOCAL twoshape.is_converting = on; ";
+
+  /** Takes the part of an origin if a plan adds a column and translates none. It is always null. */
+  static final CatalogColumn MARKER =
+      new CatalogColumn(ShapeLayout.COLUMN_PREFIX + "origin", "bigint", true, "NULL");
+
+  private static final String CLIENT_CONDITION =
+      "current_setting('twoshape.is_converting', true) IS DISTINCT FROM 'on'";
+
+  boolean needsMarker() {
+    return layout.listTranslations().isEmpty() && !listAddedColumns().isEmpty();
+  }
+
+  /** The triggers' names sort before those of {@link WriterMarks} for an update. */
+  String formatCreation(boolean hasMarker) {
+    return formatWholeRowTrigger(hasMarker)
+        + layout.listTranslations().stream()
+            .filter(Translation::isDeferred)
+            .map(this::formatFieldTriggers)
+            .collect(Collectors.joining());
+  }
+
+  /**
+   * Returns the row trigger's check of an update that assigns null to a field and leaves out the
+   * unparsed column. A pending refinement would undo it.
+   */
+  String formatPendingFieldCheck(Translation translation) {
+    return """
+        IF TG_OP = 'UPDATE' AND NEW.%1$s = %2$s THEN
+          IF EXISTS (SELECT FROM twoshape.queue WHERE queue.attempt = %3$s AND queue.failure IS NULL AND queue.key = %4$s) THEN
+            RAISE 'the text of this row is not split yet, so a field of it cannot be cleared; retry' USING ERRCODE = 'serialization_failure';
+          END IF;
+        END IF;
+        """
+        .formatted(
+            translation.origin().quoteName(),
+            Translation.CLEARED_FIELD_ORIGIN,
+            layout.migration().attempt(),
+            new TriggerKeys(layout).formatQueueKey("old_key"));
+  }
+
+  /**
+   * The view has no origin, so a statement that assigns one has the source shape, and saves every
+   * column of the table. Its values for the target shape are outdated, or defaults.
+   */
+  private String formatWholeRowTrigger(boolean hasMarker) {
+    List<CatalogColumn> origins = new ArrayList<>(hasMarker ? List.of(MARKER) : List.of());
+    List<CatalogColumn> kept = new ArrayList<>(listAddedColumns());
+    for (Translation translation : layout.listTranslations()) {
+      origins.add(translation.origin());
+      kept.addAll(translation.targets());
+    }
+    kept.addAll(origins);
+    return origins.isEmpty()
+        ? ""
+        : formatTrigger(
+            "all_columns",
+            origins,
+            "true",
+            kept.stream()
+                .map(column -> "NEW.%1$s := OLD.%1$s;".formatted(column.quoteName()))
+                .collect(Collectors.joining(" ")));
+  }
+
+  /** The second trigger removes the mark of the first. */
+  private String formatFieldTriggers(Translation translation) {
+    List<CatalogColumn> targets = translation.targets();
+    List<CatalogColumn> fields = targets.subList(0, targets.size() - 1);
+    String origin = translation.origin().quoteName();
+    return formatTrigger(
+            "field_" + translation.index(),
+            fields,
+            "OLD.%s > 0 AND OLD.%s IS NOT NULL AND num_nonnulls(%s) = 0"
+                .formatted(
+                    origin,
+                    targets.getLast().quoteName(),
+                    CatalogColumn.formatReferences("NEW", fields)),
+            "NEW.%s := %s;".formatted(origin, Translation.CLEARED_FIELD_ORIGIN))
+        + formatTrigger(
+            "full_text_" + translation.index(),
+            List.of(targets.getLast()),
+            "NEW.%s = %s".formatted(origin, Translation.CLEARED_FIELD_ORIGIN),
+            "NEW.%1$s := OLD.%1$s;".formatted(origin));
+  }
+
+  private String formatTrigger(
+      String name, List<CatalogColumn> assigned, String condition, String statements) {
+    return new WriterMarks(layout)
+        .formatTrigger(
+            name,
+            "UPDATE OF " + Sql.formatList(assigned, CatalogColumn::quoteName),
+            condition + " AND " + CLIENT_CONDITION,
+            statements);
+  }
+
+  private List<CatalogColumn> listAddedColumns() {
+    return layout.plan().operations().stream()
+        .filter(AddColumn.class::isInstance)
+        .flatMap(operation -> layout.listTargets(operation).stream())
+        .toList();
+  }
+}

@@ -1,0 +1,73 @@
+package io.twoshape.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.epoch.Phase;
+import org.junit.jupiter.api.Test;
+
+/** An update can assign a column without meaning to change it, and the reverse. */
+final class WholeRowUpdateIT extends ShapeFixture {
+  private static final String ADDITION =
+      "  - add_column: {column: tag, type: integer, default: 0}\n";
+
+  WholeRowUpdateIT() throws Exception {}
+
+  @Test
+  void oldVersionThatSavesEveryColumnChangesOnlyItsOwn() {
+    shard.createTables(PARTITIONED_TABLE);
+    shard.setPaused(true);
+    shard.startMigration(readAddressPlan() + GRAMS_PLAN.substring(HEADER.length()) + ADDITION);
+    oldApp.execute("CREATE TEMP TABLE saved AS TABLE t");
+    shard.setPaused(false);
+    shard.advanceTo(Phase.DUAL_SHAPE);
+    newApp.execute("UPDATE t SET grams = 5400, unit = 'rear dock', tag = 7");
+    String read = "SELECT concat_ws('|', grams, unit, city, tag) FROM t";
+
+    oldApp.execute(
+        "UPDATE saved SET address = t.address FROM t; UPDATE t SET "
+            + formatAssignments("saved")
+            + " FROM saved");
+    assertThat(newApp.queryTexts(read)).containsExactly("5400|rear dock|Boston|7");
+    oldApp.execute(
+        "INSERT INTO t (id, weight, address) SELECT id, 6, address FROM t ON CONFLICT (id) DO UPDATE SET "
+            + formatAssignments("excluded"));
+    assertThat(newApp.queryTexts(read)).containsExactly("6000|rear dock|Boston|7");
+  }
+
+  @Test
+  void addedColumnSurvivesInAPlanThatTranslatesNothing() {
+    migrateTo(Phase.DUAL_SHAPE, WEIGHT_TABLE, HEADER + ADDITION);
+    newApp.execute("UPDATE t SET tag = 7");
+    oldApp.execute(
+        "INSERT INTO t VALUES (1, 6) ON CONFLICT (id) DO UPDATE SET "
+            + formatAssignments("excluded"));
+    assertThat(newApp.queryTexts("SELECT t::text FROM t")).containsExactly("(1,6,,7)");
+    shard.advanceTo(Phase.CONTRACT);
+    assertThat(newApp.queryTexts("SELECT t::text FROM t")).containsExactly("(1,6,,7)");
+  }
+
+  @Test
+  void fieldCannotBeClearedWhileItsRefinementIsPending() {
+    migrateTo(
+        Phase.DUAL_SHAPE, ADDRESS_TABLE + "; INSERT INTO t VALUES (2, 'barn')", readAddressPlan());
+    stopDriver();
+    oldApp.execute("UPDATE t SET address = '2 Elm St, Apt 4, Boston, MA 02108' WHERE id = 1");
+    assertRefused(newApp, "UPDATE t SET unit = NULL WHERE id = 1", "not split yet");
+    newApp.execute(
+        "UPDATE t SET unit = NULL WHERE id = 2; UPDATE t SET unit = unit, address_unparsed = address_unparsed");
+    oldApp.execute("UPDATE t SET " + formatAssignments("t"));
+    shard.startNextTerm();
+    awaitRefinement();
+    newApp.execute("UPDATE t SET unit = NULL");
+    assertThat(oldApp.queryTexts("SELECT address FROM t ORDER BY id"))
+        .containsExactly("2 Elm St, Boston, MA 02108", "barn");
+  }
+
+  private String formatAssignments(String alias) {
+    return oldApp
+        .queryTexts(
+            "SELECT string_agg(format('%1$I = %2$s.%1$I', attname, ?::text), ', ') FROM pg_attribute WHERE attrelid = 't'::regclass AND attnum > 0",
+            alias)
+        .getFirst();
+  }
+}
