@@ -157,10 +157,16 @@ public final class ControlNode {
   }
 
   public void readLogEnd(Consumer<LogEnd> onRead) {
-    group.readUnappliedCommands(
-        commands ->
+    LogPosition position = group.getLastPosition();
+    List<byte[]> commands = new ArrayList<>();
+    group.searchUnappliedCommands(
+        command -> {
+          commands.add(command);
+          return Optional.empty();
+        },
+        _ ->
             onRead.accept(
-                new LogEnd(group.getLastPosition(), log.computeEpochAfter(commands).summarize())));
+                new LogEnd(position, log.computeEpochAfter(commands.reversed()).summarize())));
   }
 
   /**

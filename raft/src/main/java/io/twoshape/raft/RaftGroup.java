@@ -129,9 +129,6 @@ public interface RaftGroup {
 
   LogPosition getLastPosition();
 
-  /** Reads the commands after the applied index, committed or not. */
-  void readUnappliedCommands(Consumer<List<byte[]>> onRead);
-
   default long getIncarnation() {
     return Incarnations.computeIncarnation(getTerm());
   }

@@ -7,8 +7,6 @@ import io.twoshape.raft.log.EntryBatch;
 import io.twoshape.raft.log.GroupLog;
 import io.twoshape.raft.log.LogSummary;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -76,32 +74,6 @@ final class Applier {
     preparing = false;
     if (canApplyNext() && !reading) {
       applyCommitted();
-    }
-  }
-
-  void readUnappliedCommands(Consumer<List<byte[]>> onRead) {
-    readCommands(appliedIndex + 1, new ArrayList<>(), onRead);
-  }
-
-  private void readCommands(long firstIndex, List<Entry> entries, Consumer<List<byte[]>> onRead) {
-    long index = firstIndex + entries.size();
-    if (index > log.getLastIndex()) {
-      onRead.accept(
-          entries.stream().map(Entry::command).filter(command -> command.length > 0).toList());
-    } else if (log.isCached(index)) {
-      entries.addAll(log.getCachedEntries(index, Long.MAX_VALUE));
-      readCommands(firstIndex, entries, onRead);
-    } else {
-      log.readEntries(
-          index,
-          EntryBatch.BYTES_TARGET,
-          batch -> {
-            if (entries.addAll(batch)) {
-              readCommands(firstIndex, entries, onRead);
-            } else {
-              readUnappliedCommands(onRead);
-            }
-          });
     }
   }
 
@@ -188,27 +160,38 @@ final class Applier {
   /** See {@link io.twoshape.raft.RaftGroup#searchUnappliedCommands}. */
   <T> void searchCommands(
       long lastIndex, Function<byte[], Optional<T>> parser, Consumer<Optional<T>> onResult) {
-    if (closed || lastIndex <= appliedIndex) {
-      onResult.accept(Optional.empty());
-      return;
+    for (long index = Math.min(lastIndex, log.getLastIndex());
+        !closed && index > appliedIndex;
+        index--) {
+      if (!log.isCached(index)) {
+        searchStoredCommands(index, parser, onResult);
+        return;
+      }
+      Optional<T> value = parseCommand(log.getCachedEntry(index), parser);
+      if (value.isPresent()) {
+        onResult.accept(value);
+        return;
+      }
     }
-    Consumer<List<Entry>> onRead =
+    onResult.accept(Optional.empty());
+  }
+
+  private <T> void searchStoredCommands(
+      long lastIndex, Function<byte[], Optional<T>> parser, Consumer<Optional<T>> onResult) {
+    log.readEntries(
+        lastIndex,
+        0,
         entries ->
             entries.stream()
                 .findFirst()
-                .map(Entry::command)
-                .filter(command -> command.length > 0)
-                .flatMap(parser)
+                .flatMap(entry -> parseCommand(entry, parser))
                 .ifPresentOrElse(
                     value -> onResult.accept(Optional.of(value)),
-                    () ->
-                        searchCommands(
-                            Math.min(lastIndex - 1, log.getLastIndex()), parser, onResult));
-    if (log.isCached(lastIndex)) {
-      onRead.accept(List.of(log.getCachedEntry(lastIndex)));
-    } else {
-      log.readEntries(lastIndex, 0, onRead);
-    }
+                    () -> searchCommands(lastIndex - 1, parser, onResult)));
+  }
+
+  private static <T> Optional<T> parseCommand(Entry entry, Function<byte[], Optional<T>> parser) {
+    return entry.command().length == 0 ? Optional.empty() : parser.apply(entry.command());
   }
 
   void close() {

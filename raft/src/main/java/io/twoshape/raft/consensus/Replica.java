@@ -141,11 +141,6 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
   }
 
   @Override
-  public void readUnappliedCommands(Consumer<List<byte[]>> onRead) {
-    applier.readUnappliedCommands(onRead);
-  }
-
-  @Override
   public boolean isGroupLost() {
     return recovery.isGroupLost();
   }
