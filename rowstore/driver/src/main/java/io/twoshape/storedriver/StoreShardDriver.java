@@ -347,6 +347,10 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
       if (term != null && fetch.orderTerm() < term.number()) {
         term.orders().sendOrder(sender.id(), fetch.epoch());
       }
+    } else if (message instanceof ControlMessage.OrderQuery query
+        && term != null
+        && query.orderTerm() < term.number()) {
+      term.orders().sendOrder(sender.id(), query.epoch());
     } else if (message instanceof Report report
         && term != null
         && report.orderTerm() == term.number()) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
-import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.simruntime.SimDisk;
 import io.twoshape.simruntime.SimWorld;
@@ -73,7 +72,6 @@ class RestoredControlLogScheduleTest {
   }
 
   @Test
-  @ExpectedFailure("serving store nodes of site A")
   void restoredControlLogAdoptsAMembershipOfOnlyLaterNodes() {
     restoreControlNodesAfterReplacements(cluster.getNodes(NodeInfo.Role.STORE, Site.A).size());
 

@@ -105,6 +105,7 @@ public final class ControlLink {
   private long reportSequence;
   private long nextFetchNanos;
   private long peerPollCount;
+  private long controlPollCount;
   private boolean reportQueued;
   private boolean heartbeatDue;
 
@@ -131,6 +132,7 @@ public final class ControlLink {
     loop.scheduleRepeating(HEARTBEAT_INTERVAL, this::sendHeartbeat);
     loop.scheduleRepeating(HEARTBEAT_INTERVAL, this::fetchEpochWithoutControl);
     loop.scheduleRepeating(PEER_POLL_INTERVAL, this::pollNextPeer);
+    loop.scheduleRepeating(PEER_POLL_INTERVAL, this::pollNextControlNode);
   }
 
   /** Reports the shards whose progress changed. Calls within one loop turn share a message. */
@@ -272,6 +274,18 @@ public final class ControlLink {
           peerIds.get(Math.floorMod(peerPollCount++, peerIds.size())),
           ControlMessage.PROTOCOL,
           new Fetch(epoch.number(), map.version(), order.term()));
+    }
+  }
+
+  /** A control leader that was restored from a backup may not know this node. */
+  private void pollNextControlNode() {
+    List<NodeInfo> controlNodes =
+        map.nodes().stream().filter(peer -> peer.role() == NodeInfo.Role.CONTROL).toList();
+    if (hasControlLeader() && !controlNodes.isEmpty()) {
+      network.send(
+          controlNodes.get(Math.floorMod(controlPollCount++, controlNodes.size())).id(),
+          ControlMessage.PROTOCOL,
+          new ControlMessage.OrderQuery(epoch.number(), order.term()));
     }
   }
 

@@ -107,6 +107,10 @@ public sealed interface ControlMessage {
   @Tag(9)
   record PositionReply(int shard, long position, boolean required) implements PositionMessage {}
 
+  /** Asks for the order of a leader after {@code orderTerm}. No other control node answers. */
+  @Tag(10)
+  record OrderQuery(long epoch, long orderTerm) implements ControlMessage {}
+
   /** One shard, as its leader sees it. */
   record ShardReport(ShardStatus status, ReplicaSet replicas, long requestsPerSecond) {}
 
