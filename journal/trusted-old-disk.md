@@ -14,7 +14,7 @@
 An intact disk that merely lags passes, because a running peer then has the rest. An operator who accepts the loss stops the nodes that object, and trusts the disk again.
 
 **No fix can exist** for writes that no running node has heard of: the old disk then gets the same answers as a current one. That leaves the operator's word, which is what the command states.
-A sole voter on an old disk is a whole group on a backup. The [diverged standby](restored-primary-diverges.md) keeps the later writes, and the `control-log` gate or PostgreSQL's own epoch stops a restored control log.
+The same holds for a [sole voter](sole-voter-on-an-old-disk.md).
 
 **Tests.** `OldDiskScheduleTest`: `trustedOldDiskLosesNoAcknowledgedWrite`, `learnersVetoATrustedOldControlDisk`, `trustedIntactDiskResumesTheShardEvenIfItLags`.
 `RestartRecoveryTest.trustedOldDiskThatNoRunningNodeContradictsLosesNoEntry` is the expected failure.

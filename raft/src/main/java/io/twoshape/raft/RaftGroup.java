@@ -104,6 +104,9 @@ public interface RaftGroup {
   /** Returns whether this replica's log names it as a voter, or as one that is changing. */
   boolean isVoter();
 
+  /** Returns whether this replica's log names no voter but itself. */
+  boolean isSoleVoter();
+
   void setRecoveryGuard(RecoveryGuard guard);
 
   /**

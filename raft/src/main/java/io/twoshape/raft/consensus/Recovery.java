@@ -221,7 +221,8 @@ final class Recovery {
     if (!requiredIds.stream().allMatch(this::hasUsableReply)
         || voters.isEmpty()
         || Quorum.hasMajorityOfAnySet(best.configuration(), voterId -> !hasEntries(voterId))
-        || !isMembershipConfirmed(best)) {
+        || !isMembershipConfirmed(best)
+        || (requiredIds.isEmpty() && !isSoleVoterConfirmed())) {
       return;
     }
     // Equal nonces in two polls show that no peer lost its state between its answer and another's.
@@ -259,6 +260,14 @@ final class Recovery {
         && guard.allowsTrust()) {
       recordAdmission(voterReplies.stream().mapToLong(RecoveryReply::term).max().orElse(0), last);
     }
+  }
+
+  /**
+   * No other voter can supply what an old disk lacks, but a node outside the quorum may know of it.
+   */
+  private boolean isSoleVoterConfirmed() {
+    return !witnesses.knowCommitAfter(summarizeOwnLog().position())
+        && (log.getLastIndex() <= 1 || guard.allowsSoleVoter());
   }
 
   /** A group that has only its founding entry was permitted to start by other means. */
