@@ -11,5 +11,3 @@
 **Tests:** `OutageScheduleTest`.
 
 **Cost:** such a drain lasts as long as the fetch.
-
-**Still open:** a new replica fetches only what the standby lacks. If it leads when a follower of its own site returns, that follower gets a snapshot. A fix needs the follower's position in the snapshot. The same class has the expected failure.

@@ -23,6 +23,6 @@ learned of the cutover, which the simulator's `IDENTICAL_STREAMS` check caught. 
 **Cost.** One change per election at the primary, at most about 16 KB per checkpoint, and shard format version 3. A backup that 0.2.0 made is covered from the first start of this version.
 
 **An interrupted site copy** was matched by position alone, and is now resumed only if it began on the primary's timeline (`ReceivedCopyTest`).
-If the backup was made during that copy, the copy can still hold discarded writes. The verification that follows every copy compares it.
+A [backup made during that copy](backup-during-a-site-copy.md) needed a further check.
 
 **Tests.** `RestoredSiteScheduleTest.noCutoverGoesToAStandbyThatDivergedFromARestoredPrimary`, `TimelinesTest`.

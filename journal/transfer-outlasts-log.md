@@ -19,5 +19,3 @@ At the end it repeats that while the batches shrink. It takes the last batch tog
 A temporary build that tracked two of three transfers, in batches of three keys, passed 300 simulator seeds.
 
 **Cost:** One failed attempt per leader first. A transfer whose rate is below that of the written rows still cannot end, under any design: the receiver falls further behind for as long as it runs.
-
-An interruption can still cost another attempt. An independent test on saturated cores saw that in one of three runs. The timing fits a standby follower that missed the forwarded chunks, and whose leader then waited to send it the staged rows.

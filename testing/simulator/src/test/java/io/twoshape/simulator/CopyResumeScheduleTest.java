@@ -95,14 +95,20 @@ class CopyResumeScheduleTest extends LargeShardCluster {
     finishCopy();
   }
 
-  @Test
-  void copyEndsAlthoughItsUpdatesExceedTheRetainedLog() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyEndsAlthoughItsUpdatesExceedTheRetainedLog(boolean followerMissesChunks) {
     load.stop();
     limitRate(SHARD_BYTES / 8);
     AppClient writer = harness.startClient(Site.A);
 
     // 4 MB per attempt, against a budget of 1 MiB.
     for (int round = 0; round < 24 && getShardEpoch(Site.B, 0).number() == 0; round++) {
+      if (followerMissesChunks && round == 5) {
+        getStoreNodes(Site.B)
+            .forEach(node -> node.getRaftHost().getFileTransfer().limitRate(SHARD_BYTES / 16));
+        injectFault(Fault.STANDBY_FOLLOWER_RESTART);
+      }
       for (int index = 0; index < 10; index++) {
         Mutation put = createPut(findKey(0), "notes", index + "x".repeat(50_000));
         awaitResult(startWrite(writer, put), Result.Written.class);

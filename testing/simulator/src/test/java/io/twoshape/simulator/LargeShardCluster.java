@@ -5,6 +5,7 @@ import io.twoshape.core.row.Bytes;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.protocol.Result;
 import io.twoshape.simruntime.Envelope;
+import io.twoshape.simruntime.SimWorld;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.workload.AppClient;
 import java.util.List;
@@ -22,7 +23,7 @@ abstract class LargeShardCluster extends ScriptedCluster {
 
   @BeforeEach
   void loadLargeRows() {
-    KEYS.forEach(key -> writeRow(createRandomPut(key)));
+    KEYS.forEach(key -> writeRow(createRandomPut(world, key)));
   }
 
   void pauseNode(SimNode node) {
@@ -44,7 +45,8 @@ abstract class LargeShardCluster extends ScriptedCluster {
     // The load evicts the session of an idle client.
     AppClient writer = harness.startClient(Site.A);
     for (int index = changedKeyCount; index < KEYS.size(); index += 100) {
-      awaitResult(startWrite(writer, createRandomPut(KEYS.get(index))), Result.Written.class);
+      awaitResult(
+          startWrite(writer, createRandomPut(world, KEYS.get(index))), Result.Written.class);
       awaitResult(startWrite(writer, createDelete(KEYS.get(index + 1))), Result.Written.class);
     }
     changedKeyCount += 2;
@@ -58,7 +60,7 @@ abstract class LargeShardCluster extends ScriptedCluster {
   }
 
   // Random bytes do not compress.
-  private Mutation createRandomPut(String key) {
+  static Mutation createRandomPut(SimWorld world, String key) {
     byte[] value = new byte[VALUE_BYTES];
     world.getRandom().nextBytes(value);
     return createPut(key, "label", Bytes.copyOf(value));

@@ -28,7 +28,9 @@ final class InboundCopy {
   private final Map<Integer, FileTransfer.Handle> relaysByNodeId = new TreeMap<>();
   private final Set<Integer> stagedFollowerIds = new HashSet<>();
   private final Set<Integer> acceptingFollowerIds = new HashSet<>();
+  private final Set<Integer> lateFollowerIds = new HashSet<>();
   private long proposedPosition;
+  private boolean copyTracksWrites;
 
   InboundCopy(ShardContext shard, FileTransfer fileTransfer, LeaderLog log, ReceivedCopy received) {
     this.shard = shard;
@@ -68,6 +70,7 @@ final class InboundCopy {
     if (header.trackingWrites()) {
       received.deleteThrough(image.position());
     }
+    received.deleteIfAbandoned(image);
     CopyCursor start = CopyCursor.START;
     CopyImport partial = received.findImport();
     ShardImage partialImage = received.findImage();
@@ -81,6 +84,8 @@ final class InboundCopy {
       start = partial.getRewoundCursor();
     }
     stagedFollowerIds.clear();
+    lateFollowerIds.clear();
+    copyTracksWrites = header.trackingWrites();
     ForwardingSink sink = new ForwardingSink(received.openSink(image, shard.state().getPosition()));
     for (int nodeId : listFollowerIds()) {
       startRelay(
@@ -114,6 +119,7 @@ final class InboundCopy {
               ? null
               : shard.state().getStorage().getCopies().exportStagedCopy(image.position());
       if (source != null) {
+        lateFollowerIds.add(nodeId);
         startRelay(nodeId, image, CopyCursor.START, false, source);
       }
     }
@@ -165,7 +171,7 @@ final class InboundCopy {
     // Waiting for a silent follower's timeout could outlast the retained changes after every copy.
     if (image == null
         || isProposed()
-        || relaysByNodeId.keySet().stream().anyMatch(this::isResponsive)) {
+        || relaysByNodeId.keySet().stream().anyMatch(this::isAwaited)) {
       return;
     }
     // The voters may have changed during the relay.
@@ -179,6 +185,11 @@ final class InboundCopy {
       proposedPosition = image.position();
       log.propose(new ShardCommand.InstallCopy(image));
     }
+  }
+
+  /** A copy tracks writes because sending the whole shard outlasts the retained changes. */
+  private boolean isAwaited(int nodeId) {
+    return isResponsive(nodeId) && !(copyTracksWrites && lateFollowerIds.contains(nodeId));
   }
 
   private boolean isResponsive(int nodeId) {

@@ -76,6 +76,16 @@ public final class ReceivedCopy {
     }
   }
 
+  /**
+   * Deletes a copy with rows that a restore of the primary, now at {@code image}, has discarded.
+   */
+  void deleteIfAbandoned(ShardImage image) {
+    CopyImport current = findImport();
+    if (current != null && image.timelines().contradicts(current.getNewestChange())) {
+      deleteThrough(Long.MAX_VALUE);
+    }
+  }
+
   static FileTransfer.Acceptance createAcceptance(
       ChunkSink sink, ShardImage image, CopyCursor cursor) {
     var reply = new CopyHeader.Reply(image.position(), CopyCursor.CODEC.encode(cursor));

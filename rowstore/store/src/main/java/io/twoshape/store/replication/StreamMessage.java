@@ -1,7 +1,9 @@
 package io.twoshape.store.replication;
 
 import io.twoshape.core.codec.Tag;
+import io.twoshape.store.storage.ChangeId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A message between the two sites of one shard. Unless stated otherwise, leaders send and receive
@@ -34,6 +36,7 @@ public sealed interface StreamMessage {
    * The standby leader's answer.
    *
    * @param timelineId the timeline of {@code committedPosition}
+   * @param copiedChange if not null, copied rows may include changes up to this later one
    * @param resendFrom if not 0, the position that the standby needs next, because it dropped a
    *     batch of {@code round}
    */
@@ -45,6 +48,7 @@ public sealed interface StreamMessage {
       long token,
       long committedPosition,
       long timelineId,
+      @Nullable ChangeId copiedChange,
       long resendFrom,
       CopyStatus copy)
       implements StreamMessage {}

@@ -7,6 +7,7 @@ import io.twoshape.raft.FileTransfer;
 import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
 import io.twoshape.store.shard.StatusReporter;
+import io.twoshape.store.storage.ChangeId;
 import org.jspecify.annotations.Nullable;
 
 /** Commits the primary's changes, in order, through the standby shard's own Raft group. */
@@ -140,6 +141,7 @@ public final class StreamReceiver implements StreamEnd {
 
   private void sendAck(long resendFrom) {
     if (peerId != NodeInfo.NO_NODE) {
+      ChangeId copied = shard.state().getStorage().getCopies().getNewestCopiedChange();
       channel.send(
           peerId,
           new StreamMessage.Ack(
@@ -149,6 +151,7 @@ public final class StreamReceiver implements StreamEnd {
               loop.nanoTime(),
               shard.state().getPosition(),
               shard.state().getTimelines().findId(shard.state().getPosition()),
+              copied != null && copied.position() > shard.state().getPosition() ? copied : null,
               resendFrom,
               copy.getStatus()));
     }

@@ -175,7 +175,8 @@ public final class StreamSender implements StreamEnd {
   }
 
   private void onAck(int senderId, StreamMessage.Ack ack) {
-    if (log.getTimelines().contradicts(ack.committedPosition(), ack.timelineId())) {
+    if (log.getTimelines().contradicts(ack.committedPosition(), ack.timelineId())
+        || log.getTimelines().contradicts(ack.copiedChange())) {
       stopDivergedStream();
       return;
     }

@@ -32,6 +32,7 @@ public final class ShardState {
     this.storage = storage;
     this.catalogs = catalogs;
     restoreImage(image);
+    storage.getCopies().setTimelineLookup(changePosition -> timelines.findId(changePosition));
   }
 
   /** Replaces everything but the rows, which the caller has replaced in storage. */

@@ -1,7 +1,9 @@
 package io.twoshape.store.state;
 
+import io.twoshape.store.storage.ChangeId;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The newest timelines of a shard's history, oldest first. A primary that is restored from a backup
@@ -40,5 +42,9 @@ public record Timelines(List<Start> starts) {
   /** Returns whether the change at {@code position} is known not to be of timeline {@code id}. */
   public boolean contradicts(long position, long id) {
     return position >= getPositionMin() && findId(position) != id;
+  }
+
+  public boolean contradicts(@Nullable ChangeId change) {
+    return change != null && contradicts(change.position(), change.timelineId());
   }
 }

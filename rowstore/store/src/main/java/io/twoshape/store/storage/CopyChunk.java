@@ -16,7 +16,7 @@ sealed interface CopyChunk {
   /**
    * Describes the rows that follow, up to the next range.
    *
-   * @param position no row is from a later position
+   * @param newestChange no row includes a later one
    * @param rewrites those that the rows have yet to get, oldest first
    * @param splitter that of the table after the rewrites
    * @param counts what the sender has done of the rewrite at {@code lastRewritePosition}
@@ -24,7 +24,7 @@ sealed interface CopyChunk {
   @Tag(1)
   record Range(
       int tableId,
-      long position,
+      ChangeId newestChange,
       List<PendingRewrite> rewrites,
       @Nullable RecordSplitter splitter,
       long lastRewritePosition,
@@ -46,9 +46,11 @@ sealed interface CopyChunk {
   /** A row's current record, or null if the row is deleted. */
   record UpdatedRow(byte[] key, @Nullable ByteSlice record) {}
 
-  /** Rows of earlier ranges in key order, none from after {@code position}. It ends the range. */
+  /**
+   * Rows of earlier ranges in key order, none from after {@code newestChange}. It ends the range.
+   */
   @Tag(6)
-  record Updates(int tableId, long position, List<UpdatedRow> rows) implements CopyChunk {}
+  record Updates(int tableId, ChangeId newestChange, List<UpdatedRow> rows) implements CopyChunk {}
 
   /** Replaces the copy's base with a later one, which every row so far has reached. */
   @Tag(7)

@@ -44,6 +44,7 @@ public final class CopyImport {
   private CopyCursor cursor;
   private int updateChunkCount;
   private long consistentPosition;
+  private @Nullable ChangeId newestChange;
   private @Nullable RangeLoader loader;
   private int unsavedChunkCount;
   private long savedNanos;
@@ -62,11 +63,17 @@ public final class CopyImport {
     cursor = progress.cursor();
     recentCursors.add(cursor);
     consistentPosition = progress.consistentPosition();
+    newestChange = progress.newestChange();
     registry.retain(TableLayout.listGenerations(tables));
   }
 
   public CopyBase getBase() {
     return base;
+  }
+
+  /** Returns the newest change that a row may include, if it is known. */
+  public @Nullable ChangeId getNewestChange() {
+    return newestChange;
   }
 
   public CopyCursor getCursor() {
@@ -116,6 +123,11 @@ public final class CopyImport {
     }
   }
 
+  private void recordChange(ChangeId change) {
+    consistentPosition = Math.max(consistentPosition, change.position());
+    newestChange = ChangeId.selectLater(newestChange, change);
+  }
+
   private void beginRange(CopyChunk.Range range) {
     int tableId = range.tableId();
     if (tableId < getCursor().tableId()) {
@@ -130,7 +142,7 @@ public final class CopyImport {
     tables.add(
         table.withFinishedRewrite(
             range.lastRewritePosition(), table.counts().merge(range.counts())));
-    consistentPosition = Math.max(consistentPosition, range.position());
+    recordChange(range.newestChange());
     loader = new RangeLoader(registry.get(table.generation()), range, getCursor().lastKey());
   }
 
@@ -161,7 +173,7 @@ public final class CopyImport {
     Generation generation =
         registry.get(TableLayout.getLayout(tables, updates.tableId()).generation());
     boolean flushDue = ++updateChunkCount % UPDATE_CHUNKS_PER_FLUSH == 0;
-    consistentPosition = Math.max(consistentPosition, updates.position());
+    recordChange(updates.newestChange());
     // The bulk load of a resumed transfer must follow the rows inserted at the table's end.
     moveCursor(new CopyCursor(updates.tableId(), updates.rows().getLast().key()));
     worker.offload(
@@ -208,7 +220,8 @@ public final class CopyImport {
   }
 
   private CopyProgress describeProgress(CopyCursor reached) {
-    return new CopyProgress(kind, base, List.copyOf(tables), reached, consistentPosition);
+    return new CopyProgress(
+        kind, base, List.copyOf(tables), reached, consistentPosition, newestChange);
   }
 
   /** Receives one transfer. */

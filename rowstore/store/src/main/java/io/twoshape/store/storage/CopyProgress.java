@@ -1,6 +1,8 @@
 package io.twoshape.store.storage;
 
+import io.twoshape.core.codec.Since;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a replica has stored of a copy.
@@ -13,4 +15,5 @@ record CopyProgress(
     CopyBase base,
     List<TableLayout> tables,
     CopyCursor cursor,
-    long consistentPosition) {}
+    long consistentPosition,
+    @Since(3) @Nullable ChangeId newestChange) {}

@@ -11,7 +11,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +36,7 @@ final class CopySource implements ChunkSource {
   private static final int RANGE_CHUNK_COUNT = 256;
 
   private final List<TableLayout> layouts;
-  private final LongSupplier position;
+  private final Supplier<ChangeId> newestChange;
   private final Supplier<CopyCompression> nextCompression;
   private final GenerationRegistry registry;
   private final SerialWorker worker;
@@ -52,16 +51,16 @@ final class CopySource implements ChunkSource {
   private SortedStore.@Nullable Export export;
   private int rangeChunkCount;
 
-  /** {@code position} supplies the latest position that a row may be from. */
+  /** {@code newestChange} supplies the latest change that a row may include. */
   CopySource(
       List<TableLayout> layouts,
-      LongSupplier position,
+      Supplier<ChangeId> newestChange,
       Supplier<CopyCompression> nextCompression,
       GenerationRegistry registry,
       SerialWorker worker,
       Runnable onClosed) {
     this.layouts = layouts;
-    this.position = position;
+    this.newestChange = newestChange;
     this.nextCompression = nextCompression;
     this.registry = registry;
     this.worker = worker;
@@ -143,7 +142,7 @@ final class CopySource implements ChunkSource {
   private CopyChunk describeRange(Part part, SortedStore store) {
     return new CopyChunk.Range(
         part.table.tableId(),
-        position.getAsLong(),
+        newestChange.get(),
         part.rewrites,
         part.rewrites.isEmpty() ? store.getSplitter() : part.rewrites.getLast().createSplitter(),
         part.table.lastRewritePosition(),

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param imports the copies that are being received, one of each kind at most
  * @param consistentPosition no row of a complete copy is from a later position
  * @param rowsDiscarded whether the checkpoint's rows have been deleted to make space for a snapshot
+ * @param newestCopiedChange no row of a complete copy includes a later one; null if it is unknown
  */
 record Manifest(
     List<TableLayout> tables,
@@ -24,9 +25,10 @@ record Manifest(
     @Since(2) Map<String, Long> checkpointIds,
     @Since(2) List<CopyProgress> imports,
     @Since(2) long consistentPosition,
-    @Since(3) boolean rowsDiscarded) {
+    @Since(3) boolean rowsDiscarded,
+    @Since(3) @Nullable ChangeId newestCopiedChange) {
   static final Manifest EMPTY =
-      new Manifest(List.of(), null, Map.of(), Map.of(), List.of(), 0, false);
+      new Manifest(List.of(), null, Map.of(), Map.of(), List.of(), 0, false, null);
 
   /** Returns the layouts that the log may need, which excludes those of imports. */
   List<TableLayout> listLayouts() {
@@ -64,12 +66,20 @@ record Manifest(
         checkpointIds,
         imports,
         consistentPosition,
-        discarded);
+        discarded,
+        newestCopiedChange);
   }
 
   Manifest withoutRows() {
     return new Manifest(
-        List.of(), metadata, stagedCopies, checkpointIds, imports, consistentPosition, true);
+        List.of(),
+        metadata,
+        stagedCopies,
+        checkpointIds,
+        imports,
+        consistentPosition,
+        true,
+        newestCopiedChange);
   }
 
   Manifest withStagedCopy(long position, List<TableLayout> copy, long keepThrough) {
@@ -77,7 +87,14 @@ record Manifest(
     copies.keySet().removeIf(staged -> staged > keepThrough && staged < position);
     copies.put(position, copy);
     return new Manifest(
-        tables, metadata, copies, checkpointIds, imports, consistentPosition, rowsDiscarded);
+        tables,
+        metadata,
+        copies,
+        checkpointIds,
+        imports,
+        consistentPosition,
+        rowsDiscarded,
+        newestCopiedChange);
   }
 
   Manifest withCheckpointIds(Map<String, Long> newCheckpointIds) {
@@ -88,7 +105,8 @@ record Manifest(
         newCheckpointIds,
         imports,
         consistentPosition,
-        rowsDiscarded);
+        rowsDiscarded,
+        newestCopiedChange);
   }
 
   Manifest withImport(CopyProgress progress) {
@@ -101,7 +119,8 @@ record Manifest(
         Stream.concat(withoutImport(progress.kind()).imports.stream(), Stream.of(progress))
             .toList(),
         Math.max(consistentPosition, complete ? progress.consistentPosition() : 0),
-        rowsDiscarded);
+        rowsDiscarded,
+        ChangeId.selectLater(newestCopiedChange, complete ? progress.newestChange() : null));
   }
 
   Manifest withoutImport(CopyKind kind) {
@@ -112,6 +131,7 @@ record Manifest(
         checkpointIds,
         imports.stream().filter(copy -> copy.kind() != kind).toList(),
         consistentPosition,
-        rowsDiscarded);
+        rowsDiscarded,
+        newestCopiedChange);
   }
 }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ public final class ShardCopies {
   private final Map<CopyKind, CopyImport> imports = new EnumMap<>(CopyKind.class);
   private final List<Long> exportRewritePositions = new ArrayList<>();
   private final List<WrittenKeys> writeTrackers = new ArrayList<>();
+  private LongUnaryOperator timelineLookup = _ -> 0;
   private boolean closed;
 
   ShardCopies(
@@ -38,6 +40,11 @@ public final class ShardCopies {
     this.currentLayouts = currentLayouts;
     this.tableReplacer = tableReplacer;
     manifest.getDurable().imports().forEach(this::addImport);
+  }
+
+  /** {@code timelineLookup} maps a position that the replica has applied to its timeline's id. */
+  public void setTimelineLookup(LongUnaryOperator timelineLookup) {
+    this.timelineLookup = timelineLookup;
   }
 
   /** {@code position} supplies the replica's current position. */
@@ -65,7 +72,7 @@ public final class ShardCopies {
             layouts, position, nextCompression, worker, () -> writeTrackers.remove(written)),
         written,
         worker,
-        position,
+        () -> findNewestChange(position.getAsLong()),
         () -> layouts.equals(currentLayouts.get()),
         baseMover);
   }
@@ -90,6 +97,11 @@ public final class ShardCopies {
     return manifest.getDurable().consistentPosition();
   }
 
+  /** Returns the newest change that a row of a complete copy may include, if it is known. */
+  public @Nullable ChangeId getNewestCopiedChange() {
+    return manifest.getDurable().newestCopiedChange();
+  }
+
   public @Nullable CopyImport findImport(CopyKind kind) {
     return imports.get(kind);
   }
@@ -102,7 +114,8 @@ public final class ShardCopies {
   /** Replaces the import of {@code kind} with an empty one. */
   public CopyImport beginImport(CopyKind kind, CopyBase base) {
     deleteImport(kind);
-    return addImport(new CopyProgress(kind, base, List.of(), CopyCursor.START, base.position()));
+    return addImport(
+        new CopyProgress(kind, base, List.of(), CopyCursor.START, base.position(), null));
   }
 
   public void deleteImport(CopyKind kind) {
@@ -200,6 +213,14 @@ public final class ShardCopies {
         onDurable);
   }
 
+  private ChangeId findNewestChange(long appliedPosition) {
+    long position = Math.max(appliedPosition, getConsistentPosition());
+    ChangeId copied = getNewestCopiedChange();
+    return position > appliedPosition && copied != null && copied.position() == position
+        ? copied
+        : new ChangeId(position, timelineLookup.applyAsLong(position));
+  }
+
   private CopyImport getImport(CopyKind kind) {
     return Objects.requireNonNull(imports.get(kind));
   }
@@ -229,7 +250,7 @@ public final class ShardCopies {
     exportRewritePositions.add(rewritePosition);
     return new CopySource(
         layouts,
-        () -> Math.max(position.getAsLong(), getConsistentPosition()),
+        () -> findNewestChange(position.getAsLong()),
         nextCompression,
         registry,
         worker,

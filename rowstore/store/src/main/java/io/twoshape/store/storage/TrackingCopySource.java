@@ -9,7 +9,6 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -25,7 +24,7 @@ final class TrackingCopySource implements ChunkSource {
   private final CopySource rows;
   private final WrittenKeys written;
   private final SerialWorker worker;
-  private final LongSupplier position;
+  private final Supplier<ChangeId> newestChange;
   private final BooleanSupplier layoutsUnchanged;
   private final Supplier<CopyBase> baseMover;
   private NavigableSet<CopyCursor> unsentKeys = Collections.emptyNavigableSet();
@@ -39,13 +38,13 @@ final class TrackingCopySource implements ChunkSource {
       CopySource rows,
       WrittenKeys written,
       SerialWorker worker,
-      LongSupplier position,
+      Supplier<ChangeId> newestChange,
       BooleanSupplier layoutsUnchanged,
       Supplier<CopyBase> baseMover) {
     this.rows = rows;
     this.written = written;
     this.worker = worker;
-    this.position = position;
+    this.newestChange = newestChange;
     this.layoutsUnchanged = layoutsUnchanged;
     this.baseMover = baseMover;
   }
@@ -118,7 +117,7 @@ final class TrackingCopySource implements ChunkSource {
             onChunk.accept(
                 Optional.of(
                     CopyChunk.CODEC.encode(
-                        new CopyChunk.Updates(tableId, position.getAsLong(), records))));
+                        new CopyChunk.Updates(tableId, newestChange.get(), records))));
           }
         });
   }

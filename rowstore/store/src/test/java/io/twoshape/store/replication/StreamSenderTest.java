@@ -123,7 +123,8 @@ final class StreamSenderTest {
   }
 
   private void acknowledgePosition(int nodeId, long term, long position) {
-    sender.onMessage(nodeId, new StreamMessage.Ack(0, term, 0, 0, position, 0, 0, CopyStatus.NONE));
+    sender.onMessage(
+        nodeId, new StreamMessage.Ack(0, term, 0, 0, position, 0, null, 0, CopyStatus.NONE));
   }
 
   /** Runs one tick, and returns the positions of the changes that reach the standby. */
