@@ -31,6 +31,8 @@ import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opens clusters that earlier releases stopped. create_fixture.py describes them. */
 class UpgradeIT {
@@ -39,8 +41,9 @@ class UpgradeIT {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
 
-  @Test
-  void migrationKeepsItsTranslatorUntilItIsAmended() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void migrationKeepsItsTranslatorUntilItIsAmended(boolean restoresNodes) throws IOException {
     extractArchive("0.1.0");
     Map<String, JsonNode> releasedV1 = readReleasedRows("v1");
     Map<String, JsonNode> releasedV2 = readReleasedRows("v2");
@@ -57,7 +60,9 @@ class UpgradeIT {
       assertThat(cluster.getStatus().phase()).isEqualTo(Phase.BACKFILL);
       assertThat(scanRows(app, "v1")).isEqualTo(releasedV1);
       assertThat(scanRows(app, "v2")).isEqualTo(releasedV2);
-      assertRestoredNodesAreRebuilt(cluster);
+      if (restoresNodes) {
+        assertRestoredNodesAreRebuilt(cluster);
+      }
 
       cluster.runCommand(
           0, "migrate amend " + Installation.resolvePath("examples/split-address.yaml"));
