@@ -13,7 +13,7 @@ Three details are needed:
 
 - The forced entry is durable before any message has its term. Otherwise a crash could lose the one log that is kept.
 - The check reads the uncommitted end of the log. A restarted node has applied only its checkpoint, and a learner can hold a handover without knowing that it committed.
-- The shards can have a seal that the surviving control nodes missed. If the target was to decide, the recovered leader logs that seal again and aborts it.
+- The shards can have epochs that the surviving control nodes missed. The forced entry [adopts them](recovery-accepted-missing-epochs.md).
 
 **Rejected.** A forced configuration in the next term: former voters that return elect a leader in a higher one. A timer: it opens two sites after a long cut.
 

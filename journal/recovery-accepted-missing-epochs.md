@@ -3,17 +3,18 @@
 **Found by** an independent test of [the recovery](control-log-recovery.md).
 
 **How it showed.** The surviving control nodes missed a rollback from read-flip to dual-shape. `cluster recover-control` succeeded, and the gates `epoch-active` and `control-log` stayed closed. Rows were still served.
+A review added that only the command ran the checks, so a direct request to the node skipped them.
 
-**Cause.** The check allowed any two missing epochs, although the recovered leader repeats only a seal and its decision.
+**Cause.** The recovered leader could repeat only a seal and its decision.
 
-**Fix.** The newest epoch must match that seal or its decision in number, phase, primary site and sealed state. Otherwise the command refuses.
+**Failed attempt.** The command refused missing epochs unless they resembled a cutover. Two amendments still did, as did any two epochs on PostgreSQL, and each refusal left the cluster without a control log.
 
-**Tests.** `ControlRecoveryTest.refusesALogThatLacksEpochsOutsideACutover` and `acceptsALogThatLacksASealOrItsAbort`.
+**Fix.** An epoch is self-contained, so the log takes the newest one that the surviving site holds. A PostgreSQL database stores it in the transaction that installs it; its seal follows from the epoch before.
+The migration's scope is derived from the epoch's plan. The goal ends, work ids skip those that lost entries may have used, and the backfill and verification are repeated unless only cutovers were missing.
+Those changes share one log entry with the forced configuration, so no crash separates them. The request names only the lost site, and the node runs every check itself.
 
-**Remains.** The check compares summaries. By the code, it still accepts three cases in read-flip and site-cutover:
+**Still refused** is a PostgreSQL database whose last epoch is in no surviving log, and was installed by 0.2.0 or is a rollback that still waits for a transaction. It has no record of that epoch.
 
-- Any one or two missing epochs on PostgreSQL, whose databases report only a number. `ControlRecoveryTest` has the expected failure.
-- Two missing epochs that end in the logged phase, such as two amendments.
-- A missing seal that the leader does not repeat, because its log has the voters at the primary site.
+**Tests.** `ControlRecoveryScheduleTest.recoveredLogAdopts*`, `ControlRecoveryTest`, `NodeFailureIT` and `PostgresMoveFaultsIT`.
 
-A complete check would compare whole epochs, and `RecoveryRequest` would tell the leader that the shards have the seal. This has not been attempted.
+**Cost.** One more column of `twoshape.control`, written with each epoch.

@@ -5,7 +5,6 @@ import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.DatabaseDriver;
 import io.twoshape.core.epoch.Epoch;
-import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.NodeDirectory;
@@ -16,6 +15,7 @@ import io.twoshape.orchestrator.api.CommandResult;
 import io.twoshape.orchestrator.api.HistoryEntry;
 import io.twoshape.orchestrator.api.Status;
 import io.twoshape.orchestrator.log.ControlLog;
+import io.twoshape.orchestrator.log.ControlState;
 import io.twoshape.raft.GroupStatus;
 import io.twoshape.raft.Membership;
 import io.twoshape.raft.RaftGroup;
@@ -50,10 +50,10 @@ public final class ControlNode {
       ClusterMembership membership, List<Table> tables, boolean bootstrap) {}
 
   /** The last entry of a replica, which may be uncommitted, and the epoch after it. */
-  public record LogEnd(LogPosition position, EpochSummary epoch) {}
+  public record LogEnd(LogPosition position, Epoch epoch) {}
 
-  /** {@code shardsHaveHandover} refers to the seal that is, or follows, the log's last epoch. */
-  public record RecoveryRequest(LogPosition expectedEnd, boolean shardsHaveHandover) {}
+  /** {@code newestEpoch} is the latest one in that log or in a shard of the surviving site. */
+  public record RecoveryRequest(LogPosition expectedEnd, Epoch newestEpoch) {}
 
   private record RunningInspection(Command command, List<Consumer<PlanInspection>> actions) {}
 
@@ -69,7 +69,6 @@ public final class ControlNode {
   private final Queue<Runnable> commandsBehindInspection = new ArrayDeque<>();
   private ControlLog log;
   private RaftGroup group;
-  private @Nullable RecoveryRequest pendingRecovery;
   private @Nullable Orchestrator orchestrator;
   private @Nullable RunningInspection runningInspection;
   private long publishedEpoch;
@@ -158,23 +157,29 @@ public final class ControlNode {
 
   public void readLogEnd(Consumer<LogEnd> onRead) {
     LogPosition position = group.getLastPosition();
-    List<byte[]> commands = new ArrayList<>();
-    group.searchUnappliedCommands(
-        command -> {
-          commands.add(command);
-          return Optional.empty();
-        },
-        _ ->
-            onRead.accept(
-                new LogEnd(position, log.computeEpochAfter(commands.reversed()).summarize())));
+    readLastState(state -> onRead.accept(new LogEnd(position, state.getEpoch())));
   }
 
   /**
    * Continues the control log from this replica alone, after the permanent loss of the other site
-   * (journal/control-log-recovery.md). Returns the reason for a refusal, if any.
+   * (journal/control-log-recovery.md). Calls back with the reason for a refusal, if any.
    */
-  public Optional<String> forceRecovery(RecoveryRequest request) {
-    LogPosition expectedEnd = request.expectedEnd();
+  public void forceRecovery(RecoveryRequest request, Consumer<Optional<String>> onResult) {
+    readLastState(
+        state -> {
+          Optional<String> refusal = findRecoveryRefusal(request.expectedEnd());
+          if (refusal.isEmpty()) {
+            group.forceSoleVoter(
+                ControlLog.encodeEntry(
+                    state.getEpoch().number(),
+                    RecoveryPlanner.planChanges(
+                        state, request.newestEpoch(), loop.currentTimeMillis())));
+          }
+          onResult.accept(refusal);
+        });
+  }
+
+  private Optional<String> findRecoveryRefusal(LogPosition expectedEnd) {
     if (getLeaderId() != NodeInfo.NO_NODE) {
       return Optional.of("node " + getLeaderId() + " leads the control log");
     }
@@ -183,10 +188,17 @@ public final class ControlNode {
         || !expectedEnd.equals(group.getLastPosition())) {
       return Optional.of("this node has no control log that ends at " + expectedEnd);
     }
-
-    pendingRecovery = request;
-    group.forceSoleVoter();
     return Optional.empty();
+  }
+
+  private void readLastState(Consumer<ControlState> onRead) {
+    List<byte[]> commands = new ArrayList<>();
+    group.searchUnappliedCommands(
+        command -> {
+          commands.add(command);
+          return Optional.empty();
+        },
+        _ -> onRead.accept(log.computeStateAfter(commands.reversed())));
   }
 
   /** Replaces a replica whose log has been superseded by an empty one, which the leader fills. */
@@ -299,8 +311,7 @@ public final class ControlNode {
                   driver.getShards(),
                   goalDeadline),
               bootstrapConfig.tables());
-      orchestrator.startTerm(term, pendingRecovery);
-      pendingRecovery = null;
+      orchestrator.startTerm(term);
     }
 
     @Override

@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -101,16 +100,11 @@ final class Orchestrator {
     nextMembershipNanos = context.loop().nanoTime() + MEMBERSHIP_INTERVAL.toNanos();
   }
 
-  /** {@code recovery} is null except in the first term after one. */
-  void startTerm(long term, ControlNode.@Nullable RecoveryRequest recovery) {
+  void startTerm(long term) {
     context.goalDeadline().startTerm();
     context.shards().startTerm(term, this::onStatus);
     context.driver().getClusterManager().ifPresent(ClusterManager::startTerm);
-    if (recovery == null) {
-      seals.abortInheritedSeal();
-    } else {
-      seals.decideRecoveredSeal(recovery.shardsHaveHandover());
-    }
+    seals.abortInheritedSeal();
     usage.restoreUsage();
     onStateChanged();
     tickTimer = context.loop().schedule(VOTER_MOVE_TICK_INTERVAL, this::onTick);

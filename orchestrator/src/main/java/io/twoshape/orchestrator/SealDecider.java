@@ -2,11 +2,9 @@ package io.twoshape.orchestrator;
 
 import com.google.common.collect.Comparators;
 import io.twoshape.core.epoch.Epoch;
-import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.orchestrator.api.CutoverTimeline;
-import io.twoshape.orchestrator.api.DecisionSite;
 import io.twoshape.orchestrator.api.HistoryEntry;
 import io.twoshape.orchestrator.api.Status;
 import io.twoshape.orchestrator.log.Change;
@@ -31,7 +29,6 @@ final class SealDecider {
   private EventLoop.Timer deadline = () -> {};
   private long observedEpoch;
   private boolean handoverProposed;
-  private boolean handoverKnown;
 
   SealDecider(
       LeaderContext context,
@@ -53,31 +50,6 @@ final class SealDecider {
   void abortInheritedSeal() {
     if (context.getEpoch().sealed()) {
       proposeAbort("the control leader changed");
-    }
-  }
-
-  /**
-   * Replaces {@link #abortInheritedSeal} in a recovered log, which may lack a seal that the shards
-   * have. That seal is logged again, and aborted unless the shards have its handover.
-   */
-  void decideRecoveredSeal(boolean shardsHaveHandover) {
-    handoverKnown = shardsHaveHandover;
-    Epoch epoch = context.getEpoch();
-    if (!epoch.sealed() && (handoverKnown || context.getDecisionSite() == DecisionSite.TARGET)) {
-      Step seal =
-          new Step(
-              epoch.phase() == Phase.READ_FLIP
-                  ? new Transition.Advance(true)
-                  : new Transition.Rollback(true, true),
-              epoch);
-      tracer.startTimeline(CutoverTimeline.Event.SEAL_INHERITED);
-      proposer.accept(
-          List.of(
-              new Change.EpochChange(seal.to(), false),
-              context.createEvent(
-                  LeaderContext.AUTOMATIC_OPERATOR, seal.getDescription(), seal.to())));
-    } else if (!handoverKnown) {
-      abortInheritedSeal();
     }
   }
 
@@ -118,9 +90,8 @@ final class SealDecider {
   }
 
   void handOverIfDrained() {
-    if (!handoverProposed && (handoverKnown || epochs.isDrained())) {
+    if (!handoverProposed && epochs.isDrained()) {
       handoverProposed = true;
-      handoverKnown = false;
       proposer.accept(
           createDecision(
               new Transition.HandOver(), "", context.state().getCutovers().add(1, 0, 0)));

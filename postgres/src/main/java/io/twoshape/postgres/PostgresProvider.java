@@ -5,6 +5,7 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.DatabaseDriver;
 import io.twoshape.plan.input.YamlNode;
 import io.twoshape.postgres.catalog.DriverSchema;
+import io.twoshape.postgres.catalog.EpochRecord;
 import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.DatabaseUrl;
@@ -133,7 +134,8 @@ public final class PostgresProvider implements DriverProvider {
                   new DatabaseEpoch(
                       session.queryLong(
                           "SELECT greatest(max(number), ?) FROM twoshape.epochs", row.epoch()),
-                      row.serving()));
+                      row.serving(),
+                      EpochRecord.readEpoch(session)));
     } catch (DatabaseException _) {
       return Optional.empty();
     }

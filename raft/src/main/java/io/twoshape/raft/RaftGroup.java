@@ -126,9 +126,9 @@ public interface RaftGroup {
   /**
    * Begins a new incarnation that keeps this replica's log, with this node as its only voter and
    * the other members as learners. Entries that this log lacks are lost, so the caller must know
-   * that the current voters can never form a quorum again.
+   * that the current voters can never form a quorum again. The same entry holds {@code command}.
    */
-  void forceSoleVoter();
+  void forceSoleVoter(byte[] command);
 
   LogPosition getLastPosition();
 

@@ -1,6 +1,7 @@
 package io.twoshape.cli.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.twoshape.cli.Installation;
@@ -16,11 +17,14 @@ import io.twoshape.rpc.emulation.LinkConditions;
 import io.twoshape.server.Json;
 import io.twoshape.server.config.ClusterConfig;
 import io.twoshape.server.config.NodeEntry;
+import io.twoshape.server.operator.ControlRecovery;
+import io.twoshape.server.operator.NodeHttpClient;
 import io.twoshape.server.operator.OperatorClient;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -164,6 +168,16 @@ class NodeFailureIT {
     cluster.runCommand(0, "migrate rollback --allow-saturated");
     String recover = "cluster recover-control --lost-site b";
     assertThat(cluster.runCommand(1, recover).errors()).contains("of site b still run");
+    assertThatThrownBy(
+            () ->
+                new NodeHttpClient(cluster.getDirectory())
+                    .sendRequest(
+                        config.getNode(survivorIds.getLast()),
+                        "POST",
+                        ControlRecovery.PATH,
+                        Map.of("lost_site", "b"),
+                        Object.class))
+        .hasMessageContaining("of site b still run");
 
     config.nodes().stream()
         .filter(node -> node.site() == Site.B)

@@ -108,7 +108,10 @@ final class PostgresMoveFaultsIT {
     ClusterConfig config = getCluster().getDirectory().getConfig();
     for (Site each : Site.values()) {
       assertThat(config.loadProvider().readDatabaseEpochs(config, each))
-          .containsExactly(new DriverProvider.DatabaseEpoch(status.epoch(), each == site));
+          .singleElement()
+          .returns(status.epoch(), DriverProvider.DatabaseEpoch::number)
+          .returns(each == site, DriverProvider.DatabaseEpoch::serving)
+          .returns(each == site, database -> database.lastInstalled().number() == status.epoch());
     }
 
     config.nodes().stream()

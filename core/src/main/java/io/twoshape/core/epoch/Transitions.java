@@ -75,6 +75,17 @@ public final class Transitions {
     throw new IllegalArgumentException("unknown transition " + transition);
   }
 
+  /** Returns the only seal that can follow {@code current}, if any can. */
+  public static Optional<Epoch> findNextSeal(Epoch current) {
+    return current.replicating()
+            && !current.sealed()
+            && EnumSet.of(READ_FLIP, SITE_CUTOVER).contains(current.phase())
+        ? Optional.of(
+            enterPhase(
+                current, current.phase() == READ_FLIP ? SITE_CUTOVER : READ_FLIP, true, true))
+        : Optional.empty();
+  }
+
   /** Returns the phase that an advance enters, or throws {@link IllegalTransitionException}. */
   public static Phase getNextPhase(Epoch current) {
     requireMigrating(current);

@@ -4,7 +4,6 @@ import io.twoshape.core.cluster.ClusterMembership;
 import io.twoshape.core.codec.Codec;
 import io.twoshape.core.codec.Codecs;
 import io.twoshape.core.codec.MalformedDataException;
-import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.runtime.ChunkSink;
 import io.twoshape.core.runtime.ChunkSource;
 import io.twoshape.core.runtime.Disk;
@@ -87,12 +86,12 @@ public final class ControlLog implements StateMachine {
     return state;
   }
 
-  /** Returns the epoch that applying {@code commands} would give. It changes nothing. */
-  public Epoch computeEpochAfter(List<byte[]> commands) {
+  /** Returns the state that applying {@code commands} would give. It changes nothing. */
+  public ControlState computeStateAfter(List<byte[]> commands) {
     ControlState copy = new ControlState(state.getMembership());
     state.exportChanges().forEach(copy::applyChange);
     commands.forEach(command -> applyEntry(copy, command));
-    return copy.getEpoch();
+    return copy;
   }
 
   /** Call it once the group is closed. */

@@ -91,6 +91,19 @@ public record WorkState(
     return new WorkState(newTableId, lastId, 0, 0, null, null, 0, false);
   }
 
+  /** Skips the ids that lost log entries may have used. */
+  public WorkState skipIds() {
+    return new WorkState(
+        tableId,
+        lastId + (1 << 20),
+        rewriteId,
+        verificationId,
+        backfill,
+        verdict,
+        lossFenceId,
+        sitesMatchedEarlier);
+  }
+
   public WorkState startRewrite() {
     return new WorkState(
         tableId,

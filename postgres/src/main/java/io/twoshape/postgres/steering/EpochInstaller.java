@@ -4,6 +4,7 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.postgres.catalog.DriverSchema;
+import io.twoshape.postgres.catalog.EpochRecord;
 import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.shape.ShapeScripts;
 import io.twoshape.postgres.shape.ViewFence;
@@ -151,7 +152,7 @@ public final class EpochInstaller extends Reconciler {
     ShapeScripts.Script script =
         inCutover ? ShapeScripts.Script.EMPTY : ShapeScripts.planEpoch(session, epoch);
     session.execute(
-        "SELECT twoshape.install_epoch(?, ?, ?, ?, ?)",
+        "SELECT twoshape.install_epoch(?, ?, ?, ?, ?); " + EpochRecord.formatUpdate(epoch),
         term.term(),
         epoch.number(),
         epoch.primarySince(),

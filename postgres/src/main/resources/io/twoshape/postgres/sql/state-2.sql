@@ -3,6 +3,9 @@
 -- The key stops a restore from adding a second row, and lets a publication include the table.
 ALTER TABLE twoshape.control ADD is_singleton boolean PRIMARY KEY DEFAULT true;
 
+-- See EpochRecord.
+ALTER TABLE twoshape.control ADD epoch_record text;
+
 -- How long a change of phase may make a table's clients wait. The operator may raise it.
 ALTER TABLE twoshape.control ADD lock_timeout_ms int NOT NULL DEFAULT 50 CHECK (lock_timeout_ms BETWEEN 1 AND 2000);
 

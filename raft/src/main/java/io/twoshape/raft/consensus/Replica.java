@@ -101,7 +101,7 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
   }
 
   @Override
-  public void forceSoleVoter() {
+  public void forceSoleVoter(byte[] command) {
     if (isSuspended()) {
       return;
     }
@@ -116,8 +116,9 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
     transitionToFollower(getTerm(), 0);
     log.storeEntry(
         log.getLastIndex() + 1,
-        Entry.createChange(
+        new Entry(
             term,
+            command,
             new Configuration(
                 members,
                 0,

@@ -24,10 +24,11 @@ import io.twoshape.server.monitoring.ReplicaMetrics;
 import io.twoshape.server.node.NodeRuntime;
 import io.twoshape.server.node.NodeService;
 import io.twoshape.server.operator.ControlRecovery;
-import io.twoshape.store.ShardReplica;
 import io.twoshape.store.StoreNode;
 import io.twoshape.store.shard.StoreSettings;
 import io.twoshape.storenode.gateway.Gateway;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -115,20 +116,16 @@ final class StoreService implements NodeService {
                 .execute(
                     () -> {
                       store.prepareControlRecovery();
-                      exchange.sendJson(listLeaderEpochs());
+                      exchange.sendJson(createRecoveryReply());
                     }));
   }
 
-  private List<ControlRecovery.ShardEpoch> listLeaderEpochs() {
-    List<Integer> ledShards = store.getLeaderStatuses().stream().map(ShardStatus::shard).toList();
-    return store.getReplicas().stream()
-        .map(ShardReplica::getContext)
-        .filter(shard -> ledShards.contains(shard.index()))
-        .map(
-            shard ->
-                new ControlRecovery.ShardEpoch(
-                    shard.index(), shard.state().getCommittedEpoch().summarize()))
-        .toList();
+  private ControlRecovery.StoreReply createRecoveryReply() {
+    return new ControlRecovery.StoreReply(
+        store.getLeaderStatuses().stream().map(ShardStatus::shard).toList(),
+        Collections.max(
+            List.of(store.getAnnouncedEpoch(), store.findNewestLeaderEpoch()),
+            Comparator.comparingLong(Epoch::number)));
   }
 
   private RequestRouter createRouter(NettyEventLoop httpLoop) {

@@ -4,6 +4,7 @@ import io.twoshape.core.cluster.ClusterMembership;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.DatabaseDriver;
+import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.schema.Table;
 import io.twoshape.plan.input.YamlNode;
 import io.twoshape.server.config.ClusterConfig;
@@ -95,8 +96,12 @@ public interface DriverProvider {
     return Optional.empty();
   }
 
-  /** The last epoch that an external database holds, and whether it is open to applications. */
-  record DatabaseEpoch(long number, boolean serving) {}
+  /**
+   * The last epoch that an external database holds, and whether it is open to applications. {@code
+   * lastInstalled} is the last one that it has served in, or {@link Epoch#INITIAL} if that is
+   * unknown.
+   */
+  record DatabaseEpoch(long number, boolean serving, Epoch lastInstalled) {}
 
   /** Asks the external databases of {@code site}, and omits those that do not answer. It blocks. */
   default List<DatabaseEpoch> readDatabaseEpochs(ClusterConfig config, Site site) {

@@ -59,7 +59,8 @@ final class ControlService implements NodeService {
   public void addRoutes(HttpRoutes routes, EpochSource epochs) {
     new MonitoringApi(runtime.directory(), runtime.self().id(), runtime.loop())
         .addControlRoutes(routes, control);
-    new OperatorApi(control, runtime.loop(), runtime.self(), runtime.config().tls())
+    new OperatorApi(
+            control, runtime.loop(), runtime.self(), runtime.config().tls(), runtime.directory())
         .addRoutes(routes);
   }
 }

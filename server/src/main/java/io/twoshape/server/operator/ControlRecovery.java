@@ -2,8 +2,8 @@ package io.twoshape.server.operator;
 
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
-import io.twoshape.core.epoch.EpochSummary;
-import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.epoch.Transitions;
 import io.twoshape.orchestrator.ControlNode.LogEnd;
 import io.twoshape.orchestrator.ControlNode.RecoveryRequest;
 import io.twoshape.server.ClusterException;
@@ -12,32 +12,33 @@ import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.NodeEntry;
 import io.twoshape.server.driver.DriverProvider;
 import io.twoshape.server.driver.DriverProvider.DatabaseEpoch;
-import io.twoshape.server.http.EpochView;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 
 /**
  * Restarts the control log from the longest copy at the primary site, after the permanent loss of
  * the other site (journal/control-log-recovery.md). Methods throw {@link ClusterException}.
  */
 public final class ControlRecovery {
-  /** What a store node answers at {@link #PATH}, for each shard that it leads. */
-  public record ShardEpoch(int shard, EpochSummary epoch) {}
+  /** What a store node answers at {@link #PATH}: the shards that it leads, and its newest epoch. */
+  public record StoreReply(List<Integer> shards, Epoch epoch) {}
+
+  /** What a control node takes at {@link #PATH}. It checks the preconditions itself. */
+  public record Request(Site lostSite) {}
 
   public static final String PATH = "/v1/control-recovery";
   private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
+  private static final int RECOVERY_TIMEOUT_MILLIS = 120_000;
   private static final int CONCURRENT_REQUEST_COUNT_MAX = 256;
 
   private final ClusterDirectory directory;
@@ -61,7 +62,13 @@ public final class ControlRecovery {
   public void recoverLog() {
     Map.Entry<NodeEntry, RecoveryRequest> longest = selectLongestLog();
     try {
-      http.sendRequest(longest.getKey(), "POST", PATH, longest.getValue(), RecoveryRequest.class);
+      http.sendRequest(
+          longest.getKey(),
+          "POST",
+          PATH,
+          new Request(lostSite),
+          Request.class,
+          RECOVERY_TIMEOUT_MILLIS);
     } catch (IOException e) {
       throw new ClusterException(
           "unknown outcome of the recovery: " + e.getMessage() + "; run the command again", e);
@@ -70,7 +77,7 @@ public final class ControlRecovery {
     var _ = new OperatorClient(directory).getStatus();
   }
 
-  private Map.Entry<NodeEntry, RecoveryRequest> selectLongestLog() {
+  Map.Entry<NodeEntry, RecoveryRequest> selectLongestLog() {
     requireSiteSilent();
     List<NodeEntry> survivors = listNodes(lostSite.getOther());
     List<NodeEntry> controlNodes =
@@ -91,52 +98,22 @@ public final class ControlRecovery {
         Collections.max(
             logEnds.entrySet(), Comparator.comparing(entry -> entry.getValue().position()));
     LogEnd end = longest.getValue();
-    boolean handedOver =
-        checkHandover(
-            end.epoch(),
-            survivors.stream().filter(node -> node.role() == NodeInfo.Role.STORE).toList());
-    return Map.entry(longest.getKey(), new RecoveryRequest(end.position(), handedOver));
-  }
-
-  /**
-   * Requires that the surviving site is primary in the newest epoch that it knows. Returns whether
-   * the log lacks the handover to that site.
-   */
-  private boolean checkHandover(EpochSummary logged, List<NodeEntry> storeNodes) {
-    List<EpochSummary> epochs = new ArrayList<>(List.of(logged));
-    epochs.addAll(storeNodes.isEmpty() ? readDatabaseEpochs(logged) : awaitShardEpochs(storeNodes));
-    for (EpochView view : queryNodes(storeNodes, "/v1/epoch", EpochView.class).values()) {
-      epochs.add(new EpochSummary(view.epoch(), view.phase(), view.primarySite(), view.sealed()));
-    }
-    EpochSummary newest = Collections.max(epochs, Comparator.comparingLong(EpochSummary::number));
+    List<NodeEntry> storeNodes =
+        survivors.stream().filter(node -> node.role() == NodeInfo.Role.STORE).toList();
+    Epoch newest =
+        storeNodes.isEmpty()
+            ? findNewestDatabaseEpoch(end.epoch())
+            : awaitNewestShardEpoch(end.epoch(), storeNodes);
     if (newest.primarySite() == lostSite) {
-      throw createRefusal(
-          "site %s is primary in epoch %d, and there is no failover"
-              .formatted(lostSite, newest.number()));
+      throw createFailoverRefusal(newest.number());
     }
-
-    if (newest.number() > logged.number() && !matchesNextCutover(logged, newest)) {
-      throw createRefusal(
-          "the shards have epoch %d, but the longest surviving control log ends at epoch %d"
-              .formatted(newest.number(), logged.number()));
-    }
-    return logged.primarySite() == lostSite;
-  }
-
-  /** Returns whether {@code newer} can be the seal after {@code logged}, or a seal's decision. */
-  private static boolean matchesNextCutover(EpochSummary logged, EpochSummary newer) {
-    if (logged.phase() != Phase.READ_FLIP && logged.phase() != Phase.SITE_CUTOVER) {
-      return false;
-    }
-    return newer.number() == computeSealNumber(logged) + (newer.sealed() ? 0 : 1)
-        && (newer.phase() == logged.phase() || newer.primarySite() != logged.primarySite());
+    return Map.entry(longest.getKey(), new RecoveryRequest(end.position(), newest));
   }
 
   /**
-   * A database that is closed in an epoch after the seal has become the standby. A database reports
-   * only its epoch's number, so the seal's number counts as the seal.
+   * A database stores no seal. One that is closed in a still later epoch has become the standby.
    */
-  private List<EpochSummary> readDatabaseEpochs(EpochSummary logged) {
+  private Epoch findNewestDatabaseEpoch(Epoch logged) {
     List<DatabaseEpoch> databases = queryDatabases(lostSite.getOther());
     if (databases.size() < directory.getConfig().shardCount()) {
       throw createRefusal(
@@ -144,21 +121,33 @@ public final class ControlRecovery {
               .formatted(
                   databases.size(), directory.getConfig().shardCount(), lostSite.getOther()));
     }
-
-    return databases.stream()
-        .filter(database -> database.serving() || database.number() > computeSealNumber(logged))
-        .map(
-            database ->
-                new EpochSummary(
-                    database.number(),
-                    logged.phase(),
-                    database.serving() ? lostSite.getOther() : lostSite,
-                    database.number() == computeSealNumber(logged)))
-        .toList();
+    Epoch newest =
+        databases.stream()
+            .map(DatabaseEpoch::lastInstalled)
+            .reduce(logged, ControlRecovery::selectLater);
+    DatabaseEpoch last =
+        Collections.max(databases, Comparator.comparingLong(DatabaseEpoch::number));
+    if (last.number() <= newest.number()) {
+      return newest;
+    }
+    if (last.serving()) {
+      throw createRefusal(
+          "a database has epoch %d but no record of it, and the longest surviving control log ends at epoch %d; start every control node of site %s"
+              .formatted(last.number(), logged.number(), lostSite.getOther()));
+    }
+    return Transitions.findNextSeal(newest)
+        .filter(seal -> seal.number() == last.number())
+        .orElseThrow(() -> createFailoverRefusal(last.number()));
   }
 
-  private static long computeSealNumber(EpochSummary logged) {
-    return logged.sealed() ? logged.number() : logged.number() + 1;
+  private static Epoch selectLater(Epoch first, Epoch second) {
+    return second.number() > first.number() ? second : first;
+  }
+
+  private ClusterException createFailoverRefusal(long epochNumber) {
+    return createRefusal(
+        "site %s is primary in epoch %d, and there is no failover"
+            .formatted(lostSite, epochNumber));
   }
 
   private List<DatabaseEpoch> queryDatabases(Site site) {
@@ -166,23 +155,23 @@ public final class ControlRecovery {
   }
 
   /** Only a leader is certain to have applied everything that its shard has committed. */
-  private Collection<EpochSummary> awaitShardEpochs(List<NodeEntry> storeNodes) {
+  private Epoch awaitNewestShardEpoch(Epoch logged, List<NodeEntry> storeNodes) {
     int shardCount = directory.getConfig().shardCount();
-    Map<Integer, EpochSummary> epochsByShard = new HashMap<>();
+    Set<Integer> ledShards = new HashSet<>();
+    Epoch newest = logged;
     Deadline deadline = Deadline.after(ELECTION_TIMEOUT);
     while (true) {
-      Map<NodeEntry, ShardEpoch[]> replies =
-          queryNodes(storeNodes, "POST", PATH, ShardEpoch[].class);
-      replies.values().stream()
-          .flatMap(Stream::of)
-          .forEach(reply -> epochsByShard.put(reply.shard(), reply.epoch()));
-      if (epochsByShard.size() == shardCount) {
-        return epochsByShard.values();
+      Map<NodeEntry, StoreReply> replies = queryNodes(storeNodes, "POST", PATH, StoreReply.class);
+      for (StoreReply reply : replies.values()) {
+        ledShards.addAll(reply.shards());
+        newest = selectLater(newest, reply.epoch());
       }
-
+      if (ledShards.size() == shardCount) {
+        return newest;
+      }
       String problem =
           "only %d of the %d shards of site %s have a leader; start its store nodes"
-              .formatted(epochsByShard.size(), shardCount, lostSite.getOther());
+              .formatted(ledShards.size(), shardCount, lostSite.getOther());
       if (replies.isEmpty() || deadline.hasExpired()) {
         throw createRefusal(problem);
       }

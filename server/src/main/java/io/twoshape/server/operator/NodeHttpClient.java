@@ -51,17 +51,29 @@ public final class NodeHttpClient {
   public <T> T sendRequest(
       NodeEntry node, String method, String path, @Nullable Object body, Class<T> replyType)
       throws IOException {
-    return Json.MAPPER.readValue(openReply(node, method, path, body), replyType);
+    return sendRequest(node, method, path, body, replyType, TIMEOUT_MILLIS);
+  }
+
+  <T> T sendRequest(
+      NodeEntry node,
+      String method,
+      String path,
+      @Nullable Object body,
+      Class<T> replyType,
+      int readTimeoutMillis)
+      throws IOException {
+    return Json.MAPPER.readValue(openReply(node, method, path, body, readTimeoutMillis), replyType);
   }
 
   /** As {@link #sendRequest}, for a GET request whose reply is not JSON. */
   public String fetchText(NodeEntry node, String path) throws IOException {
-    try (InputStream reply = openReply(node, "GET", path, null)) {
+    try (InputStream reply = openReply(node, "GET", path, null, TIMEOUT_MILLIS)) {
       return new String(reply.readAllBytes(), StandardCharsets.UTF_8);
     }
   }
 
-  private InputStream openReply(NodeEntry node, String method, String path, @Nullable Object body)
+  private InputStream openReply(
+      NodeEntry node, String method, String path, @Nullable Object body, int readTimeoutMillis)
       throws IOException {
     // HttpURLConnection starts faster than java.net.http, which initializes TLS eagerly.
     HttpURLConnection connection =
@@ -73,7 +85,7 @@ public final class NodeHttpClient {
     connection.setRequestMethod(method);
     connection.setInstanceFollowRedirects(false);
     connection.setConnectTimeout(TIMEOUT_MILLIS);
-    connection.setReadTimeout(TIMEOUT_MILLIS);
+    connection.setReadTimeout(readTimeoutMillis);
     connection.setRequestProperty("Authorization", "Bearer " + token);
     if (body != null) {
       connection.setDoOutput(true);

@@ -11,6 +11,8 @@ import io.twoshape.orchestrator.ControlNode;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandRequest;
 import io.twoshape.orchestrator.api.CommandResult;
+import io.twoshape.server.ClusterException;
+import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.NodeEntry;
 import io.twoshape.server.http.HttpExchange;
 import io.twoshape.server.http.HttpRoutes;
@@ -30,12 +32,19 @@ public final class OperatorApi {
   private final EventLoop loop;
   private final NodeEntry self;
   private final boolean tls;
+  private final ClusterDirectory directory;
 
-  public OperatorApi(ControlNode control, EventLoop loop, NodeEntry self, boolean tls) {
+  public OperatorApi(
+      ControlNode control,
+      EventLoop loop,
+      NodeEntry self,
+      boolean tls,
+      ClusterDirectory directory) {
     this.control = control;
     this.loop = loop;
     this.self = self;
     this.tls = tls;
+    this.directory = directory;
   }
 
   public void addRoutes(HttpRoutes routes) {
@@ -74,18 +83,31 @@ public final class OperatorApi {
         ControlRecovery.PATH,
         Peer.Role.OPERATOR,
         exchange -> {
-          ControlNode.RecoveryRequest request =
-              exchange.readJson(ControlNode.RecoveryRequest.class);
-          loop.execute(() -> forceRecovery(exchange, request));
+          ControlRecovery.Request request = exchange.readJson(ControlRecovery.Request.class);
+          Thread.startVirtualThread(() -> recoverLog(exchange, request));
         });
   }
 
-  private void forceRecovery(HttpExchange exchange, ControlNode.RecoveryRequest request) {
-    control
-        .forceRecovery(request)
-        .ifPresentOrElse(
-            reason -> exchange.sendError(ErrorCode.BAD_REQUEST, reason),
-            () -> exchange.sendJson(request));
+  private void recoverLog(HttpExchange exchange, ControlRecovery.Request request) {
+    try {
+      ClusterDirectory current = ClusterDirectory.open(directory.getPath());
+      ControlNode.RecoveryRequest checked =
+          new ControlRecovery(current, current.getConfig().loadProvider(), request.lostSite())
+              .selectLongestLog()
+              .getValue();
+      loop.execute(
+          () ->
+              control.forceRecovery(
+                  checked,
+                  refusal ->
+                      refusal.ifPresentOrElse(
+                          reason -> exchange.sendError(ErrorCode.BAD_REQUEST, reason),
+                          () -> exchange.sendJson(request))));
+    } catch (RuntimeException e) {
+      exchange.sendError(
+          e instanceof ClusterException ? ErrorCode.BAD_REQUEST : ErrorCode.UNAVAILABLE,
+          String.valueOf(e.getMessage()));
+    }
   }
 
   private void addLeaderQuery(HttpRoutes routes, String path, Supplier<@Nullable Object> query) {

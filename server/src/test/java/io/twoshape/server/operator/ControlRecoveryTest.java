@@ -1,14 +1,15 @@
 package io.twoshape.server.operator;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
-import io.twoshape.core.epoch.EpochSummary;
+import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
-import io.twoshape.expectedfailure.ExpectedFailure;
+import io.twoshape.core.epoch.Transitions;
 import io.twoshape.orchestrator.ControlNode;
 import io.twoshape.raft.log.LogPosition;
 import io.twoshape.server.Json;
@@ -17,6 +18,7 @@ import io.twoshape.server.config.ClusterInitializer;
 import io.twoshape.server.config.DatabaseConfig;
 import io.twoshape.server.config.NodeSettings;
 import io.twoshape.server.config.Topology;
+import io.twoshape.server.driver.DriverProvider.DatabaseEpoch;
 import io.twoshape.server.driver.EmptyDatabaseProvider;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -33,10 +35,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The preconditions, against restarted nodes of site a that have no confirmed epoch. */
 class ControlRecoveryTest {
-  private static final EpochSummary READ_FLIP = new EpochSummary(5, Phase.READ_FLIP, Site.A, false);
-  private static final EpochSummary SEAL = new EpochSummary(6, Phase.READ_FLIP, Site.A, true);
-  private static final EpochSummary HANDOVER =
-      new EpochSummary(7, Phase.SITE_CUTOVER, Site.B, false);
+  private static final Epoch READ_FLIP = createEpoch(5, Phase.READ_FLIP);
+  private static final Epoch SEAL = Transitions.findNextSeal(READ_FLIP).orElseThrow();
+  private static final Epoch HANDOVER = SEAL.handOver();
 
   private final List<HttpServer> servers = new ArrayList<>();
   private final AtomicReference<Object> controlReply = new AtomicReference<>();
@@ -82,65 +83,48 @@ class ControlRecoveryTest {
   }
 
   @Test
-  void acceptsALogThatLacksOneCutoverButNoMore() {
-    setEpochs(HANDOVER, new EpochSummary(9, Phase.READ_FLIP, Site.A, false));
-    assertThatCode(recovery::checkPreconditions).doesNotThrowAnyException();
-
-    setEpochs(HANDOVER, new EpochSummary(10, Phase.BACKFILL, Site.A, false));
-    assertThatThrownBy(recovery::checkPreconditions).hasMessageContaining("ends at epoch 7");
-  }
-
-  @Test
-  void acceptsALogThatLacksASealOrItsAbort() {
-    EpochSummary abort = new EpochSummary(7, Phase.READ_FLIP, Site.A, false);
-    for (EpochSummary logged : List.of(READ_FLIP, SEAL, abort)) {
-      for (EpochSummary stored : List.of(READ_FLIP, SEAL, abort)) {
+  void continuesFromTheNewestEpochOfTheLogOrAShard() {
+    List<Epoch> epochs =
+        List.of(READ_FLIP, SEAL, createEpoch(7, Phase.READ_FLIP), createEpoch(10, Phase.BACKFILL));
+    for (Epoch logged : epochs) {
+      for (Epoch stored : epochs) {
         setEpochs(logged, stored);
-        assertThatCode(recovery::checkPreconditions).doesNotThrowAnyException();
+        assertThat(selectEpoch()).isEqualTo(stored.number() > logged.number() ? stored : logged);
       }
     }
+    setEpochs(HANDOVER, epochs.getLast());
+    assertThat(selectEpoch()).isEqualTo(epochs.getLast());
   }
 
   @Test
-  void refusesALogThatLacksEpochsOutsideACutover() {
-    for (EpochSummary stored :
-        List.of(
-            new EpochSummary(6, Phase.BACKFILL, Site.A, false),
-            new EpochSummary(6, Phase.READ_FLIP, Site.A, false),
-            new EpochSummary(7, Phase.DUAL_SHAPE, Site.A, false),
-            new EpochSummary(7, Phase.READ_FLIP, Site.A, true))) {
-      setEpochs(READ_FLIP, stored);
-      assertThatThrownBy(recovery::checkPreconditions).hasMessageContaining("ends at epoch 5");
-    }
-
-    setEpochs(
-        new EpochSummary(4, Phase.BACKFILL, Site.A, false),
-        new EpochSummary(6, Phase.BACKFILL, Site.A, false));
-    assertThatThrownBy(recovery::checkPreconditions).hasMessageContaining("ends at epoch 4");
-  }
-
-  @Test
-  @ExpectedFailure("Expecting code to raise a throwable")
-  void refusesALogThatLacksTheLastEpochOfAnExternalDatabase(@TempDir Path path) throws IOException {
+  void continuesFromTheEpochOfAnExternalDatabaseOrRefuses(@TempDir Path path) throws IOException {
     Topology topology =
         new Topology(
             DatabaseConfig.createExternal("empty", 1, Map.of()),
             List.of(startNode(NodeInfo.Role.CONTROL, controlReply)),
             NodeSettings.DEFAULT,
             false);
+    AtomicReference<DatabaseEpoch> database = new AtomicReference<>();
     var provider =
         new EmptyDatabaseProvider() {
           @Override
           public List<DatabaseEpoch> readDatabaseEpochs(ClusterConfig config, Site site) {
-            // Epoch 6 is a rollback to backfill.
-            return site == Site.A ? List.of(new DatabaseEpoch(6, true)) : List.of();
+            return site == Site.A ? List.of(database.get()) : List.of();
           }
         };
     recovery =
         new ControlRecovery(
             ClusterInitializer.createDirectory(path, topology, true), provider, Site.B);
     setEpochs(READ_FLIP, READ_FLIP);
+    Epoch rollback = createEpoch(6, Phase.BACKFILL);
 
+    database.set(new DatabaseEpoch(6, true, rollback));
+    assertThat(selectEpoch()).isEqualTo(rollback);
+    database.set(new DatabaseEpoch(6, false, READ_FLIP));
+    assertThat(selectEpoch()).isEqualTo(SEAL);
+    database.set(new DatabaseEpoch(7, false, READ_FLIP));
+    assertThatThrownBy(recovery::checkPreconditions).hasMessageContaining("site b is primary");
+    database.set(new DatabaseEpoch(6, true, Epoch.INITIAL));
     assertThatThrownBy(recovery::checkPreconditions).hasMessageContaining("ends at epoch 5");
   }
 
@@ -152,9 +136,17 @@ class ControlRecoveryTest {
     assertThatThrownBy(recovery::checkPreconditions).hasMessageContaining("0 of the 1 shards");
   }
 
-  private void setEpochs(EpochSummary logged, EpochSummary stored) {
+  private static Epoch createEpoch(long number, Phase phase) {
+    return new Epoch(number, phase, Site.A, 1, false, true, phase, List.of());
+  }
+
+  private Epoch selectEpoch() {
+    return recovery.selectLongestLog().getValue().newestEpoch();
+  }
+
+  private void setEpochs(Epoch logged, Epoch stored) {
     controlReply.set(new ControlNode.LogEnd(new LogPosition(2, 30), logged));
-    storeReply.set(List.of(new ControlRecovery.ShardEpoch(0, stored)));
+    storeReply.set(new ControlRecovery.StoreReply(List.of(0), stored));
   }
 
   private NodeInfo startNode(NodeInfo.Role role, AtomicReference<Object> reply) throws IOException {

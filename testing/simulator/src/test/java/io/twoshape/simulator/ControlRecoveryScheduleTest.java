@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.ControlNode;
 import io.twoshape.orchestrator.api.Command;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The operator recovers a control log whose votes were lost with the standby site. */
@@ -77,7 +79,10 @@ class ControlRecoveryScheduleTest extends ScriptedCluster {
 
     restartControlNodes(Site.B);
     if (cluster.findLeader(Group.CONTROL) == null) {
-      assertThat(forceRecovery(findLongestLog(Site.B))).isEmpty();
+      // The sole voter's election can end while the request is on its way.
+      forceRecovery(findLongestLog(Site.B))
+          .ifPresent(
+              refusal -> assertThat(cluster.findLeader(Group.CONTROL)).as(refusal).isNotNull());
     }
 
     assertMigrationContinuesAt(Site.B);
@@ -85,26 +90,83 @@ class ControlRecoveryScheduleTest extends ScriptedCluster {
 
   @Test
   void handoverThatOnlyTheShardsHaveIsLoggedAgain() {
-    advanceTo(Phase.SITE_CUTOVER);
-    runMillis(1000);
-    listControlNodes(Site.A).forEach(SimNode::losePower);
-    Runnable forgetLostEntries = harness.raft.saveHistories(List.of(Group.CONTROL));
-    rollBackTo(Phase.READ_FLIP);
-    loseSite(Site.B);
-    forgetLostEntries.run();
-    restartControlNodes(Site.A);
-    assertThat(readLogEnd(findLongestLog(Site.A)).epoch().primarySite()).isEqualTo(Site.B);
+    loseSiteBAfterMissedRollback(() -> {});
 
-    assertThat(forceRecovery(findLongestLog(Site.A), true)).isEmpty();
+    assertThat(forceRecovery(findLongestLog(Site.A))).isEmpty();
 
     assertMigrationContinuesAt(Site.A);
     cluster.getNodes(Site.B).forEach(SimNode::reprovision);
+  }
+
+  /** The migration must then still move the site, or roll back to a cluster without a standby. */
+  @ParameterizedTest
+  @CsvSource({
+    "BACKFILL, , false",
+    "DUAL_SHAPE, , true",
+    "BASELINE, , false",
+    "BASELINE, BACKFILL, false",
+    "BASELINE, READ_FLIP, true"
+  })
+  void recoveredLogAdoptsTheEpochsThatItMissed(
+      Phase rollbackPhase, Phase advancePhase, boolean rollsBack) {
+    loseSiteBAfterMissedRollback(
+        () -> {
+          rollBackTo(rollbackPhase);
+          if (advancePhase != null) {
+            advanceTo(advancePhase);
+          }
+        });
+    Epoch expected = getEpoch();
+
+    assertThat(forceRecovery(findLongestLog(Site.A))).isEmpty();
+
+    assertThat(getStatus().epoch()).isEqualTo(expected.number());
+    cluster.getNodes(Site.B).forEach(SimNode::reprovision);
+    cluster.getNodes(Site.B).forEach(cluster::restartNode);
+    if (rollsBack) {
+      rollBackTo(Phase.BASELINE);
+      assertThat(getEpoch().replicating()).isFalse();
+    } else {
+      advanceTo(Phase.SITE_CUTOVER);
+      assertThat(getEpoch().primarySite()).isEqualTo(Site.B);
+    }
+  }
+
+  @Test
+  void recoveredLogAdoptsAContract() {
+    Runnable forgetLostEntries = harness.raft.saveHistories(List.of(Group.CONTROL));
+    submitAdvance(Phase.SITE_CUTOVER);
+    waitUntil(() -> getEpoch().sealed());
+    listControlNodes(Site.B).forEach(SimNode::losePower);
+    advanceTo(Phase.CONTRACT);
+    loseSite(Site.A);
+    forgetLostEntries.run();
+    restartControlNodes(Site.B);
+
+    assertThat(forceRecovery(findLongestLog(Site.B))).isEmpty();
+
+    assertThat(getStatus().phase()).isEqualTo(Phase.CONTRACT);
+    harness.runCommand(new Command.Detach(true));
+    cluster.getNodes(Site.A).forEach(SimNode::reprovision);
   }
 
   @Test
   void recoveryIsRefusedWhileTheLogHasALeader() {
     assertThat(forceRecovery(findLongestLog(Site.B)).orElseThrow())
         .contains("leads the control log");
+  }
+
+  private void loseSiteBAfterMissedRollback(Runnable laterCommands) {
+    advanceTo(Phase.SITE_CUTOVER);
+    runMillis(1000);
+    listControlNodes(Site.A).forEach(SimNode::losePower);
+    Runnable forgetLostEntries = harness.raft.saveHistories(List.of(Group.CONTROL));
+    rollBackTo(Phase.READ_FLIP);
+    laterCommands.run();
+    loseSite(Site.B);
+    forgetLostEntries.run();
+    restartControlNodes(Site.A);
+    assertThat(readLogEnd(findLongestLog(Site.A)).epoch().primarySite()).isEqualTo(Site.B);
   }
 
   private void loseOldSiteWhileBothVote() {
@@ -137,16 +199,13 @@ class ControlRecoveryScheduleTest extends ScriptedCluster {
   }
 
   private Optional<String> forceRecovery(SimNode node) {
-    return forceRecovery(node, false);
-  }
-
-  private Optional<String> forceRecovery(SimNode node, boolean shardsHaveHandover) {
-    var request = new ControlNode.RecoveryRequest(readLogEnd(node).position(), shardsHaveHandover);
+    Epoch newest = getShardEpoch(node.getInfo().site(), 0);
+    var request = new ControlNode.RecoveryRequest(readLogEnd(node).position(), newest);
     return harness.awaitCallback(
         onResult ->
             node.getProcess()
                 .getLoop()
-                .execute(() -> onResult.accept(node.findControl().forceRecovery(request))));
+                .execute(() -> node.findControl().forceRecovery(request, onResult)));
   }
 
   private SimNode findLongestLog(Site site) {

@@ -1,0 +1,33 @@
+package io.twoshape.postgres.catalog;
+
+import io.twoshape.core.codec.Codec;
+import io.twoshape.core.codec.Codecs;
+import io.twoshape.core.epoch.Epoch;
+import io.twoshape.postgres.sql.SqlSession;
+import java.util.Base64;
+
+/**
+ * The last epoch that a database has installed as the primary, for a recovery of the control log.
+ */
+public final class EpochRecord {
+  private static final int FORMAT_VERSION = 3;
+  private static final Codec<Epoch> CODEC =
+      Codec.addEscapedVersion(Codecs.derive(Epoch.class), FORMAT_VERSION);
+
+  private EpochRecord() {}
+
+  public static String formatUpdate(Epoch epoch) {
+    return "UPDATE twoshape.control SET epoch_record = '%s'"
+        .formatted(Base64.getEncoder().encodeToString(CODEC.encode(epoch)));
+  }
+
+  /** Returns {@link Epoch#INITIAL} if the database has stored none. */
+  public static Epoch readEpoch(SqlSession session) {
+    return session
+        .queryTexts("SELECT epoch_record FROM twoshape.control WHERE epoch_record IS NOT NULL")
+        .stream()
+        .findFirst()
+        .map(text -> CODEC.decode(Base64.getDecoder().decode(text)))
+        .orElse(Epoch.INITIAL);
+  }
+}
