@@ -7,7 +7,7 @@ An independent review, at 0294942b. It read each change and today's test, and ra
 | fb88530c, a72ae064: `CopyResumeScheduleTest` required no write while the leader failed beside a recovering replica | **Restored by this review** | It passes only because its three seeds no longer draw that overlap. The [bug](dead-and-restarted-replica.md) is open, and two expected-failure tests force it. A change to the copy's timing can bring the overlap back. |
 | f5c4c3da: the site move of `ExternalDatabaseTest` was deleted | Replaced, with the same assertions | By reading. The move now has a control node at each site. The original had none at the target, which is still refused; another case requires the gate to name the remedy. |
 | 7a402dff: by default, an aborted rollback had to reopen only after the link healed | Restored | The source decides by default again, and `immediateCutoverBackAbortsAcrossACutLink` requires it to reopen within 1 s across the cut. Only `--decide-at target` may wait for the heal. |
-| The audit and the simulator passed `--allow-saturated` | Restored after this review | The audit's series of cutovers use the default gates, unless its option is given. A seed that may have cut over with the option is replayed without it, so both mixes run. Only the audit's timeouts of under 1 s keep it, since they must expire inside a cutover. |
+| The audit and the simulator passed `--allow-saturated` | Restored after this review | The audit's series of cutovers use the default gates, unless its option is given. A seed that may have cut over with the option is replayed without it, so both mixes run. Only the audit's timeouts of under 1 s keep it, since they must expire inside a cutover. One run on four cores had 25 cutovers, a slowest write of 1.2 s and no violation. |
 | 61901b49: the brief overload of `MirrorScheduleTest` fell from 2 s to 1 s | Restored after this review | The old form failed, and [the product was fixed](brief-overload-skips-mirror-gate.md). |
 | 45428a07, 910c4044: a reverted standby's messages were dropped, and `RaftInvariants` skipped obsolete replicas | Restored | 1dff5e63 removed both exceptions. |
 | d3d14070: the final check waits for a returning replica's purge | As strict for what is promised | By reading. The wait ends at 90 simulated seconds, and the search of the files still follows. `OutageScheduleTest` checks that the status names a node whose [erasure waits](detached-site-keeps-purged-columns.md), and then searches every file. |

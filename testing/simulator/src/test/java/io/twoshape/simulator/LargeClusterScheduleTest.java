@@ -148,6 +148,8 @@ class LargeClusterScheduleTest {
   @Test
   void nodeThatHasServedNoAppServerSucceedsALeader() {
     reachReadFlip();
+    // A client connects to a shard's followers only after its first request to that shard.
+    clients.forEach(client -> sendWrite(client, findKey(1)));
     world.runFor(Duration.ofSeconds(6).plusMillis(250L * SHARD_COUNT));
     SimNode successor = cluster.getNodes(NodeInfo.Role.STORE, Site.A).get(2);
     successor.getProcess().setHandshakeDuration(Duration.ofMillis(400 * 3 / CLIENT_COUNT));
