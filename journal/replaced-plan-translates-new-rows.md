@@ -10,4 +10,4 @@
 
 **Test.** `WrittenValuesTest.replacedPlanDoesNotTranslateALaterWrite`.
 
-**Remains.** If one amendment translates such a value and the next fails on it before backfill has stored it, it is unreadable in the new shape again.
+**Sibling.** Two independent tests found that a value which one amendment translated became unreadable again under the next. The mark now holds its attempt, and later plans may translate the value (`valueThatOnlyAnAmendmentTranslatedStaysReadable`).

@@ -77,19 +77,41 @@ sealed class CellGroup permits PartialCellGroup {
   }
 
   /** A null that a save merely added is not marked as derived, so a tombstone decides for nulls. */
-  static boolean isWrittenSource(Cells cells, int slot) {
+  private static boolean isWrittenSource(Cells cells, int slot) {
     return cells.hasValue(slot) ? cells.isWritten(slot) : cells.hasTombstone(slot);
   }
 
   /** Returns the slots from which the others are derived. The caller must not change the set. */
   BitSet findWrittenSlots(Cells cells) {
-    return isTargetWritten(cells) ? targetSet : sourceSet;
+    if (!(operation instanceof Transform && isWrittenInBothShapes(cells))) {
+      return isTargetWritten(cells) ? targetSet : sourceSet;
+    }
+    BitSet slots = new BitSet();
+    Arrays.stream(sourceSlots).filter(slot -> isWrittenSource(cells, slot)).forEach(slots::set);
+    Arrays.stream(targetSlots).filter(cells::isWritten).forEach(slots::set);
+    return slots;
   }
 
   /** Restores the marks of {@code written} after a write, which may have omitted a marked null. */
   void markWritten(Cells cells, BitSet written) {
-    if (written.intersects(targetSet)) {
+    if (written.intersects(targetSet) && written.intersects(sourceSet)) {
+      markEachCell(cells, written);
+    } else if (written.intersects(targetSet)) {
       markTargetWritten(cells);
+    }
+  }
+
+  /** Marks the cells of {@code written} as written, and the group's others as derived. */
+  void markEachCell(Cells cells, BitSet written) {
+    boolean targetWritten = Arrays.stream(targetSlots).anyMatch(written::get);
+    boolean untranslated = isMarkedUntranslated(cells);
+    for (int slot : targetSlots) {
+      cells.setWritten(slot, written.get(slot));
+    }
+    for (int slot : sourceSlots) {
+      cells.setWritten(slot, written.get(slot));
+      cells.setTombstone(
+          slot, cells.hasValue(slot) ? untranslated : targetWritten && written.get(slot));
     }
   }
 

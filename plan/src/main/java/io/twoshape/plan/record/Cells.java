@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * An absent column has no cell. {@code attempt} names the migration attempt that converted the
  * record, or is 0. {@code derived} marks a value that a translation produced. The cell with id 0,
- * if any, holds the varint ids of columns without a value that count as written by a client.
+ * if any, holds the varint ids of columns without a value that count as written by a client. If it
+ * lists a column with a value, whose translation failed, 0 and that write's attempt follow.
  */
 final class Cells {
   /** The id of the key column, which has no cell of its own. */
@@ -50,6 +51,7 @@ final class Cells {
   private int[] offsets = new int[0];
   private long version;
   private long attempt;
+  private long failedAttempt;
   private boolean hasRetiredCells;
 
   private Cells() {}
@@ -77,6 +79,7 @@ final class Cells {
     }
     Arrays.fill(offsets, 0, offsetCount, 0);
     hasRetiredCells = false;
+    failedAttempt = 0;
     tombstoneSlots.clear();
     buffer.clear();
     buffer.writeRaw(array, offset, length);
@@ -129,8 +132,11 @@ final class Cells {
 
   private void indexTombstones(ByteReader columnIds) {
     while (columnIds.hasRemaining()) {
-      int slot = index.findSlot(columnIds.readVarInt());
-      if (slot < 0) {
+      int columnId = columnIds.readVarInt();
+      int slot = index.findSlot(columnId);
+      if (columnId == TOMBSTONES_ID) {
+        failedAttempt = columnIds.readVarLong();
+      } else if (slot < 0) {
         hasRetiredCells = true;
       } else {
         tombstoneSlots.set(slot);
@@ -149,6 +155,15 @@ final class Cells {
 
   long getAttempt() {
     return attempt;
+  }
+
+  /** Returns the attempt of the last write whose translation failed. */
+  long getFailedAttempt() {
+    return failedAttempt;
+  }
+
+  void setFailedAttempt(long number) {
+    failedAttempt = number;
   }
 
   /** Returns whether the record has cells of no readable shape, which {@link #encode} drops. */
@@ -300,6 +315,10 @@ final class Cells {
   private void encodeTombstones() {
     ByteWriter columnIds = new ByteWriter(8);
     tombstoneSlots.stream().forEach(slot -> columnIds.writeVarLong(index.getColumn(slot).id()));
+    if (failedAttempt != 0 && tombstoneSlots.stream().anyMatch(this::hasValue)) {
+      columnIds.writeVarLong(TOMBSTONES_ID);
+      columnIds.writeVarLong(failedAttempt);
+    }
     output.writeVarLong(TOMBSTONES_ID);
     CellCodec.writeContent(output, ByteSlice.of(columnIds.toByteArray()));
   }

@@ -33,17 +33,6 @@ final class PartialCellGroup extends CellGroup {
   }
 
   @Override
-  BitSet findWrittenSlots(Cells cells) {
-    if (!isWrittenInBothShapes(cells)) {
-      return super.findWrittenSlots(cells);
-    }
-    BitSet slots = new BitSet();
-    Arrays.stream(sourceSlots).filter(slot -> isWrittenSource(cells, slot)).forEach(slots::set);
-    Arrays.stream(targetSlots).filter(cells::isWritten).forEach(slots::set);
-    return slots;
-  }
-
-  @Override
   void applyChange(
       Cells cells,
       Direction direction,
@@ -98,16 +87,7 @@ final class PartialCellGroup extends CellGroup {
 
   @Override
   void markWritten(Cells cells, BitSet written) {
-    boolean targetWritten = Arrays.stream(targetSlots).anyMatch(written::get);
-    boolean untranslated = isMarkedUntranslated(cells);
-    for (int slot : targetSlots) {
-      cells.setWritten(slot, written.get(slot));
-    }
-    for (int slot : sourceSlots) {
-      cells.setWritten(slot, written.get(slot));
-      cells.setTombstone(
-          slot, cells.hasValue(slot) ? untranslated : targetWritten && written.get(slot));
-    }
+    markEachCell(cells, written);
   }
 
   @Override

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Derives the cells of a record that the current attempt has not converted. Where its plan fails,
  * the newest earlier plan that succeeds gives the values, so an amendment makes no row unreadable.
- * A value that failed when it was written has never been readable, and gets no such result.
+ * A value that failed when it was written gets no result from a plan before that write.
  */
 final class RecordConverter {
   /** {@code groups} compiles the attempt's plan, which most records never need. */
@@ -92,16 +92,16 @@ final class RecordConverter {
       boolean untranslated = group.isMarkedUntranslated(cells);
       return new Failure(
           e,
-          !untranslated
-              && !group.operation.lacksTimeZoneDatabase()
-              && tryEarlierPlans(cells, group),
+          !group.operation.lacksTimeZoneDatabase()
+              && tryEarlierPlans(cells, group, untranslated ? cells.getFailedAttempt() : 0),
           untranslated);
     }
   }
 
   /** Stops at a plan that this node cannot compile, since other nodes may use that one. */
-  private boolean tryEarlierPlans(Cells cells, CellGroup group) {
+  private boolean tryEarlierPlans(Cells cells, CellGroup group, long afterAttempt) {
     return earlierAttempts.stream()
+        .takeWhile(attempt -> attempt.number() > afterAttempt)
         .takeWhile(attempt -> attempt.findCounterpart(group).isPresent())
         .anyMatch(attempt -> tryConvert(cells, group, attempt));
   }

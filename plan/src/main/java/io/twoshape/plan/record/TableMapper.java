@@ -308,6 +308,7 @@ public final class TableMapper implements RecordMapper {
           group.removeAffectedTargets(cells, changed, written[i]);
         }
         group.markUntranslated(cells);
+        cells.setFailedAttempt(attempt);
         converted = false;
       }
     }

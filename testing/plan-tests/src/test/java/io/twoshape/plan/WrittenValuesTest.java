@@ -195,6 +195,41 @@ class WrittenValuesTest {
   }
 
   @Test
+  void valueThatOnlyAnAmendmentTranslatedStaysReadable() {
+    String failing = CENTS.replace("dollars * 100", "int(uint(dollars))");
+    new StoredRow(parseTable("dollars integer, note text"))
+        .runPlan(failing)
+        .enterStage(Stage.EXPANDED)
+        .putRow("v1", "{'dollars':-5}")
+        .patchRow("v1", "{'note':'a'}")
+        .runPlan(CENTS)
+        .runPlan(failing)
+        .assertRow("v2", "{'cents':-500,'note':'a'}")
+        .patchRow("v2", "{'note':'b'}")
+        .assertRow("v2", "{'cents':-500,'note':'b'}");
+  }
+
+  @Test
+  void saveThatOmitsAWrittenNullKeepsItForLaterAmendments() {
+    String transform =
+        "transform: {columns: [a, b], into: [{name: x, type: integer}, {name: y, type: integer}], up: {x: '%s', y: '%s'}, down: {a: '%s', b: '%s'}}";
+    String independent = transform.formatted("a == null ? 0 : a", "b", "x", "y");
+    new StoredRow(parseTable("a integer, b integer"))
+        .runPlan(independent)
+        .putRow("v2", "{'x':1,'y':2}")
+        .patchRow("v1", "{'a':null}")
+        .runPlan(
+            transform.formatted(
+                "a == null || b < 0 ? 0 : a",
+                "a != null && a < 0 ? 0 : b",
+                "y < 0 ? 0 : x",
+                "x < 0 ? 0 : y"))
+        .putRow("v1", "{'b':2}")
+        .runPlan(independent)
+        .assertRow("v1", "{'b':2}");
+  }
+
+  @Test
   void valuesThatShareAUnitAreDerivedTogether() {
     new StoredRow(parseTable("width integer, height integer, scale integer"))
         .putRow("v1", "{'width':2,'height':3,'scale':10}")
