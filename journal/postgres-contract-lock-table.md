@@ -11,4 +11,4 @@
 
 **Test:** `ShapeNamesIT.contractTakesNoLockPerUnrelatedRelation` and `purgeReservesManyNamesAndTheOwnerReleasesThemInBatches`.
 
-**Cost:** In such a database, `CREATE INDEX` on the table is refused until the purge, and the standby, which no cutover can reach any more, gets no domains.
+**Cost:** In such a database, `CREATE INDEX` on the table is refused until the purge. The standby [reserves its own names](postgres-reserved-names-block-move-back.md).

@@ -9,8 +9,10 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
 import io.twoshape.expectedfailure.ExpectedFailure;
+import io.twoshape.postgres.routing.PoolRouter;
 import io.twoshape.postgres.sql.SqlSession;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -123,6 +125,51 @@ final class MoveKnownIssuesIT {
   @Test
   @Order(5)
   @ExpectedFailure("an open site")
+  void someSiteOpensIfTheOnlyControlNodeStopsAfterTheSeal() {
+    shard.rollBackTo(Phase.READ_FLIP);
+    shard.awaitGates(CUTOVER);
+    shard.applyTransition(CUTOVER);
+    move.endTerm();
+    try {
+      await("an open site")
+          .atMost(Duration.ofSeconds(2))
+          .until(() -> move.isOpen(Site.A) || move.isOpen(Site.B));
+    } finally {
+      shard.startNextTerm();
+      shard.applyTransition(new Transition.Abort());
+    }
+  }
+
+  @Test
+  @Order(6)
+  @ExpectedFailure("does not own public.events_1")
+  void partitionOfASuperuserDoesNotBlockACutover() {
+    shard.rollBackTo(Phase.READ_FLIP);
+    assertSuperusersPartitionIsCopied(CUTOVER);
+  }
+
+  @Test
+  @Order(7)
+  @ExpectedFailure("the error of a pooled query")
+  void poolFollowsACutoverAfterItsRouterStops() throws Exception {
+    shard.rollBackTo(Phase.READ_FLIP);
+    try (TestPooler pooler = new TestPooler(serverB);
+        SqlSession app =
+            new SqlSession(pooler.createUrl("shard0", "app"), "test", Duration.ofSeconds(1))) {
+      try (PoolRouter _ =
+          new PoolRouter(List.of(shard.shard), pooler.getConsoleUrl(), pooler.getPoolFile())) {
+        shard.waitUntil(() -> catchThrowable(() -> app.execute("SELECT")) == null);
+      }
+      shard.advanceTo(Phase.SITE_CUTOVER);
+      assertThat(catchThrowable(() -> app.execute("SELECT")))
+          .as("the error of a pooled query")
+          .isNull();
+    }
+  }
+
+  @Test
+  @Order(8)
+  @ExpectedFailure("an open site")
   void someSiteOpensIfTheTargetStopsAfterTheDrain() throws Exception {
     shard.rollBackTo(Phase.READ_FLIP);
     shard.awaitGates(CUTOVER);
@@ -139,19 +186,23 @@ final class MoveKnownIssuesIT {
   }
 
   @Test
-  @Order(6)
+  @Order(9)
   @ExpectedFailure("does not own public.events_1")
   void partitionOfASuperuserDoesNotBlockTheRollbackOfACutover() {
-    Transition rollback = new Transition.Rollback(true, false);
+    assertSuperusersPartitionIsCopied(new Transition.Rollback(true, false));
+  }
+
+  private void assertSuperusersPartitionIsCopied(Transition transition) {
+    Site primary = shard.getEpoch().primarySite();
     for (Site site : Site.values()) {
       move.runSql(site, "admin", "CREATE TABLE events_1 PARTITION OF events DEFAULT");
     }
     try {
-      move.runSql(Site.B, "app", "INSERT INTO events VALUES (1)");
+      move.runSql(primary, "app", "INSERT INTO events VALUES (1)");
       shard.waitUntil(
           () -> {
-            assertThat(shard.describeBlockers(rollback)).doesNotContain("does not own");
-            return !shard.queryAsAdmin(Site.A, "TABLE events").isEmpty();
+            assertThat(shard.describeBlockers(transition)).doesNotContain("does not own");
+            return !shard.queryAsAdmin(primary.getOther(), "TABLE events").isEmpty();
           });
     } finally {
       for (Site site : Site.values()) {
@@ -162,7 +213,7 @@ final class MoveKnownIssuesIT {
 
   /** The signal is delayed until the commit has applied and waits for a synchronous replica. */
   @Test
-  @Order(7)
+  @Order(10)
   @ExpectedFailure("the error of a commit that has applied")
   void commitBetweenTheSealsCheckAndItsSignalIsAnswered() throws Exception {
     SqlSession admin = shard.connect(Site.B, "admin", "public");

@@ -225,6 +225,8 @@ public final class StreamSetup extends Reconciler {
     getPrimary(epoch).changeTriggers(true);
     getStandby(epoch).changeTriggers(true);
     copyNewTables(epoch, work);
+    // The purge does this at the primary only, and a move back compares the catalogs.
+    standby.execute("SET LOCAL lock_timeout = '500ms'; SELECT twoshape.reserve_names()");
   }
 
   private void restoreConstraints(Site site) {
@@ -324,7 +326,7 @@ public final class StreamSetup extends Reconciler {
         + url.findPassword()
             .map(password -> " " + DatabaseUrl.formatSetting("password", password))
             .orElse("")
-        + " options='-c statement_timeout=0 -c transaction_timeout=0 -c row_security=off'";
+        + " options='-c statement_timeout=0 -c transaction_timeout=0 -c lock_timeout=0 -c idle_in_transaction_session_timeout=0 -c idle_session_timeout=0 -c row_security=off'";
   }
 
   /** With origin = none, a change that arrived from the other site is not sent back. */
