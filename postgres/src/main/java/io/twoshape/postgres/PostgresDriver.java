@@ -1,5 +1,6 @@
 package io.twoshape.postgres;
 
+import com.google.common.collect.Maps;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ClusterManager;
 import io.twoshape.core.driver.DatabaseDriver;
@@ -27,6 +28,7 @@ import io.twoshape.postgres.term.ShardTerm;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
@@ -212,15 +214,17 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
     Transition transition = query.transition();
     Epoch to = query.to();
     if (to.sealed()) {
+      Map<ShardSteering, ShardSteering.SealBlockers> blockers =
+          Maps.toMap(steerings, ShardSteering::getSealBlockers);
       return List.of(
           createGate(
               "copy-verified",
               "every shard's current copy has been verified",
-              ShardSteering::listCopyBlockers),
+              steering -> Objects.requireNonNull(blockers.get(steering)).copy()),
           createGate(
               "catalog",
               "the sites have equal schemas and roles, and a seal can end every session",
-              ShardSteering::listCutoverBlockers));
+              steering -> Objects.requireNonNull(blockers.get(steering)).catalog()));
     }
     if (transition instanceof Transition.Advance && to.phase() == Phase.DUAL_SHAPE) {
       return List.of(

@@ -39,6 +39,8 @@ import java.util.stream.Stream;
 final class ShardSteering {
   private static final long PEER_LAG_MILLIS_MAX = 2000;
 
+  record SealBlockers(List<String> copy, List<String> catalog) {}
+
   private final ShardTerm term;
   private final Map<Site, EpochInstaller> installers = new EnumMap<>(Site.class);
   private final Map<Site, HeartbeatWriter> heartbeats = new EnumMap<>(Site.class);
@@ -186,7 +188,13 @@ final class ShardSteering {
     return lockMonitor.listBlockers(tableId);
   }
 
-  List<String> listCopyBlockers() {
+  /** Two reads could each miss a blocker, if an inspection arrived between them. */
+  SealBlockers getSealBlockers() {
+    Optional<CutoverMonitor.Inspection> inspection = cutoverMonitor.findInspection();
+    return new SealBlockers(listCopyBlockers(inspection), listCutoverBlockers(inspection));
+  }
+
+  private List<String> listCopyBlockers(Optional<CutoverMonitor.Inspection> lastInspection) {
     if (!bulkWorker.getProgress().copyVerified()) {
       return List.of(
           "the current copy of shard "
@@ -194,7 +202,7 @@ final class ShardSteering {
               + " has not been verified; run 'migrate verify' unless one is running");
     }
     Stream<String> unverified =
-        cutoverMonitor.findInspection().stream()
+        lastInspection.stream()
             .flatMap(inspection -> inspection.unverifiedTables().stream())
             .map(
                 table ->
@@ -203,9 +211,8 @@ final class ShardSteering {
     return Stream.concat(reverification.listMismatches().stream(), unverified).toList();
   }
 
-  List<String> listCutoverBlockers() {
-    return cutoverMonitor
-        .findInspection()
+  private List<String> listCutoverBlockers(Optional<CutoverMonitor.Inspection> lastInspection) {
+    return lastInspection
         .map(CutoverMonitor.Inspection::blockers)
         .orElse(
             List.of(
