@@ -35,6 +35,8 @@ class RestoreDuringCopyScheduleTest {
   void interruptedCopyStartsAgain() {
     restorePrimaryWhen(() -> hasCopied(KEYS.get(450)));
 
+    // A backfill would start the copy again in any case.
+    waitUntil(() -> getStandbyState().getPosition() > 0);
     harness.runCommand(new Command.Advance(Phase.SITE_CUTOVER, true));
 
     assertThat(harness.scanTable("v1")).hasSameSizeAs(KEYS);
