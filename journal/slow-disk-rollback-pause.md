@@ -12,7 +12,7 @@
 This needs current reports from the source, and ends after 15 s. It does not apply to PostgreSQL, whose seal can be abandoned at any time.
 If only some shards are slow, waiting would pause the healthy ones. The attempt is then aborted after 1.5 s and names `--allow-saturated`, which waits for every shard.
 
-A first version took a cut link for slow disks when the target decided. `CutoverScheduleTest` caught it, and the source must now have reported within 400 ms.
+A first version took a cut link for slow disks when the target decided. `CutoverScheduleTest` caught it, and the source must now have reported within 400 ms. It also ended the 1.5 s early when the clients' reports of an overload expired, which a rereading found.
 
 | Real processes, one run each | Before | After |
 | --- | --- | --- |

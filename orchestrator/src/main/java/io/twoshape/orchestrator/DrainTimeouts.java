@@ -28,6 +28,9 @@ final class DrainTimeouts {
   private final MirrorGate mirrorGate;
   private int slowSealCount;
 
+  /** Holds for the rest of a seal, during which clients stop reporting the overload. */
+  private boolean sourceSlow;
+
   /** The seal's highest observed age at which no source shard had committed it. */
   private Duration firstCommitAge = Duration.ZERO;
 
@@ -42,6 +45,7 @@ final class DrainTimeouts {
 
   /** Returns the timeout of the seal that has just committed. */
   Duration startSeal() {
+    sourceSlow = false;
     firstCommitAge = Duration.ZERO;
     lastCommitAge = Duration.ZERO;
     Duration timeout = context.settings().drainTimeout();
@@ -62,12 +66,13 @@ final class DrainTimeouts {
       return false;
     }
 
+    sourceSlow |= isSourceSlow();
     boolean awaitsCommits = isSourceCommitting() && age.compareTo(COMMIT_TIMEOUT) < 0;
     if (awaitsCommits && !epochs.isActive()) {
       lastCommitAge = age;
       firstCommitAge = epochs.isCommittedByAnyShard() ? firstCommitAge : age;
     }
-    return (isSourceSlow() && age.compareTo(EXTENDED_TIMEOUT) < 0)
+    return (sourceSlow && age.compareTo(EXTENDED_TIMEOUT) < 0)
         || (awaitsCommits
             && age.compareTo(computeCommitTime(command).plus(context.settings().drainTimeout()))
                 < 0);
@@ -80,7 +85,7 @@ final class DrainTimeouts {
     }
     boolean needsSetting =
         age.compareTo(COMMIT_TIMEOUT) >= 0 || !context.shards().isAbortOrderedAfterSeal();
-    return isSourceSlow() || age.compareTo(COMMIT_TIMEOUT) >= 0
+    return sourceSlow || age.compareTo(COMMIT_TIMEOUT) >= 0
         ? "; the source is too slow to commit the seal: repair its disks or, to accept a longer write pause, "
             + (needsSetting ? "raise drain_timeout_ms" : "pass --allow-saturated")
         : "";
@@ -93,7 +98,7 @@ final class DrainTimeouts {
    * still slower one would prolong the pause of healthy shards, which the operator must accept.
    */
   private Duration computeCommitTime(Command.PhaseChange command) {
-    return command.allowSaturated() && isSourceSlow()
+    return command.allowSaturated() && sourceSlow
         ? lastCommitAge
         : Comparators.min(lastCommitAge, firstCommitAge.multipliedBy(2));
   }

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.FailedRows;
+import io.twoshape.core.driver.MirrorReport;
+import io.twoshape.core.driver.MirrorStatistics;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandRequest;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -77,6 +80,18 @@ class RollbackExitTest {
     slowDownSource(3000, true);
 
     cluster.runCommand(new Command.Rollback(null, true, true, null));
+
+    assertThat(cluster.getStatus().switches().abortedCount()).isZero();
+  }
+
+  @Test
+  void extensionOutlastsTheClientsReportsOfAnOverload() {
+    slowDownSource(1200, false);
+    var late = new MirrorStatistics.Latencies(100, 100, 1, null, 0);
+    store.mirrorReports =
+        List.of(new MirrorReport("app", new MirrorStatistics(1, late, late, 0, false)));
+
+    cluster.runCommand(ROLLBACK);
 
     assertThat(cluster.getStatus().switches().abortedCount()).isZero();
   }
