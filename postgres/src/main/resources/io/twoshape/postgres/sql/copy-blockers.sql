@@ -39,7 +39,7 @@ WHERE typname = 'citext' OR collation_id IN (SELECT oid FROM pg_collation WHERE 
 UNION ALL
 SELECT DISTINCT format('function %s uses %I without its schema, which fails in replication, where search_path is empty; run ALTER FUNCTION %1$s SET search_path = %3$s',
                        row_functions.oid::regprocedure, objects.name, schema::regnamespace)
-FROM row_functions, regexp_matches(regexp_replace(lower(prosrc), '--[^\n]*', '', 'g'), '(::|\m(?:from|join)\s+)?(?<![.\w"])(\w+)(\s*\()?', 'g') AS word,
+FROM row_functions, regexp_matches(regexp_replace(lower(prosrc), '(''[^'']*'')|' || ${comment-pattern}, '\1 ', 'g'), '(::|\m(?:from|join)\s+)?(?<![.\w"])(\w+)(\s*\()?', 'g') AS word,
   (SELECT proname, pronamespace, 'f' FROM pg_proc WHERE oid >= 16384 AND proname NOT IN (SELECT proname FROM pg_proc WHERE oid < 16384)
    UNION ALL SELECT typname, typnamespace, 't' FROM pg_type WHERE oid >= 16384 AND typname NOT IN (SELECT typname FROM pg_type WHERE oid < 16384)
   ) AS objects (name, schema, kind)
