@@ -20,4 +20,4 @@ It now also checks a function that is pinned to the new shape, and a trigger tha
 **Open.** A function that does not contain the table's name is not checked, such as `EXECUTE format('INSERT INTO history SELECT * FROM %I', name)` (`ShapeKnownIssuesIT.positionalFunctionThatGetsTheTablesNameFromItsCallerIsRefused`).
 The catalog is the same whether or not any caller passes this table, so a check could only refuse every generic function, such as a partition manager's, for every table.
 
-A function with a parameter of the table's row type rejects a row of the view, which has another type, with "function does not exist" (`ShapeKnownIssuesIT.functionWithARowParameterAcceptsARowOfTheNewShape`). No fix was tried.
+A function with a parameter of the table's row type rejects a row of the view, which has another type, with "function does not exist" (`ShapeKnownIssuesIT.functionWithARowParameterAcceptsARowOfTheNewShape`). An implicit cast between the two types was tried in plain SQL, and makes such a call work. But the view's row lacks the replaced and dropped columns, so a body that uses the whole parameter would silently get other values instead of this error. `plan check` refuses a function that makes such a call.

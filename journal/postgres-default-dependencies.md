@@ -1,4 +1,4 @@
-# A default and its sequence cannot be dropped together (open)
+# A default and its sequence could not be dropped together
 
 **Found by:** an independent test of the PostgreSQL fixes.
 
@@ -11,4 +11,8 @@ and an insert failed if its role lacked `USAGE` on the schema of the default's f
 
 **Why the copies stay:** Without them, `SET column = DEFAULT` stores null, which is worse than refused DDL.
 
-**Test:** `ColumnDefaultsIT.defaultAndItsSequenceAreDroppedInOneTransaction`, an expected failure.
+**Fix:** The copy calls a generated SQL function whose body is the default's text. PostgreSQL records no dependency for that, and the planner inlines it.
+
+**Test:** `ColumnDefaultsIT.defaultAndItsSequenceOrFunctionAreDroppedInOneTransaction`.
+
+**Open:** That body's names are resolved as the caller, who is known to have `USAGE` only on the table's schema. So a default that uses another schema keeps its dependency (`defaultAndItsSequenceInAnotherSchemaAreDroppedInOneTransaction`).

@@ -6,7 +6,9 @@
 
 **Cause.** Conversion updates each row, and PostgreSQL evaluates every check in an update, even one that is `NOT VALID` or whose columns are unchanged.
 
-**Open.** Drop the constraint for the migration, and add it again as `NOT VALID`.
-The driver does not do that itself, because the application could then write rows that violate it. No other fix was tried.
+**Fix.** `plan check` and `migrate start` evaluate each such constraint on the table's first 100,000 rows, and refuse with the remedy if one has expired. `created <= now()` passes.
 
-**Test.** `ShapeKnownIssuesIT.rowThatViolatesATimeDependentCheckIsConverted`.
+**Test.** `PlanCheckIT.timeDependentCheckIsNamedOnlyIfARowHasExpired`.
+
+**Open.** A later row, or one that expires before its conversion, still holds the gate until the constraint is dropped (`ShapeKnownIssuesIT.rowThatViolatesATimeDependentCheckIsConverted`).
+No update passes such a constraint, so the driver would have to replace it at the primary. It could never restore it as validated, because of those rows, so a discard would not leave the table as it was.

@@ -13,8 +13,10 @@ A cached plan skips the hook. So after a count, once the old shape seems unused,
 
 **Failed attempt:** A row policy that counts did not run for the table's owner, and made other roles' `COPY FROM` fail.
 
-**Still open** (`readInAnSqlFunctionBetweenTwoSamplesIsSeen`):
+**Second fix:** The hook looks up the text of each SQL function that its context names, or that the first 1,000 characters of the query call (`ShapeUsageIT.readInAnSqlFunctionIsCounted`).
 
-- The hook cannot see the text of an SQL function. Counting without the text would count queries through the application's views too, which work after contract, and the gate would never open.
-- `COPY table TO` is not planned, a query of a partition does not load the parent's statistics, and a physical replica has its own counters.
+**Still open** (`readOfAPartitionIsCounted`, `copyOfTheTableIsCounted`):
+
+- `COPY table TO` is not planned, and a physical replica has its own counters.
+- A query of a partition does not load the parent's statistics. A hook on each partition does fire, but also for every query of the table in either shape, once per partition that it plans.
 - Plans cannot be invalidated while a vacuum holds the table's lock.

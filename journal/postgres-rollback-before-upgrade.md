@@ -1,4 +1,4 @@
-# A rollback needs the lock until an upgrade has had it (open)
+# A rollback needed the lock until an upgrade had had it
 
 **Found by:** an independent test of the PostgreSQL fixes.
 
@@ -6,6 +6,8 @@
 
 **Cause:** A rollback without the lock replaces a function that the view calls, so that the view refuses a row whose translation has failed. The view of 0.2.0 has no such call, and replacing a view needs its exclusive lock.
 
-**Why it is open:** Revoking the privileges alone would let that view return outdated values. No other design was tried.
+**Fix:** The rollback revokes the view's write privileges, and keeps the trigger of 0.2.0. That refuses an untranslatable write, so the view has no outdated value. The triggers are replaced once the lock is free.
 
-**Test:** `ShapeUpgradeIT.rollbackNeedsNoLockBeforeTheTriggersAreReplaced`, an expected failure.
+**Test:** `ShapeUpgradeIT.rollbackNeedsNoLockBeforeTheTriggersAreReplaced`.
+
+**Cost:** Until then, an old-shape write that the plan cannot translate still fails, and a role that needs no grant can still write through the view.

@@ -123,14 +123,46 @@ final class ColumnDefaultsIT extends ShapeFixture {
   }
 
   @Test
+  void defaultAndItsSequenceOrFunctionAreDroppedInOneTransaction() {
+    migrateTo(
+        Phase.DUAL_SHAPE,
+        WEIGHT_TABLE
+            + "; CREATE FUNCTION get_note() RETURNS text RETURN current_user; ALTER TABLE t ADD number serial, ALTER note SET DEFAULT get_note()",
+        GRAMS_PLAN);
+    stopDriver();
+    newApp.execute(
+        "PREPARE insert_row AS INSERT INTO t (id) SELECT max(id) + 1 FROM t RETURNING concat(note, number)");
+    assertThat(newApp.queryTexts("EXECUTE insert_row")).containsExactly("app2");
+    owner.execute(
+        "ALTER SEQUENCE t_number_seq RENAME TO numbers; ALTER FUNCTION get_note RENAME TO get_user");
+    assertThat(newApp.queryTexts("EXECUTE insert_row")).containsExactly("app3");
+    owner.execute(
+        "ALTER TABLE t ALTER number SET DEFAULT 0, ALTER note DROP DEFAULT; DROP SEQUENCE numbers; DROP FUNCTION get_user");
+    assertThat(newApp.queryTexts("EXECUTE insert_row")).containsExactly("0");
+  }
+
+  @Test
   @ExpectedFailure("cannot drop sequence")
-  void defaultAndItsSequenceAreDroppedInOneTransaction() {
+  void defaultAndItsSequenceInAnotherSchemaAreDroppedInOneTransaction() {
     migrateTo(
         Phase.EXPAND,
-        WEIGHT_TABLE + "; CREATE SEQUENCE ids; ALTER TABLE t ALTER id SET DEFAULT nextval('ids')",
+        WEIGHT_TABLE
+            + "; CREATE SCHEMA other; CREATE SEQUENCE other.ids; ALTER TABLE t ALTER id SET DEFAULT nextval('other.ids')",
         GRAMS_PLAN);
-    owner.execute("BEGIN; ALTER TABLE t ALTER id DROP DEFAULT; DROP SEQUENCE ids; COMMIT");
-    assertThat(owner.queryBoolean("SELECT to_regclass('ids') IS NULL")).isTrue();
+    owner.execute("BEGIN; ALTER TABLE t ALTER id DROP DEFAULT; DROP SEQUENCE other.ids; COMMIT");
+    assertThat(owner.queryBoolean("SELECT to_regclass('other.ids') IS NULL")).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure("the default that the driver has not seen")
+  void ownersDefaultSurvivesAnImmediateDropOfTheView() {
+    migrateTo(Phase.DUAL_SHAPE, WEIGHT_TABLE, GRAMS_PLAN);
+    executeAsAdmin(
+        "ALTER VIEW t_v2.t ALTER grams SET DEFAULT 1000; ALTER TABLE public.t DROP note CASCADE");
+    shard.waitUntil(() -> owner.queryBoolean("SELECT to_regclass('t_v2.t') IS NOT NULL"));
+    assertThat(newApp.queryTexts("INSERT INTO t VALUES (2) RETURNING grams"))
+        .as("the default that the driver has not seen")
+        .containsExactly("1000");
   }
 
   @Test

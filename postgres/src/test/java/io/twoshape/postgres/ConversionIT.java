@@ -103,6 +103,21 @@ final class ConversionIT extends ShapeFixture {
   }
 
   @Test
+  void newShapeFailsWhileAnotherTableHasThePlansName() {
+    migrateTo(Phase.SITE_CUTOVER, WEIGHT_TABLE, GRAMS_PLAN);
+    owner.execute("ALTER TABLE t RENAME TO t_old; CREATE TABLE t AS TABLE t_old");
+    awaitProblem("another table has replaced t");
+    assertRefused(newApp, "TABLE t", "another table");
+    assertRefused(newApp, "INSERT INTO t VALUES (2)", "another table");
+    shard.waitUntil(() -> shard.describeBlockers().contains("another table"));
+
+    owner.execute("DROP TABLE t; ALTER TABLE t_old RENAME TO t");
+    assertThat(newApp.queryLong("SELECT grams FROM t")).isEqualTo(5000);
+    owner.execute("ALTER TABLE t RENAME weight TO mass");
+    awaitProblem("restore that name");
+  }
+
+  @Test
   void refinementFollowsAChangedKey() {
     migrateTo(Phase.DUAL_SHAPE, ADDRESS_TABLE, readAddressPlan());
     oldApp.execute("UPDATE t SET address = '2 Oak Ave, Salem, OR 97301'; UPDATE t SET id = 2");

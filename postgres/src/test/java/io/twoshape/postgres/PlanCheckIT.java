@@ -73,6 +73,19 @@ final class PlanCheckIT extends ShapeFixture {
   }
 
   @Test
+  void timeDependentCheckIsNamedOnlyIfARowHasExpired() {
+    shard.createTables(
+        WEIGHT_TABLE
+            + "; ALTER TABLE t ADD created timestamptz DEFAULT now() CHECK (created <= now())");
+    assertThat(describePlanBlockers(GRAMS_PLAN)).isEmpty();
+    owner.execute("ALTER TABLE t ADD due timestamptz DEFAULT now() CHECK (due >= now())");
+    assertThat(describePlanBlockers(GRAMS_PLAN))
+        .contains("DROP CONSTRAINT t_due_check")
+        .doesNotContain("created");
+    assertThat(describePlanBlockers(HEADER + "  - drop_column: {column: note}")).isEmpty();
+  }
+
+  @Test
   void columnGrantsAreNamed() {
     shard.createTables(WEIGHT_TABLE + "; GRANT SELECT (id) ON t TO app");
     assertThat(describePlanBlockers(GRAMS_PLAN)).isEmpty();

@@ -45,6 +45,23 @@ final class ShapeKnownIssuesIT extends ShapeFixture {
   }
 
   @Test
+  @ExpectedFailure("the second table")
+  void ownerCannotHideATableWhoseNameAFunctionHas() {
+    migrateTo(
+        Phase.CONTRACT,
+        WEIGHT_TABLE + "; CREATE TABLE totals (); CREATE FUNCTION totals() RETURNS int RETURN 1",
+        GRAMS_PLAN);
+    var _ =
+        catchThrowable(
+            () ->
+                owner.execute(
+                    "SET search_path = t_v2, public; CREATE TABLE IF NOT EXISTS totals ()"));
+    assertThat(owner.queryTexts("SELECT to_regclass('t_v2.totals')"))
+        .as("the second table")
+        .containsOnlyNulls();
+  }
+
+  @Test
   @ExpectedFailure("the stored row's size in bytes")
   void purgeRemovesADroppedColumnsBytes() {
     migrateTo(
@@ -142,8 +159,12 @@ final class ShapeKnownIssuesIT extends ShapeFixture {
   @ExpectedFailure("the expired rows that failed conversion")
   void rowThatViolatesATimeDependentCheckIsConverted() {
     shard.createTables(
-        "CREATE TABLE t (id int PRIMARY KEY, weight bigint, due timestamptz CHECK (due >= now())); INSERT INTO t VALUES (1, 5, now())");
+        "CREATE FUNCTION get_time() RETURNS timestamptz RETURN now(); CREATE TABLE t (id int PRIMARY KEY, weight bigint, due timestamptz CHECK (due >= get_time())); INSERT INTO t VALUES (1, 5, now() + '1 day')");
+    shard.setPaused(true);
     shard.startMigration(GRAMS_PLAN);
+    owner.execute(
+        "CREATE OR REPLACE FUNCTION get_time() RETURNS timestamptz RETURN now() + '2 days'");
+    shard.setPaused(false);
     shard.waitUntil(
         () -> shard.queryAsAdmin(Site.A, "SELECT is_scanned FROM twoshape.progress").contains("t"));
     assertThat(listProblemKeys(RowProblem.FAILED))

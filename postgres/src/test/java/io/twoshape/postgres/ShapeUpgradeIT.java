@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
-import io.twoshape.expectedfailure.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -13,13 +12,16 @@ import org.junit.jupiter.api.Test;
  * default privileges for role app. Row 2 was written in the new shape, and row 3 awaits refinement.
  */
 final class ShapeUpgradeIT extends ShapeFixture {
+  /** That release refused the shipped plan's nullif. */
+  private static final String PLAN =
+      readAddressPlan().replaceFirst("nullif\\((.*), ''\\)", "$1")
+          + GRAMS_PLAN.substring(HEADER.length());
+
   ShapeUpgradeIT() throws Exception {
-    // That release refused the shipped plan's nullif.
     migrateTo(
         Phase.DUAL_SHAPE,
         "CREATE TABLE t (id int PRIMARY KEY, weight bigint DEFAULT 1, address text)",
-        readAddressPlan().replaceFirst("nullif\\((.*), ''\\)", "$1")
-            + GRAMS_PLAN.substring(HEADER.length()));
+        PLAN);
     emptyDatabase();
     shard.restoreDump(Site.A, "dual-shape-0.2.0.sql.gz");
   }
@@ -75,17 +77,20 @@ final class ShapeUpgradeIT extends ShapeFixture {
   }
 
   @Test
-  @ExpectedFailure("whether the view is writable")
   void rollbackNeedsNoLockBeforeTheTriggersAreReplaced() {
     owner.execute("BEGIN; TABLE t");
     shard.commitTransition(new Transition.Rollback(false, false));
     shard.startNextTerm();
-    shard.waitUntil(() -> shard.listProblems().toString().contains("lock") || !isViewWritable());
-    assertThat(isViewWritable()).as("whether the view is writable").isFalse();
-  }
+    shard.awaitEpoch(Site.A);
+    assertRefused(newApp, "UPDATE t SET grams = 1", "permission denied");
+    shard.rollBackTo(Phase.BASELINE);
+    oldApp.execute("UPDATE t SET weight = 6 WHERE id = 1");
 
-  private boolean isViewWritable() {
-    return newApp.queryBoolean(
-        "SELECT has_table_privilege('t', 'UPDATE') AND pg_relation_is_updatable('t', false) > 0");
+    owner.execute("COMMIT");
+    shard.startMigration(PLAN);
+    shard.advanceTo(Phase.DUAL_SHAPE);
+    newApp.execute("UPDATE t SET grams = 3500 WHERE id = 3");
+    assertThat(newApp.queryTexts("SELECT grams || city FROM t ORDER BY id"))
+        .containsExactly("6000Boston", "1750Salem", "3500Denver");
   }
 }

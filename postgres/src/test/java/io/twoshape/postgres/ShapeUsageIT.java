@@ -18,6 +18,9 @@ import org.junit.jupiter.api.Test;
 
 /** What the gate shape-quiet sees. */
 final class ShapeUsageIT extends ShapeFixture {
+  private static final String IS_COUNTED =
+      "SELECT pg_stat_get_xact_numscans('twoshape.source_reads'::regclass) > 0";
+
   private final List<List<ShapeUsage>> samples = new CopyOnWriteArrayList<>();
   private volatile Runnable afterSample = () -> {};
   private final UsageMonitor monitor =
@@ -116,8 +119,7 @@ final class ShapeUsageIT extends ShapeFixture {
   private boolean isCountedAsRead(String sql) {
     try (SqlSession session = shard.connect(Site.A, "app", "public")) {
       session.execute("BEGIN; " + sql);
-      return session.queryBoolean(
-          "SELECT pg_stat_get_xact_numscans('twoshape.source_reads'::regclass) > 0");
+      return session.queryBoolean(IS_COUNTED);
     }
   }
 
@@ -154,15 +156,52 @@ final class ShapeUsageIT extends ShapeFixture {
   }
 
   @Test
-  @ExpectedFailure("the usage after a read")
-  void readInAnSqlFunctionBetweenTwoSamplesIsSeen() {
+  void readInAnSqlFunctionIsCounted() {
     migrateTo(
         Phase.EXPAND,
         WEIGHT_TABLE
-            + "; CREATE FUNCTION get_weight() RETURNS bigint LANGUAGE sql AS 'SELECT weight FROM t'",
+            + """
+            ; CREATE VIEW notes AS SELECT note FROM t;
+            CREATE FUNCTION get_weight() RETURNS bigint LANGUAGE sql AS 'SELECT weight FROM t';
+            CREATE FUNCTION get_nested() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN get_weight(); END';
+            CREATE FUNCTION list_inlined() RETURNS SETOF bigint LANGUAGE sql STABLE AS 'SELECT weight FROM t';
+            CREATE FUNCTION get_note() RETURNS text LANGUAGE sql AS 'SELECT note FROM notes -- not from t';
+            CREATE FUNCTION get_bound() RETURNS text RETURN (SELECT note FROM t)
+            """,
         GRAMS_PLAN);
-    afterSample = () -> oldApp.execute("SELECT get_weight()");
+    assertThat(
+            List.of("SELECT get_weight()", "SELECT get_nested()", "SELECT * FROM List_Inlined()"))
+        .allMatch(this::isCountedAsRead);
+    assertThat(List.of("SELECT get_note()", "SELECT get_bound()")).noneMatch(this::isCountedAsRead);
+    afterSample = () -> oldApp.execute("SELECT get_weight(), pg_stat_force_next_flush()");
     assertThat(sampleUsage(newApp, "SELECT")).as("the usage after a read").isNotEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("whether a read of a partition is counted")
+  void readOfAPartitionIsCounted() {
+    migrateTo(Phase.EXPAND, PARTITIONED_TABLE, GRAMS_PLAN);
+    assertThat(isCountedAsRead("TABLE t_low"))
+        .as("whether a read of a partition is counted")
+        .isTrue();
+  }
+
+  @Test
+  @ExpectedFailure("the count after a COPY")
+  void copyOfTheTableIsCounted() {
+    migrateTo(Phase.EXPAND, WEIGHT_TABLE, GRAMS_PLAN);
+    assertThat(shard.queryAsAdmin(Site.A, "COPY public.t TO '/dev/null'; " + IS_COUNTED))
+        .as("the count after a COPY")
+        .containsExactly("t");
+  }
+
+  @Test
+  @ExpectedFailure("whether a WITH query is counted")
+  void withQueryWithTheNameOfTheTableIsNoRead() {
+    migrateTo(Phase.EXPAND, WEIGHT_TABLE + "; CREATE VIEW notes AS SELECT note FROM t", GRAMS_PLAN);
+    assertThat(isCountedAsRead("WITH t AS (TABLE notes) SELECT note FROM t"))
+        .as("whether a WITH query is counted")
+        .isFalse();
   }
 
   private boolean hasCountedRead() {

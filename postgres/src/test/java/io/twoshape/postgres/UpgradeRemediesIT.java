@@ -6,6 +6,7 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
 import io.twoshape.core.row.RowProblem;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.postgres.shape.UpdateGuards;
 import org.junit.jupiter.api.Test;
 
@@ -57,6 +58,19 @@ final class UpgradeRemediesIT extends ShapeFixture {
     shard.advanceTo(Phase.READ_FLIP);
     assertThat(newApp.queryTexts("SELECT street FROM t WHERE id <= 4 ORDER BY id"))
         .containsExactly("1 Elm St", "2 Elm St", "3 Elm St", "4 Elm St");
+  }
+
+  @Test
+  @ExpectedFailure("the address after a write of its unit")
+  void rowWithAnotherRowsFieldsKeepsItsAddressWhenAClientWritesIt() {
+    migrateTo(Phase.DUAL_SHAPE, ADDRESS_TABLE, readAddressPlan());
+    owner.execute(
+        UpdateGuards.EXEMPTION
+            + "UPDATE t SET twoshape_3_street = '9 Oak Ave', twoshape_origin_3 = 0");
+    newApp.execute("UPDATE t SET unit = 'Apt 4'");
+    assertThat(oldApp.queryTexts("SELECT address FROM t").getFirst())
+        .as("the address after a write of its unit")
+        .startsWith("1 Elm St");
   }
 
   @Test

@@ -72,9 +72,8 @@ public record CatalogTable(
   public static Optional<CatalogTable> findByTriggers(SqlSession session, String functionSchema) {
     return session
         .queryTexts(
-            "SELECT tgrelid::regclass FROM pg_trigger WHERE tgfoid IN ((SELECT to_regproc(?)), (SELECT to_regproc(?))) AND tgparentid = 0 AND tgnargs = 0 ORDER BY tgrelid LIMIT 1",
-            functionSchema + ".translate_row",
-            functionSchema + ".count_write")
+            "SELECT tgrelid::regclass FROM pg_trigger WHERE tgfoid IN (SELECT pg_proc.oid FROM pg_proc JOIN pg_namespace ON pg_namespace.oid = pronamespace WHERE proname IN ('translate_row', 'count_write') AND nspname = ?::name) AND tgparentid = 0 AND tgnargs = 0 ORDER BY tgrelid LIMIT 1",
+            functionSchema)
         .stream()
         .map(name -> readTable(session, name).readRecordedKeyNames(session, functionSchema))
         .findFirst();
@@ -87,7 +86,7 @@ public record CatalogTable(
                 """
                 SELECT attname, proargnames[1] FROM pg_depend JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
                 JOIN pg_proc ON classid = 'pg_proc'::regclass AND objid = oid
-                WHERE refclassid = 'pg_class'::regclass AND refobjid = ?::regclass AND pronamespace = to_regnamespace(?) AND starts_with(proname, 'get_key_')
+                WHERE refclassid = 'pg_class'::regclass AND refobjid = ?::regclass AND pronamespace = (SELECT oid FROM pg_namespace WHERE nspname = ?::name) AND starts_with(proname, 'get_key_')
                 """,
                 row -> Map.entry(row.getString(1), row.getString(2)),
                 quoteName(),

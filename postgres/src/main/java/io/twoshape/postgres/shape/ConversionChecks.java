@@ -1,5 +1,7 @@
 package io.twoshape.postgres.shape;
 
+import io.twoshape.postgres.sql.DatabaseException;
+import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.List;
 
@@ -11,6 +13,9 @@ public record ConversionChecks(ShapeLayout layout) {
   public static final String UNVERIFIED_REASON =
       "(SELECT 'the rows have not been verified since writes bypassed the trigger; run ''migrate verify''' FROM twoshape.progress WHERE verification_id = 0)";
 
+  /** The oldest rows tend to come first, and a whole scan could take hours. */
+  private static final int CHECKED_ROW_COUNT = 100_000;
+
   /** Returns why contract could delete a value that the target shape lacks. */
   public List<String> listContractBlockers(SqlSession session) {
     return layout.listTranslations().isEmpty()
@@ -18,6 +23,43 @@ public record ConversionChecks(ShapeLayout layout) {
         : session.queryTexts(
             "SELECT * FROM coalesce(%s, %s) AS reason WHERE reason IS NOT NULL"
                 .formatted(formatContractReasons(), UNVERIFIED_REASON));
+  }
+
+  /**
+   * Returns a blocker for each check that reads the clock and that a row no longer passes. An
+   * update evaluates every check, so that row could not be converted.
+   */
+  List<String> listExpiredChecks(SqlSession session) {
+    if (layout.listTranslations().isEmpty()) {
+      return List.of();
+    }
+    return session
+        .queryTexts(
+            """
+            WITH checks AS MATERIALIZED (SELECT * FROM pg_constraint WHERE coalesce(pg_partition_root(conrelid), conrelid) = ?::regclass AND oid IN (
+            """
+                + Sql.loadScript("time-dependent-checks")
+                + """
+            ))
+            SELECT format('SELECT %L FROM (SELECT tableoid, * FROM %s LIMIT %s) AS %I WHERE NOT (%s) LIMIT 1',
+                          format('some rows no longer pass constraint %I, so they cannot be converted; run ALTER TABLE %s DROP CONSTRAINT %1$I, and add it as NOT VALID from dual-shape on', conname, conrelid::regclass),
+                          conrelid::regclass, ?::int, relname, pg_get_expr(conbin, conrelid))
+            FROM checks JOIN pg_class ON pg_class.oid = conrelid
+            """,
+            layout.stored().quoteName(),
+            CHECKED_ROW_COUNT)
+        .stream()
+        .flatMap(query -> evaluateCheck(session, query).stream())
+        .toList();
+  }
+
+  /** A check that cannot be evaluated here is left to the conversion, which reports its error. */
+  private static List<String> evaluateCheck(SqlSession session, String query) {
+    try {
+      return session.queryTexts(query);
+    } catch (DatabaseException e) {
+      return List.of();
+    }
   }
 
   String formatDualShapeCheck() {

@@ -14,10 +14,11 @@ import java.util.Optional;
  * Describes a table's triggers and view. It is stored as the comment of their functions' schema.
  *
  * @param tableHash of the definitions that they were generated from; empty in format 1, and
- *     "fenced" behind a {@link ViewFence}
+ *     "fenced" or "fenced-1" behind a {@link ViewFence}
  */
 record Installation(long attempt, TriggerFunction.Mode mode, String viewSchema, String tableHash) {
   private static final String FENCED = "fenced";
+  private static final String FENCED_FORMAT_1 = "fenced-1";
 
   static Installation createExpected(ShapeLayout layout) {
     return new Installation(
@@ -27,10 +28,11 @@ record Installation(long attempt, TriggerFunction.Mode mode, String viewSchema, 
         computeTableHash(layout));
   }
 
+  /** to_regnamespace ignores the snapshot, and would find no comment while a repair commits. */
   static Optional<Installation> findInstalled(SqlSession session, Table table) {
     return session
         .queryTexts(
-            "SELECT description FROM pg_description WHERE classoid = 'pg_namespace'::regclass AND objoid = to_regnamespace(?)",
+            "SELECT description FROM pg_namespace JOIN pg_description ON classoid = 'pg_namespace'::regclass AND objoid = oid WHERE nspname = ?::name",
             ShapeLayout.formatFunctionSchema(table))
         .stream()
         .map(Installation::parseComment)
@@ -38,7 +40,7 @@ record Installation(long attempt, TriggerFunction.Mode mode, String viewSchema, 
   }
 
   boolean isCompatibleWith(Installation installed) {
-    return attempt == installed.attempt && mode == installed.mode && !installed.tableHash.isEmpty();
+    return attempt == installed.attempt && mode == installed.mode && !installed.hasFormat1();
   }
 
   boolean isTargetWritable() {
@@ -46,11 +48,15 @@ record Installation(long attempt, TriggerFunction.Mode mode, String viewSchema, 
   }
 
   boolean isFenced() {
-    return tableHash.equals(FENCED);
+    return tableHash.startsWith(FENCED);
+  }
+
+  boolean hasFormat1() {
+    return tableHash.isEmpty() || tableHash.equals(FENCED_FORMAT_1);
   }
 
   Installation withFence() {
-    return new Installation(attempt, mode, viewSchema, FENCED);
+    return new Installation(attempt, mode, viewSchema, hasFormat1() ? FENCED_FORMAT_1 : FENCED);
   }
 
   String formatComment() {

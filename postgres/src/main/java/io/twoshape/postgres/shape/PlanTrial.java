@@ -74,7 +74,8 @@ public record PlanTrial(SqlSession session, ShapeLayout layout) {
               + ShapeLayout.COLUMN_PREFIX
               + " is reserved; rename the columns that have it");
     }
-    return blockers;
+    // The other blockers include a table that the role may not read.
+    return blockers.isEmpty() ? new ConversionChecks(layout).listExpiredChecks(session) : blockers;
   }
 
   /**
@@ -125,6 +126,7 @@ public record PlanTrial(SqlSession session, ShapeLayout layout) {
                     "the table has a column "
                         + name
                         + ", and so has the new shape; rename or drop the former"));
+    new TableReplacement(layout).findProblem(session).ifPresent(blockers::add);
     blockers.addAll(listDependents(translations.stream().map(Translation::origin).toList()));
     return blockers;
   }

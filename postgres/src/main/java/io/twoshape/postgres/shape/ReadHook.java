@@ -14,15 +14,19 @@ public final class ReadHook {
       "^[^\\n]*\\n[^\\n]*(SELECT 1 FROM|DELETE FROM|UPDATE) (ONLY )?\"[^\\n]* WHERE [^\\n]* OPERATOR\\(";
 
   /**
-   * Matches string literals, comments, and the lists of GROUP BY and ORDER BY. Group 1 is a quoted
-   * name, which must stay.
+   * Matches string literals, and the lists of GROUP BY and ORDER BY. Group 1 is a quoted name,
+   * which must stay.
    */
   private static final String TEXT_WITHOUT_RELATIONS =
-      "(\"[^\"]*\")|\\$\\w*\\$[^$]*\\$\\w*\\$|\\me'(?:\\\\.|[^'\\\\])*'|'[^']*'|--[^\\n]*|/\\*(?:[^*]|\\*+[^*/])*\\*+/|\\mby(?:\\s*[\\w.\"]+(?:\\s+(?:asc|desc))?\\s*,)+";
+      "(\"[^\"]*\")|\\$\\w*\\$[^$]*\\$\\w*\\$|\\me'(?:\\\\.|[^'\\\\])*'|'[^']*'|\\mby(?:\\s*[\\w.\"]+(?:\\s+(?:asc|desc))?\\s*,)+";
 
   /** Matches what precedes a relation's unqualified name in a query. */
   private static final String RELATION_PREFIX =
       "(\\m(from|into|join|table|update|using)\\M|\\m(from|using)\\M.*,)([\\s(]|\\monly\\M)*((\"[^\"]*\"|\\w+)\\s*\\.\\s*)*\"?";
+
+  /** Matches a function's name in a PG_CONTEXT or in a call. Group 3 is an unquoted one. */
+  private static final String FUNCTION_NAME =
+      "SQL function \"([^\"]+)\"|\"(\\w+)\"\\s*\\(|\\m(\\w+)\\s*\\(";
 
   private ReadHook() {}
 
@@ -77,6 +81,13 @@ public final class ReadHook {
             IF strpos(lower(query_text COLLATE "C"), lower(%6$s COLLATE "C")) > 0 AND query_text ~* %7$s THEN
               source_text := regexp_replace(query_text, %3$s, E' \\\\1', 'gi') || ';' || source_text;
             END IF;
+            -- The context has only an SQL function's name, and nothing of an inlined one.
+            IF source_text !~* %4$s THEN
+              source_text := concat(source_text, (
+                SELECT string_agg(';' || regexp_replace(prosrc, %3$s, E' \\\\1', 'gi'), '') FROM pg_catalog.pg_proc
+                WHERE proname = ANY (ARRAY(SELECT coalesce(call[1], call[2], lower(call[3])) FROM regexp_matches(concat(source_text, ';', left(query_text, 1000)), %8$s, 'g') AS call)::name[])
+                  AND oid >= 16384 AND prolang = (SELECT oid FROM pg_catalog.pg_language WHERE lanname = 'sql')));
+            END IF;
             IF source_text ~* %4$s AND source_text !~* %5$s THEN PERFORM FROM twoshape.source_reads; END IF;
           END IF;
         END IF;
@@ -84,10 +95,13 @@ public final class ReadHook {
         .formatted(
             formatSearchPathCheck(layout.getViewSchema()),
             Sql.quoteText(FOREIGN_KEY_CONTEXT),
-            Sql.quoteText(TEXT_WITHOUT_RELATIONS),
+            Sql.quoteText(TEXT_WITHOUT_RELATIONS + "|")
+                + " || "
+                + Sql.loadScript("comment-pattern"),
             Sql.quoteText(RELATION_PREFIX + name + "(?!\\w|\"?\\s*([.=]|from\\M))"),
             Sql.quoteText("\\m" + layout.getViewSchema().replaceAll("\\W", ".") + "\"?\\."),
             Sql.quoteText(layout.stored().name()),
-            Sql.quoteText("(^|\\W)" + name + "(\\W|$)"));
+            Sql.quoteText("(^|\\W)" + name + "(\\W|$)"),
+            Sql.quoteText(FUNCTION_NAME));
   }
 }

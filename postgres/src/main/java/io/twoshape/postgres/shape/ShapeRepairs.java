@@ -1,5 +1,7 @@
 package io.twoshape.postgres.shape;
 
+import io.twoshape.plan.operation.Direction;
+import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.Optional;
@@ -34,6 +36,25 @@ public record ShapeRepairs(SqlSession session, ShapeLayout layout) {
             + new ShapeScripts(session, layout).formatInstallation(lossFenceId);
   }
 
+  /** Throws if the owner has renamed or dropped a column that the plan reads. */
+  public void requireSourceColumns() {
+    for (String name : layout.listColumnNames(Direction.UP)) {
+      if (layout.stored().findColumn(name).isEmpty()) {
+        throw new DatabaseException(
+            "table %s has no column %s, which the plan reads, so its writes can fail; restore that name, or roll back to baseline and run 'migrate discard'"
+                .formatted(layout.stored().quoteName(), name));
+      }
+    }
+  }
+
+  /** Throws if another table has taken the plan's name. */
+  public void requireSameTable() {
+    Optional<String> problem = new TableReplacement(layout).findProblem(session);
+    if (problem.isPresent()) {
+      throw new DatabaseException(problem.get());
+    }
+  }
+
   public String planDefaultRecord() {
     ViewDefaults defaults = new ViewDefaults(layout);
     return session.queryBoolean("SELECT " + defaults.formatRecordChange() + " = ''")
@@ -45,7 +66,7 @@ public record ShapeRepairs(SqlSession session, ShapeLayout layout) {
   public String planKeyReplacement() {
     return layout.stored().hasUnrecordedKey()
             && Installation.findInstalled(session, layout.table())
-                .filter(installed -> !installed.tableHash().isEmpty())
+                .filter(installed -> !installed.hasFormat1())
                 .isPresent()
         ? "DELETE FROM twoshape.queue WHERE NOT "
             + layout.stored().formatEntryFilter()

@@ -137,7 +137,8 @@ public final class ShapeScripts {
 
   private Script planClosing(Installation installed) {
     return installed.isFenced()
-        ? new Script("", ViewFence.formatClosing(layout))
+            && (!installed.hasFormat1() || installed.attempt() == layout.migration().attempt())
+        ? new Script("", ViewFence.formatClosing(layout, installed))
         : new Script(TableLock.formatLock(layout), formatInstallation(0));
   }
 
@@ -230,7 +231,7 @@ public final class ShapeScripts {
                 || session.queryBoolean("SELECT copy_id IS NULL FROM twoshape.control"));
     script.append(hasMarker ? formatAddition(UpdateGuards.MARKER, "") : "");
     // A new attempt scans every partition, and format 1 marked none.
-    boolean marksPartitions = !sameAttempt || previous.orElseThrow().tableHash().isEmpty();
+    boolean marksPartitions = !sameAttempt || previous.orElseThrow().hasFormat1();
     previous.ifPresent(
         installed -> {
           script.append(new ViewDefaults(layout).formatRecording());

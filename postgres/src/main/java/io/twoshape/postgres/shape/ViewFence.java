@@ -38,7 +38,7 @@ public final class ViewFence {
             : ShapeLayout.listInstalled(session, epoch);
     for (ShapeLayout layout : layouts) {
       Installation installed = Installation.findInstalled(session, layout.table()).orElse(null);
-      if (installed == null || !installed.isTargetWritable() || installed.tableHash().isEmpty()) {
+      if (installed == null || !installed.isTargetWritable()) {
         continue;
       }
       if (!installed.isFenced()) {
@@ -56,7 +56,11 @@ public final class ViewFence {
   }
 
   /** Returns the epoch's script for a fenced view. It repeats the fence, for the standby. */
-  static String formatClosing(ShapeLayout layout) {
+  static String formatClosing(ShapeLayout layout, Installation installed) {
+    if (installed.hasFormat1()) {
+      // That view would show a failed row's outdated values, so its trigger goes on refusing one.
+      return formatFence(layout, installed);
+    }
     Installation expected = Installation.createExpected(layout);
     return formatFence(layout, expected)
         + new TriggerFunction(layout, expected.mode()).formatCreation();
@@ -88,8 +92,9 @@ public final class ViewFence {
   }
 
   private static String formatFence(ShapeLayout layout, Installation installation) {
-    return formatFlag(layout, true)
-        + new TableTriggers(layout).formatCounterFunctions(true)
+    return (installation.hasFormat1()
+            ? ""
+            : formatFlag(layout, true) + new TableTriggers(layout).formatCounterFunctions(true))
         + "SELECT twoshape.revoke_writes(to_regclass(%s)); COMMENT ON SCHEMA %s IS %s;\n"
             .formatted(
                 Sql.quoteText(layout.quoteViewName()),

@@ -98,6 +98,7 @@ public final class ShapeMaintainer extends Reconciler {
   private void repairTable(
       ShapeRepairs repairs, Epoch epoch, long lossFenceId, Consumer<String> runScript) {
     repairs.session().execute(REQUIRE_OWNERSHIP, repairs.layout().stored().quoteName());
+    repairs.requireSourceColumns();
     Table table = repairs.layout().table();
     boolean converts =
         epoch.primarySite() == site
@@ -116,6 +117,7 @@ public final class ShapeMaintainer extends Reconciler {
       reportBypass(repairs.findBypass(), runScript);
     }
     runScript.accept(repairs.planNewPartitions(converts));
+    repairs.requireSameTable();
     if (converts && epoch.phase().compareTo(Phase.READ_FLIP) >= 0) {
       repairs
           .session()
