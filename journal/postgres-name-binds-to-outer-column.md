@@ -8,4 +8,6 @@
 
 **Fix:** `plan check` and the `dependents` gate refuse an unqualified name that only one shape has, if an enclosing query, a parameter or a variable has it too. The remedy is to qualify it.
 
+A second test added `LIKE`, `BETWEEN`, expressions in `ORDER BY`, `NATURAL JOIN` and the columns of subqueries, and removed refusals of `ON CONFLICT (name)` and `SET (name, ...)`.
+
 **Test:** `PositionalFunctionsIT.nameThatWouldBindToAnotherColumnOrAParameterIsRefused`.

@@ -10,4 +10,9 @@
 
 **Test:** `ConversionIT.addressThatAForeignKeyRejectsStaysUnparsed`.
 
-**Cost:** One catalog query for each batch. With such a key, the driver's role must be able to read and lock the parent's rows.
+**First attempt:** A second test found that it needed `UPDATE` on the parent, deadlocked with a transaction that had locked a parent, and compared `citext` as text.
+It now uses the key's operator on changed values only, and queues a row again instead of waiting (`refinementNeitherWaitsForAParentNorNeedsToUpdateIt`, `amendmentChecksOnlyChangedValuesWithTheKeysOperator`).
+
+**Cost:** One catalog query for each batch.
+
+**Open:** PostgreSQL checks a key as the parent's owner, which the driver cannot. Without `UPDATE` on the parent it takes no lock. Without `SELECT`, or under row security, it checks nothing (`refinementChecksAKeyWhoseParentTheDriverCannotRead`); failing instead left a contract pending with the old shape closed.

@@ -6,6 +6,7 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
 import io.twoshape.core.row.RowProblem;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -83,6 +84,54 @@ final class ConversionIT extends ShapeFixture {
     awaitRefinement();
     assertThat(newApp.queryTexts("SELECT city FROM t ORDER BY id"))
         .containsExactly("Boston", null, "Boston", "Salem");
+  }
+
+  @Test
+  void refinementNeitherWaitsForAParentNorNeedsToUpdateIt() {
+    migrateTo(Phase.DUAL_SHAPE, ADDRESS_TABLE, readAddressPlan());
+    addCityKey("SELECT, UPDATE");
+    owner.execute("BEGIN; SELECT FROM cities WHERE name = 'Salem' FOR UPDATE");
+    oldApp.execute(
+        "INSERT INTO t VALUES (2, '2 Oak Ave, Salem, OR 97301'), (3, '3 Elm St, Boston, MA 02108')");
+    shard.waitUntil(() -> newApp.queryBoolean("SELECT city IS NOT NULL FROM t WHERE id = 3"));
+    executeAsAdmin("REVOKE UPDATE ON public.cities FROM owner");
+    awaitRefinement();
+    assertThat(newApp.queryTexts("SELECT city FROM t WHERE id = 2")).containsExactly("Salem");
+  }
+
+  @Test
+  @ExpectedFailure("the city that the parent lacks")
+  void refinementChecksAKeyWhoseParentTheDriverCannotRead() {
+    migrateTo(Phase.DUAL_SHAPE, ADDRESS_TABLE, readAddressPlan());
+    addCityKey("REFERENCES");
+    oldApp.execute("INSERT INTO t VALUES (2, '9 Oak Ave, Denver, CO 80202')");
+    awaitRefinement();
+    assertThat(newApp.queryTexts("SELECT city FROM t WHERE id = 2"))
+        .as("the city that the parent lacks")
+        .containsOnlyNulls();
+  }
+
+  private void addCityKey(String privileges) {
+    executeAsAdmin(
+        "CREATE TABLE public.cities (name text PRIMARY KEY); INSERT INTO public.cities VALUES ('Boston'), ('Salem'); GRANT %s ON public.cities TO owner; ALTER TABLE public.t ADD FOREIGN KEY (twoshape_5_city) REFERENCES public.cities"
+            .formatted(privileges));
+  }
+
+  @Test
+  void amendmentChecksOnlyChangedValuesWithTheKeysOperator() {
+    String plan =
+        HEADER
+            + "  - transform: {columns: [contact], into: [{name: email, sql_type: public.citext}], sql_up: {email: %s}, sql_down: {contact: email}}";
+    executeAsAdmin("CREATE EXTENSION citext SCHEMA public");
+    migrateTo(
+        Phase.DUAL_SHAPE,
+        "CREATE TABLE accounts (email public.citext PRIMARY KEY); INSERT INTO accounts VALUES ('ann'); CREATE TABLE t (id int PRIMARY KEY, contact text); INSERT INTO t VALUES (1, 'Ann'), (2, 'BO')",
+        plan.formatted("contact"));
+    owner.execute("ALTER TABLE t ADD FOREIGN KEY (twoshape_3_email) REFERENCES accounts NOT VALID");
+    shard.rollBackTo(Phase.EXPAND);
+    shard.amendPlan(plan.formatted("upper(contact)"));
+    shard.advanceTo(Phase.DUAL_SHAPE);
+    assertThat(newApp.queryTexts("SELECT email FROM t ORDER BY id")).containsExactly("ANN", "BO");
   }
 
   @Test

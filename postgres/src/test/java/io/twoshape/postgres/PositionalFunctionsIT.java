@@ -61,13 +61,29 @@ final class PositionalFunctionsIT extends ShapeFixture {
             CREATE PROCEDURE unsafe_removed() LANGUAGE sql AS 'UPDATE labels SET note = (SELECT upper(note) FROM t WHERE id = item_id)';
             CREATE PROCEDURE unsafe_added() LANGUAGE sql AS 'DELETE FROM labels WHERE EXISTS (SELECT FROM t WHERE remark IS NULL)';
             CREATE PROCEDURE unsafe_parameter(remark text) LANGUAGE sql AS 'DELETE FROM t WHERE id::text = remark';
+            CREATE PROCEDURE unsafe_like(remark text) LANGUAGE sql AS 'DELETE FROM t WHERE id::text ILIKE remark';
+            CREATE PROCEDURE unsafe_order(remark text) LANGUAGE sql AS 'SELECT id FROM t ORDER BY id::text = remark DESC';
+            CREATE PROCEDURE unsafe_natural() LANGUAGE sql AS 'SELECT id FROM t NATURAL JOIN labels';
+            CREATE PROCEDURE unsafe_with() LANGUAGE sql AS 'WITH a AS (SELECT l.note FROM labels l) SELECT FROM a WHERE a.note IN (SELECT note FROM t)';
+            CREATE PROCEDURE unsafe_alias(a text[]) LANGUAGE sql AS 'SELECT FROM unnest(a) WITH ORDINALITY AS b (note) WHERE b.note IN (SELECT note FROM t)';
+            CREATE PROCEDURE valid_conflict() LANGUAGE sql AS 'INSERT INTO labels (note) SELECT l.note FROM t, labels l ON CONFLICT (note) DO NOTHING';
+            CREATE PROCEDURE valid_assignment() LANGUAGE sql AS 'UPDATE labels SET (note, remark) = (NULL, NULL) FROM t';
+            CREATE PROCEDURE valid_order() LANGUAGE sql AS 'SELECT l.note FROM t, labels l ORDER BY note DESC';
             CREATE PROCEDURE valid_qualified() LANGUAGE sql AS 'UPDATE labels SET note = note || (SELECT t.note FROM t WHERE id = item_id)';
             CREATE PROCEDURE valid_inner() LANGUAGE sql AS 'DELETE FROM t WHERE id IN (SELECT item_id FROM labels WHERE note = remark)';
             CREATE PROCEDURE valid_insert(note text) LANGUAGE sql AS 'INSERT INTO t (id, note) VALUES (1, note)';
             CREATE FUNCTION valid_output() RETURNS TABLE (note text) LANGUAGE sql AS 'INSERT INTO labels (note) SELECT note FROM t RETURNING note'
             """);
     assertThat(describePlanBlockers(HEADER + "  - rename_column: {from: note, to: remark}"))
-        .contains("unsafe_removed", "unsafe_added", "unsafe_parameter")
+        .contains(
+            "unsafe_removed",
+            "unsafe_added",
+            "unsafe_parameter",
+            "unsafe_like",
+            "unsafe_order",
+            "unsafe_natural",
+            "unsafe_with",
+            "unsafe_alias")
         .doesNotContain("valid_");
   }
 

@@ -9,6 +9,7 @@ import com.google.common.collect.Sets;
 import io.twoshape.postgres.function.FunctionBody.Declaration;
 import io.twoshape.postgres.function.FunctionBody.Statement;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -33,6 +34,7 @@ final class FunctionFlow {
   private final SetMultimap<String, String> columnsByRelation;
   private final Predicate<Token> tableMatcher;
   private final SetMultimap<String, VariableType> typesByVariable = HashMultimap.create();
+  private final SetMultimap<String, String> columnsByQuery = HashMultimap.create();
   private final Map<String, RowContent> variables = new HashMap<>();
   private final Map<String, RowContent> cursors = new HashMap<>();
   private final Map<String, RowContent> createdRelations = new HashMap<>();
@@ -124,7 +126,11 @@ final class FunctionFlow {
   }
 
   Set<String> getColumnNames(Token relation) {
-    return columnsByRelation.get(relation.text());
+    return Sets.union(columnsByRelation.get(relation.text()), columnsByQuery.get(relation.text()));
+  }
+
+  void addQueryColumns(String queryName, Collection<String> names) {
+    columnsByQuery.putAll(queryName, names);
   }
 
   void reportLookup(String name, boolean hasOtherColumn) {

@@ -64,7 +64,19 @@ final class QueryFlow {
     "or",
     "not",
     "return",
-    "next"
+    "next",
+    "like",
+    "ilike",
+    "to",
+    "escape",
+    "between",
+    "symmetric",
+    "in",
+    "zone",
+    "both",
+    "leading",
+    "trailing",
+    "placing"
   };
 
   /** The keywords besides those of clauses that can follow a relation, and so are not its alias. */
@@ -105,6 +117,9 @@ final class QueryFlow {
   /** The columns of the sources other than the table. */
   private final Set<String> otherColumnNames = new HashSet<>();
 
+  /** The result's columns in the last call of {@link #traceNested}. */
+  private Set<String> nestedOutputNames = Set.of();
+
   private RowContent insertTarget = RowContent.NONE;
   private boolean isInsert;
 
@@ -133,14 +148,11 @@ final class QueryFlow {
     int start = 0;
     while (start < query.size()) {
       int end = findIndex(query, start, SET_OPERATORS);
-      RowContent operand =
+      QueryFlow nested =
           new QueryFlow(
-                  function,
-                  this,
-                  query.subList(start, end),
-                  queries,
-                  new HashMap<>(relationsByAlias))
-              .traceResult();
+              function, this, query.subList(start, end), queries, new HashMap<>(relationsByAlias));
+      RowContent operand = nested.traceResult();
+      nestedOutputNames = start == 0 ? nested.listOutputNames() : nestedOutputNames;
       if (start > 0 && operand.hasRow() != result.hasRow()) {
         function.reportMatch();
       }
@@ -153,6 +165,10 @@ final class QueryFlow {
 
   private RowContent traceResult() {
     readRelations();
+    if (findIndex(tokens, 0, "natural") < tokens.size()
+        && sources.stream().anyMatch(RowContent::hasRow)) {
+      otherColumnNames.forEach(this::traceLookup);
+    }
     List<RowContent> outputs = new ArrayList<>();
     int returningIndex = findIndex(tokens, 0, "returning");
     for (int index = relationIndexes.nextClearBit(0);
@@ -176,6 +192,24 @@ final class QueryFlow {
       }
     }
     return outputs.stream().reduce(RowContent::mergeWith).orElse(RowContent.NONE);
+  }
+
+  /** Leaves out the table's own columns. */
+  private Set<String> listOutputNames() {
+    Set<String> names = new HashSet<>();
+    for (int index = 0; index < tokens.size(); index++) {
+      if (List.of("select", "returning").contains(clauses.get(index))
+          && getToken(index + 1).isAnyOf("", ",", "from")) {
+        String name = getToken(index).text();
+        names.addAll(name.equals("*") ? otherColumnNames : Set.of(name));
+      }
+    }
+    return names;
+  }
+
+  /** Returns the names in a list of column aliases, or none if {@code group} is no group. */
+  private static List<String> listAliases(Token group) {
+    return group.children().stream().map(Token::text).toList();
   }
 
   /** Returns the index after the comparison operator that follows {@code index}, if one does. */
@@ -205,6 +239,11 @@ final class QueryFlow {
       boolean listsRelations = clause.equals("from") || clause.equals("using");
       if (clause.equals("with") && token.isGroup() && previous.isAnyOf("as", "materialized")) {
         readNamedQuery(index);
+      } else if (token.isGroup()
+          && (previous.isAnyOf("conflict", "set")
+              || (clause.equals("set") && previous.isAnyOf(",")))) {
+        // These list columns of the statement's target.
+        relationIndexes.set(index);
       } else if (token.isAnyOf("insert")) {
         readInsert(index);
       } else if ((isKeyword && token.isAnyOf("from", "join", "using", "copy"))
@@ -228,6 +267,8 @@ final class QueryFlow {
       function.reportMatch();
     }
     queriesByName.put(name, content);
+    function.addQueryColumns(name, nestedOutputNames);
+    function.addQueryColumns(name, listAliases(getToken(nameIndex + 1)));
     relationIndexes.set(nameIndex, queryIndex + 1);
   }
 
@@ -260,6 +301,7 @@ final class QueryFlow {
     RowContent content;
     if (isQuery(source)) {
       content = traceNested(source.children(), "");
+      otherColumnNames.addAll(content.hasRow() ? Set.of() : nestedOutputNames);
     } else if (source.isGroup()) {
       // The aliases in a parenthesized join are visible outside it.
       List<Token> join = new ArrayList<>(Lexer.splitText("SELECT * FROM"));
@@ -273,6 +315,7 @@ final class QueryFlow {
       content = getRelationContent(source);
       otherColumnNames.addAll(content.hasRow() ? Set.of() : function.getColumnNames(source));
     }
+    end += getToken(end + 1).isAnyOf("ordinality") ? 2 : 0;
     end += getToken(end).isAnyOf("as") ? 1 : 0;
     Token alias = getToken(end);
     boolean hasAlias =
@@ -282,6 +325,7 @@ final class QueryFlow {
       function.reportMatch();
     }
     relationsByAlias.put((hasAlias ? alias : source).text(), content);
+    otherColumnNames.addAll(listAliases(getToken(end)));
     sources.add(content);
     relationIndexes.set(start, end);
   }
@@ -352,8 +396,12 @@ final class QueryFlow {
     if (!isReference(index)) {
       return RowContent.NONE;
     }
-    // ORDER BY looks at the result's names first.
-    if (!clauses.get(index).equals("by")) {
+    // A bare item of ORDER BY is a name of the result first.
+    Token next = getToken(index + 1);
+    if (!(clauses.get(index).equals("by")
+        && previous.isAnyOf("by", ",")
+        && (next.isAnyOf("", ",", "asc", "desc", "nulls", "order", "fetch")
+            || next.isAnyOf(CLAUSE_KEYWORDS)))) {
       traceLookup(token.text());
     }
     return getValueContent(token.text());

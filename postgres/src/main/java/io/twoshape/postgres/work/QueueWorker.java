@@ -76,10 +76,11 @@ public final class QueueWorker extends Reconciler {
     }
     retryRejectedRows(session, layout, epoch);
     long startNanos = System.nanoTime();
+    RowConverter converter = new RowConverter(layout, term.formatFence(epoch));
     int entryCount =
         orders.work().paused() || layout.listTranslations().isEmpty()
             ? 0
-            : new RowConverter(layout, term.formatFence(epoch)).convertQueuedRows(session);
+            : converter.convertQueuedRows(session);
     removedCount += entryCount;
     if (removedCount > VACUUM_ENTRY_COUNT) {
       removedCount = 0;
@@ -95,6 +96,10 @@ public final class QueueWorker extends Reconciler {
     }
     if (entryCount > 1) {
       return Duration.ZERO;
+    }
+    // The server logs each such attempt as an error.
+    if (converter.hasMetLockedParent()) {
+      return IDLE_INTERVAL;
     }
     // A long list of failed rows makes each poll expensive.
     return (layout.listTranslations().stream().anyMatch(Translation::isDeferred)

@@ -45,6 +45,8 @@ final class RowConverter {
   private static final int ID_COLUMN_COUNT = 3;
 
   private static final int QUEUE_BATCH_SIZE = 200;
+  private static final String LOCK_NOT_AVAILABLE = "55P03";
+  private static final String INVALID_XMIN = "0";
 
   /**
    * @param alternatives the row's values in a batch, the preferred ones first
@@ -54,6 +56,7 @@ final class RowConverter {
   private final ShapeLayout layout;
   private final String fence;
   private final List<Translation> deferred;
+  private volatile boolean metLockedParent;
 
   /** Every update runs after the statement {@code fence}, in the same transaction. */
   RowConverter(ShapeLayout layout, String fence) {
@@ -96,6 +99,11 @@ final class RowConverter {
             this::refineRow);
     return rows.stream().mapToInt(row -> row.entryIds().size()).sum()
         - (int) updateRows(session, rows);
+  }
+
+  /** Returns whether a row was queued again because the parent of its foreign key was locked. */
+  boolean hasMetLockedParent() {
+    return metLockedParent;
   }
 
   private String formatSelectList(String writtenFields, String entryIds) {
@@ -177,13 +185,23 @@ final class RowConverter {
               + formatUpdate(ForeignKeyChecks.formatChecks(session, layout)),
           arrays);
     } catch (DatabaseException e) {
-      if (!e.getSqlState().matches(ROW_ERROR_STATES)) {
+      boolean isLocked = e.getSqlState().equals(LOCK_NOT_AVAILABLE);
+      if (!isLocked && !e.getSqlState().matches(ROW_ERROR_STATES)) {
         throw e;
       }
       if (rows.size() > 1) {
         return Lists.partition(rows, Math.ceilDiv(rows.size(), 2)).stream()
             .mapToLong(half -> updateRows(session, half))
             .sum();
+      }
+      if (isLocked) {
+        // No row has this xmin, so the statement queues it again, as it does a changed row.
+        List<@Nullable String> values = new ArrayList<>(first.alternatives().getFirst());
+        if (INVALID_XMIN.equals(values.set(1, INVALID_XMIN))) {
+          throw e;
+        }
+        metLockedParent = true;
+        return updateRows(session, List.of(new RowUpdate(List.of(values), first.entryIds())));
       }
       if (first.alternatives().size() > 1) {
         return updateRows(
