@@ -110,7 +110,7 @@ public final class PostgresProvider implements DriverProvider {
   @Override
   public Optional<String> describeCleanup(String table, String shape) {
     return Optional.of(
-        "Once no old version can return, move the table back in each database: CALL twoshape.move_table_back(%s)"
+        "Once no old version can return, and any standby is detached, move the table back in each database: CALL twoshape.move_table_back(%s)"
             .formatted(Sql.quoteText(ShapeLayout.quoteShapeName(table, shape))));
   }
 

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.epoch.Transition;
+import io.twoshape.postgres.replication.HeartbeatWriter;
 import io.twoshape.postgres.sql.SqlSession;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -14,6 +17,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Writes that reach the source just before its seal, or during it. */
 final class MoveSealIT {
@@ -119,6 +124,30 @@ final class MoveSealIT {
       results.forEach(
           result -> assertThatThrownBy(result::get).hasMessageContaining("terminating connection"));
     }
+  }
+
+  /** No term runs, so only the statement that opens the database can protect it. */
+  @ParameterizedTest
+  @EnumSource(Site.class)
+  void writeAtTheStandbyJustAfterASealReachesNoClient(Site openedSite) throws InterruptedException {
+    shard.createTables("INSERT INTO notes VALUES (1)");
+    move.prepareCutover();
+    shard.applyTransition(CUTOVER);
+    shard.awaitEpoch(Site.B);
+    move.endTerm();
+    shard.commitTransition(
+        openedSite == Site.A ? new Transition.Abort() : new Transition.HandOver());
+    SqlSession primary = shard.connect(openedSite, "twoshape", "public");
+    primary.execute(
+        "SELECT twoshape.install_epoch(?, ?, ?, '', '')",
+        shard.getTerm(),
+        shard.getEpoch().number(),
+        shard.getEpoch().primarySince());
+    SqlSession standby = shard.connect(openedSite.getOther(), "twoshape", "public");
+    standby.execute("ALTER TABLE notes DISABLE TRIGGER twoshape_fence; DELETE FROM notes");
+    HeartbeatWriter.awaitReplication(
+        openedSite.getOther(), standby, primary, Duration.ofMinutes(1));
+    assertThat(primary.queryTexts("SELECT id FROM notes")).containsExactly("1");
   }
 
   @Test

@@ -112,6 +112,11 @@ BEGIN
     control.connect_roles := seal.connect_roles;
   END IF;
   PERFORM twoshape.set_fence(true), twoshape.set_serving(true);
+  BEGIN
+    PERFORM twoshape.select_publication('twoshape_heartbeats') WHERE control.heartbeat_seal_epoch = command_epoch - 1;
+  EXCEPTION WHEN OTHERS THEN
+    -- The database must open. The driver's next poll repeats this, and reports its error.
+  END;
   IF control.connect_roles IS NOT NULL THEN
     PERFORM twoshape.restore_connect(control.connect_roles);
   END IF;

@@ -190,7 +190,10 @@ CREATE OR REPLACE PROCEDURE twoshape.seal_database(command_term bigint, seal_epo
 DECLARE
   worker_pid int;
 BEGIN
-  PERFORM twoshape.check_command(command_term, seal_epoch), twoshape.set_serving(false), twoshape.select_publication('twoshape');
+  PERFORM twoshape.check_command(command_term, seal_epoch), twoshape.set_serving(false);
+  UPDATE twoshape.control SET heartbeat_seal_epoch = seal_epoch
+  WHERE EXISTS (SELECT FROM pg_subscription WHERE oid IN (SELECT srsubid FROM pg_subscription_rel) AND subpublications = '{twoshape_heartbeats}');
+  PERFORM twoshape.select_publication('twoshape');
   -- Only the last commit must be durable.
   SET LOCAL synchronous_commit = off;
   COMMIT;
@@ -257,6 +260,8 @@ BEGIN
       RAISE 'the tables of the two sites differ at epoch %, or have changed since they were compared', command_epoch;
     END IF;
     PERFORM twoshape.write_sequences(received.sequences), twoshape.check_dropped_origins();
+    -- The hash shows that the source was upgraded before its seal, which has ended every older transaction.
+    UPDATE twoshape.control SET heartbeat_seal_epoch = command_epoch;
   END IF;
   UPDATE twoshape.control SET drained_epoch = command_epoch;
   -- The next call waits for the replicas to have this commit.
