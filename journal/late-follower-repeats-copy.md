@@ -6,6 +6,6 @@
 
 **Cause.** The standby's leader sent the staged rows to that follower before it activated them. That took as long as the copy, and so outlasted the retained log too.
 
-**Fix.** Such a copy is activated once a majority has it. The follower then takes a Raft snapshot. If most followers miss a part, the leader must still wait for one.
+**Fix.** Such a copy is activated once a majority has it. The follower then takes a Raft snapshot. If most followers miss a part, the leader must still wait for one: activating rows that only it has would lose them with its disk. `trackingCopyIsNotRepeatedIfMostFollowersMissChunks` is the expected failure.
 
 **Test.** `CopyResumeScheduleTest.copyEndsAlthoughItsUpdatesExceedTheRetainedLog`.

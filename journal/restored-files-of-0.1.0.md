@@ -24,7 +24,7 @@ Its sum is then lower, because every missed write is later than every row that i
 | Check the rows against the retained log | It covers only recent writes. |
 | Also compare the files of 0.2.0 | It would add a scan of all rows to the outage of every upgrade. |
 
-**Not covered.** Rows that 0.2.0 has already checkpointed and served, and a majority of such copies if the remaining replica is down. A migration's verification finds both.
+**Not covered.** Rows that 0.2.0 has already checkpointed and served, and a majority of such copies if the remaining replica is down. A migration's verification finds both. `RowComparisonScheduleTest` has the expected failure for the first.
 
 **Tests.** `UpgradeIT.outdatedRowsFromBeforeTheUpgradeAreReplacedAndNeverServed` opens files that 0.1.0 wrote. Its other test restores two nodes after the upgrade. `RowComparisonScheduleTest` adds faults.
 They replace an expected failure in `ShardStorageTest`, which had no peers and so could never pass.

@@ -12,7 +12,7 @@ Only a standby replica's last answer counts, so emptying the standby, which the 
 
 Larger groups are unchanged. All their disks are old only after a deliberate restore, which [serves, and reports the divergence](restored-primary-diverges.md).
 
-**Not covered.** Evidence on nodes that are down, or in the unapplied entries of a learner that has restarted too. The `control-log` gate and the diverged standby still apply then.
+**Not covered.** Evidence on nodes that are down, or from the last half second before a learner restarted. A sole voter's learner checkpoints at that interval, because a restart forgets the commit index. The `control-log` gate and the diverged standby still apply then.
 
 **Tests.** `SoleVoterScheduleTest`.
 

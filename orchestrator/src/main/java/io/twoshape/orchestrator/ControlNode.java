@@ -72,6 +72,7 @@ public final class ControlNode {
   private @Nullable Orchestrator orchestrator;
   private @Nullable RunningInspection runningInspection;
   private long publishedEpoch;
+  private long checkpointedIndex;
   private @Nullable ClusterMembership publishedMembership;
 
   /** Opens the replica. {@code disk} holds the checkpoint, and {@code raft} the log after it. */
@@ -201,8 +202,20 @@ public final class ControlNode {
         _ -> onRead.accept(log.computeStateAfter(commands.reversed())));
   }
 
+  /** After a restart, only a learner's checkpoint shows that a sole voter's disk is old. */
+  private void checkpointForSoleVoter() {
+    GroupStatus status = group.getStatus();
+    if (!group.isVoter()
+        && status.membership().voters().size() == 1
+        && status.appliedIndex() != checkpointedIndex) {
+      checkpointedIndex = status.appliedIndex();
+      group.requestCheckpoint();
+    }
+  }
+
   /** Replaces a replica whose log has been superseded by an empty one, which the leader fills. */
   private void reopenIfObsolete() {
+    checkpointForSoleVoter();
     // An abandoned voter keeps its log, because the restored nodes may be former voters.
     if (!group.isObsolete() && (!group.isAbandoned() || group.isVoter())) {
       loop.schedule(OBSOLETE_CHECK_INTERVAL, this::reopenIfObsolete);

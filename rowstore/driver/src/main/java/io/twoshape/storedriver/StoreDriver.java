@@ -202,7 +202,7 @@ public final class StoreDriver implements DatabaseDriver {
         .filter(status -> status.epoch() < epoch.primarySince() - 1)
         .map(
             status ->
-                "shard %d at site %s has epoch %d, from before the cutover of epoch %d; start its nodes on their newest disks"
+                "shard %d at site %s has epoch %d, from before the cutover of epoch %d; start its nodes on their newest disks, or restore every node from the same backup"
                     .formatted(
                         status.shard(), status.site(), status.epoch(), epoch.primarySince()));
   }

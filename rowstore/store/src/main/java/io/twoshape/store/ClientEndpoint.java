@@ -295,8 +295,9 @@ final class ClientEndpoint {
   private ClientMessage.Reply finishCall(ServerCall call, Result result) {
     ShardReplica replica = replicas.find(call.request().shard());
     ShardLeader leader = replica == null ? null : replica.getLeader();
+    // A recovering replica may have an epoch that a restore has discarded.
     EpochSummary epoch =
-        replica == null
+        replica == null || (leader == null && replica.getContext().group().getStatus().recovering())
             ? epochs.getAnnouncedEpoch().summarize()
             : replica.getContext().state().getCatalog().getSummary();
     traffic.recordReply(call, result);

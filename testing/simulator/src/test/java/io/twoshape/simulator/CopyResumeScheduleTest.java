@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.row.Mutation;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.orchestrator.api.Status;
 import io.twoshape.protocol.Result;
 import io.twoshape.simruntime.Envelope;
@@ -98,16 +99,26 @@ class CopyResumeScheduleTest extends LargeShardCluster {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void copyEndsAlthoughItsUpdatesExceedTheRetainedLog(boolean followerMissesChunks) {
+    assertCopyEndsUnderUpdates(followerMissesChunks ? 1 : 0);
+  }
+
+  @Test
+  @ExpectedFailure("epoch of the standby while the updates run")
+  void trackingCopyIsNotRepeatedIfMostFollowersMissChunks() {
+    assertCopyEndsUnderUpdates(2);
+  }
+
+  private void assertCopyEndsUnderUpdates(int restartedFollowerCount) {
     load.stop();
     limitRate(SHARD_BYTES / 8);
     AppClient writer = harness.startClient(Site.A);
 
     // 4 MB per attempt, against a budget of 1 MiB.
     for (int round = 0; round < 24 && getShardEpoch(Site.B, 0).number() == 0; round++) {
-      if (followerMissesChunks && round == 5) {
+      if (restartedFollowerCount > 0 && round == 5) {
         getStoreNodes(Site.B)
             .forEach(node -> node.getRaftHost().getFileTransfer().limitRate(SHARD_BYTES / 16));
-        injectFault(Fault.STANDBY_FOLLOWER_RESTART);
+        restartStandbyFollowers(restartedFollowerCount);
       }
       for (int index = 0; index < 10; index++) {
         Mutation put = createPut(findKey(0), "notes", index + "x".repeat(50_000));
@@ -117,7 +128,9 @@ class CopyResumeScheduleTest extends LargeShardCluster {
       changeRowsAndRun(0);
     }
 
-    assertThat(getShardEpoch(Site.B, 0).number()).isPositive();
+    assertThat(getShardEpoch(Site.B, 0).number())
+        .as("epoch of the standby while the updates run")
+        .isPositive();
     limitRate(0);
     finishCopy();
   }
@@ -156,15 +169,16 @@ class CopyResumeScheduleTest extends LargeShardCluster {
       case PRIMARY_LEADER_RESTART -> restartNode(waitForLeader(Site.A, 0));
       case STANDBY_LEADER_PAUSE -> pauseNode(waitForLeader(Site.B, 0));
       case STANDBY_LEADER_RESTART -> restartNode(waitForLeader(Site.B, 0));
-      case STANDBY_FOLLOWER_RESTART -> {
-        SimNode leader = waitForLeader(Site.B, 0);
-        restartNode(
-            getStoreNodes(Site.B).stream()
-                .filter(node -> !node.equals(leader))
-                .findFirst()
-                .orElseThrow());
-      }
+      case STANDBY_FOLLOWER_RESTART -> restartStandbyFollowers(1);
     }
+  }
+
+  private void restartStandbyFollowers(int followerCount) {
+    SimNode leader = waitForLeader(Site.B, 0);
+    getStoreNodes(Site.B).stream()
+        .filter(node -> !node.equals(leader))
+        .limit(followerCount)
+        .forEach(this::restartNode);
   }
 
   private void limitRate(long bytesPerSecond) {

@@ -8,6 +8,7 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.orchestrator.api.Command;
+import io.twoshape.protocol.ClientMessage;
 import io.twoshape.protocol.Result;
 import io.twoshape.simruntime.SimDisk;
 import io.twoshape.simruntime.SimWorld;
@@ -19,6 +20,7 @@ import io.twoshape.simulator.workload.Shipments;
 import io.twoshape.store.StoreNode;
 import io.twoshape.store.state.Timelines;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -145,6 +147,47 @@ class OldDiskScheduleTest {
 
     assertThat(node.findStore().findUnreadyReason().orElseThrow()).contains("save this disk");
     assertThat(node.findReplica(0).state().getTimelines()).isEqualTo(timelines);
+  }
+
+  @Test
+  void replicaFromAnAbandonedLogGivesNoClientItsEpoch() {
+    advanceTo(Phase.DUAL_SHAPE);
+    long restoredEpoch = harness.epochs.getLatest().number();
+    Map<SimNode, SimDisk> backup = cluster.copyDisks(cluster.getNodes());
+    List<Runnable> restoreHistories =
+        List.of(
+            harness.raft.saveHistories(
+                cluster.getNodes().stream()
+                    .flatMap(node -> cluster.listGroups(node).stream())
+                    .distinct()
+                    .toList()),
+            harness.changes.saveHistories());
+    harness.runCommand(new Command.Advance(Phase.READ_FLIP, true));
+    SimNode node = storesAtA.getFirst();
+    Map<SimNode, SimDisk> abandoned = cluster.copyDisks(List.of(node));
+    cluster.getNodes().forEach(SimNode::losePower);
+    runSeconds(1);
+    restoreHistories.forEach(Runnable::run);
+    cluster.restoreDisks(backup);
+    runSeconds(5);
+    cluster.restoreDisks(abandoned);
+    runSeconds(3);
+    List<Long> replyEpochs = new ArrayList<>();
+    world
+        .getNetwork()
+        .observe(
+            message -> {
+              if (message.from() == node.getId()
+                  && message.protocol().equals(ClientMessage.PROTOCOL)
+                  && ClientMessage.PROTOCOL.codec().decode(message.bytes())
+                      instanceof ClientMessage.Reply reply) {
+                replyEpochs.add(reply.epoch().number());
+              }
+            });
+
+    harness.scanTable("v1");
+
+    assertThat(replyEpochs).containsOnly(restoredEpoch);
   }
 
   /** Only the control leader, or only the standby, knows of the missing writes. */

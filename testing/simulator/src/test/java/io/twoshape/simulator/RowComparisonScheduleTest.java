@@ -6,6 +6,7 @@ import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.runtime.EventLoop;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.store.maintenance.RowComparison;
 import java.util.List;
@@ -53,7 +54,7 @@ class RowComparisonScheduleTest extends ScriptedCluster {
   void outdatedLeaderServesNothing(MissingWrites missing) {
     revertWrites(waitForLeader(Site.A, 0), missing);
 
-    restartUnverified();
+    restartStoreNodes(true);
 
     assertRowsAreCurrent();
   }
@@ -63,7 +64,7 @@ class RowComparisonScheduleTest extends ScriptedCluster {
   void oneCurrentReplicaRepairsTwoThatAgree(Site site) {
     getStoreNodes(site).subList(0, 2).forEach(node -> revertWrites(node, MissingWrites.UPDATE));
 
-    restartUnverified();
+    restartStoreNodes(true);
 
     assertRowsAreCurrent();
   }
@@ -125,18 +126,34 @@ class RowComparisonScheduleTest extends ScriptedCluster {
     assertRowsAreCurrent();
   }
 
+  @Test
+  @ExpectedFailure("record of a replica that counts as verified")
+  void outdatedRowsThatALaterReleaseHasCheckpointedAreReplaced() {
+    SimNode node = waitForLeader(Site.A, 0);
+    byte[] expected = getTable(node).get(KEYS.getFirst());
+    revertWrites(node, MissingWrites.UPDATE);
+
+    restartStoreNodes(false);
+    runMillis(10_000);
+
+    byte[] actual = getTable(node).get(KEYS.getFirst());
+    // The fixture's final checks need equal replicas.
+    getTable(node).write(KEYS.getFirst(), expected);
+    assertThat(actual).as("record of a replica that counts as verified").isEqualTo(expected);
+  }
+
   private void revertWrites(SimNode node, MissingWrites missing) {
     missing.keyIndexes.forEach(
         index -> getTable(node).write(KEYS.get(index), oldRecords.get(index)));
   }
 
-  private void restartUnverified() {
+  private void restartStoreNodes(boolean rowsUnverified) {
     List<SimNode> nodes = cluster.getNodes(NodeInfo.Role.STORE);
     nodes.stream()
         .flatMap(node -> node.findStore().getReplicas().stream())
         .forEach(
             replica -> {
-              replica.getComparison().onRowsReplaced(true);
+              replica.getComparison().onRowsReplaced(rowsUnverified);
               replica.getContext().group().requestCheckpoint();
             });
     runMillis(300);
@@ -145,7 +162,7 @@ class RowComparisonScheduleTest extends ScriptedCluster {
   }
 
   private Runnable restartAndHoldScans() {
-    restartUnverified();
+    restartStoreNodes(true);
     Runnable releaseScans = holdPool(Site.A, EventLoop.Pool.BACKGROUND);
     runMillis(4000);
     assertThat(getStoreNodes(Site.A)).allMatch(node -> getComparison(node).isRunning());

@@ -89,12 +89,17 @@ class SoleVoterScheduleTest {
     assertStatus("old");
   }
 
-  @Test
-  void controlVoterOnAnOldDiskWaitsAndContinuesOnTheFilesOfItsLearner() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void controlVoterOnAnOldDiskWaitsAndContinuesOnTheFilesOfItsLearner(boolean learnerRestarts) {
     SimNode voter = controlNodes.getFirst();
     var backup = cluster.copyDisks(List.of(voter));
     harness.runCommand(new Command.Rollback(Phase.DUAL_SHAPE, true));
     runSeconds(1);
+    if (learnerRestarts) {
+      controlNodes.getLast().losePower();
+      cluster.restartNode(controlNodes.getLast());
+    }
 
     cluster.restoreDisks(backup);
     runSeconds(10);
