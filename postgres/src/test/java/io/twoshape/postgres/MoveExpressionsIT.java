@@ -40,6 +40,7 @@ final class MoveExpressionsIT {
     shard.rollBackTo(Phase.READ_FLIP);
     shard.advanceTo(Phase.CONTRACT);
     shard.applyTransition(new Transition.Detach());
+    move.runSql(Site.B, "owner", "CALL twoshape.move_table_back('notes_v2.notes')");
 
     assertThat(shard.queryAsAdmin(Site.B, "TABLE jobs")).hasSize(3);
     assertThat(shard.queryAsAdmin(Site.B, checksQuery)).isEqualTo(expectedChecks);

@@ -50,6 +50,10 @@ final class MoveProgressIT {
             + "DO $$ BEGIN FOR index IN 1 .. 210 LOOP EXECUTE 'CREATE SEQUENCE counter_' || index; END LOOP; END $$; INSERT INTO notes VALUES (1)");
     shard.startMigration(MoveFixture.PLAN);
     shard.advanceTo(Phase.CONTRACT);
+    ShapeFixture.assertRefused(
+        shard.connect(Site.B, "owner", "public"),
+        "CALL twoshape.move_table_back('notes_v2.notes')",
+        "migrate detach");
     shard.startMigration("{name: back, table: notes, from: v2, target_site: a}");
     shard.advanceTo(Phase.SITE_CUTOVER);
     assertThat(shard.connect(Site.A, "app", "notes_v2").queryTexts("TABLE notes"))

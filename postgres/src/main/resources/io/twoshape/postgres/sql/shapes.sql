@@ -307,6 +307,8 @@ BEGIN
   original_id := coalesce(original_id, destination_id);
   IF NOT EXISTS (SELECT FROM twoshape.list_retired_names(hint)) THEN
     RAISE 'no view holds a former name of table %; use ALTER TABLE ... SET SCHEMA', table_id;
+  ELSIF EXISTS (SELECT FROM pg_publication WHERE pubname = 'twoshape') THEN
+    RAISE 'moving table % would stop replication to the other site; finish the move, and run ''migrate detach'' first', table_id;
   ELSIF original_id IS NULL OR original_id = ANY (shape_ids) THEN
     RAISE 'the schema of table % before its first migration is not recorded; name it, as in CALL twoshape.move_table_back(%, ''public'')', table_id, quote_literal(table_id);
   ELSIF original_id <> destination_id THEN
