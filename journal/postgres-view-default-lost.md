@@ -9,4 +9,8 @@
 **Fix:** The driver copies those defaults into the comment of one of its functions, before it replaces the view and at each look at the table, and sets them on a new view.
 So a default must have existed for one such look, half a second, before the owner drops the view.
 
-**Test:** `ColumnDefaultsIT.ownersDefaultSurvivesADropOfTheView`.
+**First attempt:** A second test found the default on a later column of the same name. The record now has the view's id and the stored column's number.
+
+**Test:** `ColumnDefaultsIT.ownersDefaultSurvivesADropOfTheView` and `ownersDefaultDoesNotPassToALaterColumnOfItsName`.
+
+**Open:** Nothing remains of a default that is dropped sooner (`ownersDefaultSurvivesAnImmediateDropOfTheView`). Only an event trigger would see it, and that needs a superuser.

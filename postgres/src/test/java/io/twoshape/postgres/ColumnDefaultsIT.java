@@ -67,6 +67,24 @@ final class ColumnDefaultsIT extends ShapeFixture {
   }
 
   @Test
+  void ownersDefaultDoesNotPassToALaterColumnOfItsName() {
+    migrateTo(Phase.DUAL_SHAPE, WEIGHT_TABLE, GRAMS_PLAN);
+    for (String removal : List.of("DROP note CASCADE", "RENAME note TO remark")) {
+      executeAsAdmin("ALTER VIEW t_v2.t ALTER note SET DEFAULT 'former'");
+      shard.waitUntil(
+          () ->
+              owner.queryBoolean(
+                  "SELECT obj_description('twoshape_table_1.count_write'::regproc) ~ 'former'"));
+      String readInstallation = "SELECT 'twoshape_table_1'::regnamespace::oid";
+      long installation = owner.queryLong(readInstallation);
+      owner.execute("ALTER TABLE t " + removal + "; ALTER TABLE t ADD note text DEFAULT 'current'");
+      shard.waitUntil(() -> owner.queryLong(readInstallation) != installation);
+      assertThat(newApp.queryTexts("INSERT INTO t (id) SELECT max(id) + 1 FROM t RETURNING note"))
+          .containsExactly("current");
+    }
+  }
+
+  @Test
   void defaultThatIsTooLongIsRefused() {
     migrateTo(
         Phase.DUAL_SHAPE,

@@ -135,6 +135,17 @@ final class ConversionIT extends ShapeFixture {
   }
 
   @Test
+  void secondAttemptReplacesOneMoreColumn() {
+    String addition = "  - add_column: {column: tag, type: integer}\n";
+    migrateTo(Phase.DUAL_SHAPE, WEIGHT_TABLE, HEADER + addition);
+    newApp.execute("UPDATE t SET tag = 7, weight = 6");
+    shard.rollBackTo(Phase.BASELINE);
+    shard.startMigration(GRAMS_PLAN + addition + "  - drop_column: {column: note}");
+    shard.advanceTo(Phase.CONTRACT);
+    assertThat(newApp.queryTexts("SELECT t::text FROM t")).containsExactly("(1,7,6000)");
+  }
+
+  @Test
   void editAtBaselineKeepsTheFieldsThatAClientWrote() {
     migrateTo(Phase.DUAL_SHAPE, ADDRESS_TABLE, readAddressPlan());
     newApp.execute("UPDATE t SET unit = 'rear dock'");

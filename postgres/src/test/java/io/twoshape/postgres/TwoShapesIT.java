@@ -244,7 +244,9 @@ final class TwoShapesIT {
     shard.startMigration(CODE_PLAN);
     shard.advanceTo(Phase.BACKFILL);
     assertThatThrownBy(
-            () -> oldApp.execute("UPDATE items SET code = '1', twoshape_4_code = 2 WHERE id = 9"))
+            () ->
+                newApp.execute(
+                    "UPDATE public.items SET code = '1', twoshape_4_code = 2 WHERE id = 9"))
         .hasMessageContaining("they disagree");
     var _ =
         shard.queryAsAdmin(

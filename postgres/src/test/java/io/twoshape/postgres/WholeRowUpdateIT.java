@@ -47,6 +47,16 @@ final class WholeRowUpdateIT extends ShapeFixture {
   }
 
   @Test
+  void oldVersionThatSavesOnlyDifferingColumnsChangesOnlyItsOwn() {
+    migrateTo(Phase.DUAL_SHAPE, WEIGHT_TABLE, GRAMS_PLAN + ADDITION);
+    oldApp.execute("UPDATE t_v2.t SET grams = 5400");
+    oldApp.execute("UPDATE t_v2.t SET tag = 7, note = 'twoshape_'");
+    oldApp.execute("UPDATE t SET note = 'packed', twoshape_4_grams = 5000, twoshape_5_tag = 0");
+    assertThat(newApp.queryTexts("SELECT t::text FROM t")).containsExactly("(1,packed,5400,7)");
+    assertRefused(oldApp, "UPDATE t SET twoshape_5_tag = 1", "write them through");
+  }
+
+  @Test
   void fieldCannotBeClearedWhileItsRefinementIsPending() {
     migrateTo(
         Phase.DUAL_SHAPE, ADDRESS_TABLE + "; INSERT INTO t VALUES (2, 'barn')", readAddressPlan());

@@ -102,7 +102,8 @@ public record PlanTrial(SqlSession session, ShapeLayout layout) {
                     .filter(layout.migration().target().getColumnNames()::contains)
                     .toList(),
                 changesColumns,
-                layout.migration().stage() == Migration.Stage.EXPANDED));
+                layout.migration().stage() == Migration.Stage.EXPANDED,
+                readInstalledViewSchema()));
     blockers.addAll(
         new PositionalFunctions(
                 session,
@@ -139,12 +140,17 @@ public record PlanTrial(SqlSession session, ShapeLayout layout) {
   private List<String> listDependents(List<CatalogColumn> columns) {
     return session.queryTexts(
         Sql.loadScript("dependents"),
-        Installation.findInstalled(session, layout.table())
-            .map(Installation::viewSchema)
-            .orElse(layout.getViewSchema()),
+        readInstalledViewSchema(),
         ShapeLayout.getUnqualifiedName(layout.table()),
         layout.stored().quoteName(),
         columns.stream().map(CatalogColumn::name).toList());
+  }
+
+  /** An earlier attempt may have had another target shape. */
+  private String readInstalledViewSchema() {
+    return Installation.findInstalled(session, layout.table())
+        .map(Installation::viewSchema)
+        .orElse(layout.getViewSchema());
   }
 
   /** Returns a message for each function that seems to fail after contract, judged by its text. */

@@ -62,16 +62,52 @@ public record UpdateGuards(ShapeLayout layout) {
       origins.add(translation.origin());
       kept.addAll(translation.targets());
     }
-    kept.addAll(origins);
-    return origins.isEmpty()
-        ? ""
-        : formatTrigger(
-            "all_columns",
-            origins,
-            "true",
-            kept.stream()
-                .map(column -> "NEW.%1$s := OLD.%1$s;".formatted(column.quoteName()))
-                .collect(Collectors.joining(" ")));
+    return (origins.isEmpty()
+            ? ""
+            : formatTrigger(
+                "all_columns",
+                origins,
+                "true",
+                formatRestoration(kept) + formatRestoration(origins)))
+        + (kept.isEmpty() ? "" : formatDifferingColumnsTrigger(kept));
+  }
+
+  /**
+   * A client that saves only the columns which differ leaves out an equal origin. A write through
+   * the view need not name a stored column, which is cheaper to test than its lock.
+   */
+  private String formatDifferingColumnsTrigger(List<CatalogColumn> kept) {
+    return formatTrigger(
+        "differing_columns",
+        kept,
+        "NOT (" + TriggerFunction.formatTargetSession(layout) + ") AND pg_trigger_depth() = 0",
+        """
+        IF NOT %1$s OR current_setting('twoshape.view_statement', true) = statement_timestamp()::text THEN
+          RETURN NEW;
+        ELSIF strpos(current_query(), '%2$s') = 0 OR twoshape.has_write_lock(%3$s) THEN
+          PERFORM set_config('twoshape.view_statement', statement_timestamp()::text, true);
+          RETURN NEW;
+        END IF;
+        %4$s
+        IF record_image_eq(NEW, OLD) THEN
+          RAISE USING MESSAGE = %5$s, ERRCODE = 'check_violation';
+        END IF;
+        RAISE WARNING USING MESSAGE = %5$s;
+        """
+            .formatted(
+                TranslationFunctions.formatDifference(kept, "NEW", "OLD"),
+                ShapeLayout.COLUMN_PREFIX,
+                Sql.quoteText(layout.quoteViewName()),
+                formatRestoration(kept),
+                Sql.quoteText(
+                    "an update in the old shape does not change the columns twoshape_*; write them through "
+                        + layout.quoteViewName())));
+  }
+
+  private static String formatRestoration(List<CatalogColumn> columns) {
+    return columns.stream()
+        .map(column -> "NEW.%1$s := OLD.%1$s; ".formatted(column.quoteName()))
+        .collect(Collectors.joining());
   }
 
   /** The second trigger removes the mark of the first. */

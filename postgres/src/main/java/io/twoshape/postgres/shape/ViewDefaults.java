@@ -2,6 +2,7 @@ package io.twoshape.postgres.shape;
 
 import io.twoshape.postgres.catalog.CatalogColumn;
 import io.twoshape.postgres.sql.Sql;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 
@@ -41,15 +42,25 @@ record ViewDefaults(ShapeLayout layout) {
    * Returns an expression for the DDL that updates that record, which is empty if it is current.
    */
   String formatRecordChange() {
-    return "twoshape.format_default_record(to_regclass(%s), to_regproc('%s.count_write'))"
-        .formatted(
-            Sql.quoteText(layout.quoteViewName()),
-            ShapeLayout.formatFunctionSchema(layout.table()));
+    return "twoshape.format_default_record"
+        + formatArguments(ShapeLayout.formatFunctionSchema(layout.table()));
   }
 
   String formatRestoration(String previousFunctionSchema) {
-    return "SELECT twoshape.restore_view_defaults(to_regclass(%s), to_regproc('%s.count_write'));\n"
-        .formatted(Sql.quoteText(layout.quoteViewName()), previousFunctionSchema);
+    return "SELECT twoshape.restore_view_defaults"
+        + formatArguments(previousFunctionSchema)
+        + ";\n";
+  }
+
+  private String formatArguments(String functionSchema) {
+    return "(to_regclass(%s), %s, jsonb_object(ARRAY[%s]), to_regproc('%s.count_write'))"
+        .formatted(
+            Sql.quoteText(layout.quoteViewName()),
+            layout.stored().formatId(),
+            Sql.formatList(
+                List.copyOf(layout.mapTargetNames().entrySet()),
+                names -> Sql.quoteText(names.getValue()) + ", " + Sql.quoteText(names.getKey())),
+            functionSchema);
   }
 
   private String formatCopy(CatalogColumn column, String viewColumnName) {
