@@ -8,7 +8,8 @@
 
 **Fix.** A candidate keeps counting its term's votes while it asks for the next term's pre-votes. Raft's safety does not depend on when a vote arrives.
 That sufficed at 1.1 s, but not at 2 s. A voter whose fsync outlasted the election timeout now also waits one timeout before it campaigns or grants a pre-vote, so that its vote can arrive first.
+That passed in the simulator, but on real processes the move still failed at 900 ms. A voter could support the next term while its vote was being synced, and now does not.
 
-**Test.** `SlowDiskScheduleTest.firstAttemptLeavesTheSite`, with fsyncs of up to 3.5 s.
+**Test.** `SlowDiskScheduleTest.firstAttemptLeavesTheSite`, with fsyncs of up to 3.5 s, and `votersFollowInOneTerm`.
 
 **Cost.** If a candidate fails just after such a slow vote, the next election starts one timeout later.

@@ -26,6 +26,8 @@ final class Elections {
    */
   private int voteGraceTicks;
 
+  private int unsyncedVoteCount;
+
   Elections(Replica replica, NodeContext node, GroupLog log) {
     this.replica = replica;
     this.node = node;
@@ -91,7 +93,7 @@ final class Elections {
    */
   boolean canCampaign() {
     return !node.isSyncStalled()
-        && voteGraceTicks == 0
+        && !isVotePending()
         && node.allowsElections()
         && replica.recovery.supportsCandidate(log.getLastPosition())
         && replica.isVoter();
@@ -121,7 +123,7 @@ final class Elections {
   }
 
   void onPreVoteRequest(int candidateId, VoteRequest request, Role role) {
-    if (node.isSyncStalled() || voteGraceTicks > 0 || !role.allowsPreVote(candidateId, request)) {
+    if (node.isSyncStalled() || isVotePending() || !role.allowsPreVote(candidateId, request)) {
       return;
     }
     if (isSupported(request)) {
@@ -142,11 +144,18 @@ final class Elections {
     }
     if (replica.hardState.getVotedFor() == candidateId) {
       long requestNanos = node.loop.nanoTime();
+      unsyncedVoteCount++;
       log.runWhenDurable(() -> sendVote(candidateId, request, requestNanos));
     }
   }
 
+  /** Returns whether a new term could overtake this replica's last vote. */
+  private boolean isVotePending() {
+    return unsyncedVoteCount > 0 || voteGraceTicks > 0;
+  }
+
   private void sendVote(int candidateId, VoteRequest request, long requestNanos) {
+    unsyncedVoteCount--;
     int electionTicks = node.timing.electionTicks();
     if (node.loop.hasElapsed(
         node.timing.tickInterval().multipliedBy(electionTicks), requestNanos)) {

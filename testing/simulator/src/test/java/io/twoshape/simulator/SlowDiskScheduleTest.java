@@ -2,10 +2,12 @@ package io.twoshape.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.expectedfailure.ExpectedFailure;
+import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.SimNode;
 import java.time.Duration;
 import java.util.List;
@@ -14,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A rollback leaves a new primary site whose fsyncs are slow. */
 class SlowDiskScheduleTest extends ScriptedCluster {
@@ -35,6 +38,17 @@ class SlowDiskScheduleTest extends ScriptedCluster {
 
     assertThat(getEpoch().primarySite()).isEqualTo(Site.A);
     assertThat(getStatus().switches().abortedCount()).isZero();
+  }
+
+  /** The second term was the cutover's, so the move back takes one election. */
+  @ParameterizedTest
+  @ValueSource(longs = {900, 2000})
+  void votersFollowInOneTerm(long fsyncMillis) {
+    cluster.setSiteRoundTrip(Duration.ofNanos(200_000));
+
+    rollBackFromSlowDisks(cluster.getNodes(NodeInfo.Role.CONTROL, Site.B), fsyncMillis, false);
+
+    assertThat(waitForLeader(Group.CONTROL).findControl().getGroupStatus().term()).isEqualTo(3);
   }
 
   @Test
