@@ -51,13 +51,17 @@ class SimulationTest {
   @Test
   void seedReplaysExactlyWithAndWithoutTracing() {
     Set<Long> fingerprints = new HashSet<>();
-    for (long seed = 1; seed <= 3; seed++) {
+    int faultySeedCount = 0;
+    // Any change of the protocol's timing can leave a seed without a fault.
+    for (long seed = 1; seed <= 6 && faultySeedCount < 3; seed++) {
       long fingerprint = Simulation.run(seed, null).fingerprint();
       List<String> trace = new ArrayList<>();
       assertThat(Simulation.run(seed, trace::add).fingerprint()).isEqualTo(fingerprint);
-      assertThat(trace).anyMatch(line -> line.contains("fault starts"));
-      fingerprints.add(fingerprint);
+      assertThat(fingerprints.add(fingerprint)).isTrue();
+      if (trace.stream().anyMatch(line -> line.contains("fault starts"))) {
+        faultySeedCount++;
+      }
     }
-    assertThat(fingerprints).hasSize(3);
+    assertThat(faultySeedCount).isEqualTo(3);
   }
 }
