@@ -1,6 +1,7 @@
 package io.twoshape.simulator.fault;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Phase;
 import io.twoshape.simruntime.SimNetwork;
 import io.twoshape.simulator.cluster.Coverage;
 import io.twoshape.simulator.cluster.Group;
@@ -43,7 +44,9 @@ public final class PermanentFault {
     boolean awaitsSeal = random.nextBoolean();
     epochs.addCommitListener(
         epoch -> {
-          if (!injected && (epoch.sealed() || (!awaitsSeal && random.nextInt(3) == 0))) {
+          // After a detach, the cutover has no seal.
+          boolean cuttingOver = epoch.sealed() || epoch.phase() == Phase.SITE_CUTOVER;
+          if (!injected && (cuttingOver || (!awaitsSeal && random.nextInt(3) == 0))) {
             injected = true;
             cluster
                 .getWorld()
