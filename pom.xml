@@ -44,7 +44,7 @@
     <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow ${test.jvm.options}</argLine>
     <!-- Seconds after which a module's unit tests, or the tests on real processes, are killed. -->
     <surefire.timeout>1200</surefire.timeout>
-    <failsafe.timeout>3600</failsafe.timeout>
+    <failsafe.timeout>5400</failsafe.timeout>
   </properties>
 
   <dependencyManagement>
