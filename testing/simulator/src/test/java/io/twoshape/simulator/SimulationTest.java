@@ -51,17 +51,13 @@ class SimulationTest {
   @Test
   void seedReplaysExactlyWithAndWithoutTracing() {
     Set<Long> fingerprints = new HashSet<>();
-    int faultySeedCount = 0;
-    // Any change of the protocol's timing can leave a seed without a fault.
-    for (long seed = 1; seed <= 6 && faultySeedCount < 3; seed++) {
+    for (long seed = 1; seed <= 3; seed++) {
       long fingerprint = Simulation.run(seed, null).fingerprint();
       List<String> trace = new ArrayList<>();
       assertThat(Simulation.run(seed, trace::add).fingerprint()).isEqualTo(fingerprint);
-      assertThat(fingerprints.add(fingerprint)).isTrue();
-      if (trace.stream().anyMatch(line -> line.contains("fault starts"))) {
-        faultySeedCount++;
-      }
+      assertThat(trace).anyMatch(line -> line.contains("fault starts"));
+      fingerprints.add(fingerprint);
     }
-    assertThat(faultySeedCount).isEqualTo(3);
+    assertThat(fingerprints).hasSize(3);
   }
 }
