@@ -8,6 +8,8 @@
 
 **Fix.** Each range of a copy names its newest change by position and timeline, and the manifest keeps the latest. If the primary lacks that change, an interrupted copy starts again, and a standby with a complete one has diverged.
 
+The first fix checked only the standby's leader. An independent test of the row store found that its followers could hold later rows than it did, so a relay now names the primary's timelines too.
+
 **Tests.** `RestoreDuringCopyScheduleTest`.
 
 **Cost.** Two numbers in the manifest, and in acknowledgements until the standby has passed that change.

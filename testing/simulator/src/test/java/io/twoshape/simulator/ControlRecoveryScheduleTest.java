@@ -82,7 +82,11 @@ class ControlRecoveryScheduleTest extends ScriptedCluster {
       // The sole voter's election can end while the request is on its way.
       forceRecovery(findLongestLog(Site.B))
           .ifPresent(
-              refusal -> assertThat(cluster.findLeader(Group.CONTROL)).as(refusal).isNotNull());
+              refusal ->
+                  assertThat(refusal)
+                      .isEqualTo(
+                          "node %d leads the control log",
+                          cluster.findLeader(Group.CONTROL).getId()));
     }
 
     assertMigrationContinuesAt(Site.B);

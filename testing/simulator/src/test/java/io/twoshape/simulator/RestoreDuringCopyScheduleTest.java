@@ -30,10 +30,31 @@ class RestoreDuringCopyScheduleTest {
   private final Harness harness = new Harness(world, ScriptedCluster.createSettings(1));
   private final SimCluster cluster = harness.cluster;
   private final List<SimNode> primaryNodes = cluster.getNodes(NodeInfo.Role.STORE, Site.A);
+  private final List<SimNode> standbyNodes = cluster.getNodes(NodeInfo.Role.STORE, Site.B);
 
   @Test
   void interruptedCopyStartsAgain() {
-    restorePrimaryWhen(() -> hasCopied(KEYS.get(450)));
+    restorePrimaryWhen(() -> hasCopied(KEYS.get(450)), () -> {});
+
+    assertCopyHasEveryRow();
+  }
+
+  @Test
+  void followersDropRowsThatTheirLeaderHasMissed() {
+    SimNode leader = standbyNodes.getFirst();
+    restorePrimaryWhen(() -> hasCopied(KEYS.get(450)), leader::losePower);
+    primaryNodes.forEach(SimNode::losePower);
+    cluster.restartNode(leader);
+    world.runFor(Duration.ofSeconds(8));
+    // Only an election moves the leadership during a copy.
+    cluster.restoreDisks(cluster.copyDisks(standbyNodes));
+    waitUntil(() -> leader.equals(cluster.findLeader(new Group(Site.B, 0))));
+    primaryNodes.forEach(cluster::restartNode);
+
+    assertCopyHasEveryRow();
+  }
+
+  private void assertCopyHasEveryRow() {
 
     // A backfill would start the copy again in any case.
     waitUntil(() -> getStandbyState().getPosition() > 0);
@@ -44,7 +65,7 @@ class RestoreDuringCopyScheduleTest {
 
   @Test
   void standbyWithAnActivatedCopyHasDiverged() {
-    restorePrimaryWhen(() -> getStandbyState().getPosition() > 0);
+    restorePrimaryWhen(() -> getStandbyState().getPosition() > 0, () -> {});
 
     world.runFor(Duration.ofSeconds(10));
 
@@ -53,7 +74,7 @@ class RestoreDuringCopyScheduleTest {
         .containsExactly(Replication.State.DIVERGED);
   }
 
-  private void restorePrimaryWhen(BooleanSupplier condition) {
+  private void restorePrimaryWhen(BooleanSupplier condition, Runnable beforeResumption) {
     KEYS.stream()
         .map(key -> LargeShardCluster.createRandomPut(world, key))
         .gather(Gatherers.windowFixed(20))
@@ -71,6 +92,7 @@ class RestoreDuringCopyScheduleTest {
     world.getNetwork().setSiteLinkCut(true);
     harness.loadRows(List.of(ScriptedCluster.createDelete(KEYS.get(400))));
     world.runFor(Duration.ofSeconds(8));
+    beforeResumption.run();
     world.getNetwork().heal();
     waitUntil(condition);
     restoreHistories.forEach(Runnable::run);
@@ -84,7 +106,12 @@ class RestoreDuringCopyScheduleTest {
   }
 
   private ShardState getStandbyState() {
-    return cluster.getNodes(NodeInfo.Role.STORE, Site.B).getFirst().findReplica(0).state();
+    return standbyNodes.stream()
+        .filter(node -> node.getProcess().isAlive())
+        .findFirst()
+        .orElseThrow()
+        .findReplica(0)
+        .state();
   }
 
   private void waitUntil(BooleanSupplier condition) {

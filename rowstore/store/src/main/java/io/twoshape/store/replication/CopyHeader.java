@@ -3,6 +3,7 @@ package io.twoshape.store.replication;
 import io.twoshape.core.codec.Codec;
 import io.twoshape.core.codec.Codecs;
 import io.twoshape.store.state.ShardImage;
+import io.twoshape.store.state.Timelines;
 import io.twoshape.store.storage.CopyCursor;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +25,10 @@ public record CopyHeader(
    * Describes a transfer from the standby's leader, at {@code leaderPosition}, to a follower.
    *
    * @param start the rows before it are not sent
+   * @param primaryTimelines those of the primary's last offer; null if the leader has had none
    */
-  public record Relay(long leaderPosition, CopyCursor start) {}
+  public record Relay(
+      long leaderPosition, CopyCursor start, @Nullable Timelines primaryTimelines) {}
 
   /**
    * The receiver needs the rows after {@code cursor}, and then the changes after {@code

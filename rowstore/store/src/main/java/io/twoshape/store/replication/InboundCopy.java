@@ -6,6 +6,7 @@ import io.twoshape.store.shard.LeaderLog;
 import io.twoshape.store.shard.ShardContext;
 import io.twoshape.store.state.ShardCommand;
 import io.twoshape.store.state.ShardImage;
+import io.twoshape.store.state.Timelines;
 import io.twoshape.store.storage.CopyCursor;
 import io.twoshape.store.storage.CopyImport;
 import java.util.HashSet;
@@ -29,6 +30,7 @@ final class InboundCopy {
   private final Set<Integer> stagedFollowerIds = new HashSet<>();
   private final Set<Integer> acceptingFollowerIds = new HashSet<>();
   private final Set<Integer> lateFollowerIds = new HashSet<>();
+  private @Nullable Timelines primaryTimelines;
   private long proposedPosition;
   private boolean copyTracksWrites;
 
@@ -70,7 +72,8 @@ final class InboundCopy {
     if (header.trackingWrites()) {
       received.deleteThrough(image.position());
     }
-    received.deleteIfAbandoned(image);
+    primaryTimelines = image.timelines();
+    received.deleteIfAbandoned(primaryTimelines);
     CopyCursor start = CopyCursor.START;
     CopyImport partial = received.findImport();
     ShardImage partialImage = received.findImage();
@@ -128,7 +131,7 @@ final class InboundCopy {
 
   private void startRelay(
       int nodeId, ShardImage image, CopyCursor start, boolean trackingWrites, ChunkSource source) {
-    var relay = new CopyHeader.Relay(shard.state().getPosition(), start);
+    var relay = new CopyHeader.Relay(shard.state().getPosition(), start, primaryTimelines);
     byte[] header =
         CopyHeader.CODEC.encode(
             new CopyHeader(shard.index(), image, image.position(), trackingWrites, relay));

@@ -8,6 +8,7 @@ import io.twoshape.raft.FileTransfer;
 import io.twoshape.store.shard.EpochSource;
 import io.twoshape.store.state.ShardImage;
 import io.twoshape.store.state.ShardState;
+import io.twoshape.store.state.Timelines;
 import io.twoshape.store.storage.CopyBase;
 import io.twoshape.store.storage.CopyCursor;
 import io.twoshape.store.storage.CopyImport;
@@ -45,6 +46,7 @@ public final class ReceivedCopy {
     if (trackingWrites) {
       deleteThrough(image.position());
     }
+    deleteIfAbandoned(relay.primaryTimelines());
     CopyImport current = findImportAt(image);
     CopyCursor cursor = current == null ? CopyCursor.START : current.getCursor();
     return isReceiving() || cursor.isBefore(relay.start())
@@ -76,12 +78,12 @@ public final class ReceivedCopy {
     }
   }
 
-  /**
-   * Deletes a copy with rows that a restore of the primary, now at {@code image}, has discarded.
-   */
-  void deleteIfAbandoned(ShardImage image) {
+  /** Deletes a copy with rows that a restore of the primary has discarded. */
+  void deleteIfAbandoned(@Nullable Timelines primaryTimelines) {
     CopyImport current = findImport();
-    if (current != null && image.timelines().contradicts(current.getNewestChange())) {
+    if (current != null
+        && primaryTimelines != null
+        && primaryTimelines.contradicts(current.getNewestChange())) {
       deleteThrough(Long.MAX_VALUE);
     }
   }

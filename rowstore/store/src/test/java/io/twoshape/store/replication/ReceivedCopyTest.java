@@ -74,7 +74,7 @@ final class ReceivedCopyTest {
   }
 
   private FileTransfer.Acceptance offerRelay(CopyCursor start) {
-    return received.acceptRelay(image, false, new CopyHeader.Relay(0, start));
+    return received.acceptRelay(image, false, new CopyHeader.Relay(0, start, null));
   }
 
   private void storeInterruptedCopy(String lastKey) {
