@@ -104,9 +104,6 @@ public interface RaftGroup {
   /** Returns whether this replica's log names it as a voter, or as one that is changing. */
   boolean isVoter();
 
-  /** Returns whether this replica's log names no voter but itself. */
-  boolean isSoleVoter();
-
   void setRecoveryGuard(RecoveryGuard guard);
 
   /**

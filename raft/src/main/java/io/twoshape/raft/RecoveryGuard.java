@@ -15,11 +15,6 @@ public interface RecoveryGuard {
    */
   default void onRestartMissed() {}
 
-  /** Returns false while the disk of the group's only voter may lack a committed entry. */
-  default boolean allowsSoleVoter() {
-    return true;
-  }
-
   /** Returns false while {@link RaftSettings#trustDisk} could discard a committed entry. */
   default boolean allowsTrust() {
     return true;

@@ -262,12 +262,9 @@ final class Recovery {
     }
   }
 
-  /**
-   * No other voter can supply what an old disk lacks, but a node outside the quorum may know of it.
-   */
+  /** No other voter can supply what an old disk lacks, but a learner may know of it. */
   private boolean isSoleVoterConfirmed() {
-    return !witnesses.knowCommitAfter(summarizeOwnLog().position())
-        && (log.getLastIndex() <= 1 || guard.allowsSoleVoter());
+    return !witnesses.knowCommitAfter(summarizeOwnLog().position());
   }
 
   /** A group that has only its founding entry was permitted to start by other means. */

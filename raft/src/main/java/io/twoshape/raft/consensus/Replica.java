@@ -176,12 +176,6 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
   }
 
   @Override
-  public boolean isSoleVoter() {
-    return log.getLastConfiguration().getPossibleVoters().stream().allMatch(id -> id == node.nodeId)
-        && isVoter();
-  }
-
-  @Override
   public void setRecoveryGuard(RecoveryGuard guard) {
     recovery.setGuard(guard);
   }

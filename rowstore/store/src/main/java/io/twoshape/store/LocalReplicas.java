@@ -148,8 +148,7 @@ final class LocalReplicas {
   private void replaceLostReplicas() {
     for (ShardReplica replica : List.copyOf(replicas.values())) {
       ShardContext shard = replica.getContext();
-      if ((node.raft().isDiskTrusted() || shard.group().isSoleVoter())
-          && shard.group().getStatus().recovering()) {
+      if (node.raft().isDiskTrusted() && shard.group().getStatus().recovering()) {
         replica.getTrustCheck().queryPositions();
       }
       Optional<String> rebuildReason = replica.findRebuildReason();

@@ -169,11 +169,6 @@ public final class ShardReplica implements StateMachine, RecoveryGuard {
     return !trustCheck.hasMissingChanges();
   }
 
-  @Override
-  public boolean allowsSoleVoter() {
-    return trustCheck.isComplete() && allowsTrust();
-  }
-
   /** Files of release 0.1.0 that appear after the upgrade may be a copy of a running node. */
   @Override
   public void onRestartMissed() {

@@ -339,13 +339,9 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
       }
       if (group.recovering() && replica.getTrustCheck().hasMissingChanges()) {
         return Optional.of(
-            shard.group().isSoleVoter()
-                ? "the disk is old: shard "
-                    + shard.index()
-                    + " lacks changes that other nodes know of; start this node on its newest disk"
-                : "the trusted disk is old: the running replicas of shard "
-                    + shard.index()
-                    + " lack committed changes; start its other nodes");
+            "the trusted disk is old: the running replicas of shard "
+                + shard.index()
+                + " lack committed changes; start its other nodes");
       }
       if (!isMapConfirmed()) {
         continue;

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Every group has one voter, so only a node outside the group can tell that its disk is old. */
+/** Each site has one control node, so only the learner can tell that the voter's disk is old. */
 class SoleVoterScheduleTest {
   private final SimWorld world = new SimWorld(1);
   private final Harness harness =
@@ -29,8 +29,8 @@ class SoleVoterScheduleTest {
           world,
           new ClusterSettings(
               2,
-              1,
-              1,
+              3,
+              3,
               1,
               SETTINGS.siteRoundTrip(),
               SETTINGS.offloadLatencyMax(),
@@ -38,8 +38,6 @@ class SoleVoterScheduleTest {
               SETTINGS.store(),
               SETTINGS.control()));
   private final SimCluster cluster = harness.cluster;
-  private final SimNode primary = cluster.getNodes(NodeInfo.Role.STORE, Site.A).getFirst();
-  private final SimNode standby = cluster.getNodes(NodeInfo.Role.STORE, Site.B).getFirst();
   private final List<SimNode> controlNodes = cluster.getNodes(NodeInfo.Role.CONTROL);
 
   @BeforeEach
@@ -48,22 +46,6 @@ class SoleVoterScheduleTest {
     harness.runCommand(Shipments.createStart(0));
     harness.runCommand(new Command.Advance(Phase.READ_FLIP, true));
     runSeconds(2);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void shardOnAnOldDiskWaitsForItsNewestDisk(boolean standbyKnows) {
-    var backup = cluster.copyDisks(List.of(primary));
-    writeStatus("new");
-    var newest = cluster.copyDisks(List.of(primary));
-    (standbyKnows ? controlNodes : List.of(standby)).forEach(SimNode::losePower);
-
-    cluster.restoreDisks(backup);
-    runSeconds(10);
-
-    assertThat(primary.findStore().findUnreadyReason().orElseThrow()).contains("the disk is old");
-    cluster.restoreDisks(newest);
-    finishMigration();
   }
 
   @Test
@@ -80,7 +62,7 @@ class SoleVoterScheduleTest {
     restoreHistories.forEach(Runnable::run);
     cluster.restoreDisks(backup);
     runSeconds(10);
-    assertThat(cluster.findLeader(new Group(Site.A, 0))).isNull();
+    assertThat(cluster.findLeader(Group.CONTROL)).isNull();
 
     cluster.getNodes(Site.B).forEach(node -> node.replaceDisk(world.createDisk()));
     cluster.getNodes().forEach(cluster::restartNode);

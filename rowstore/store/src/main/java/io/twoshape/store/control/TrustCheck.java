@@ -8,41 +8,28 @@ import io.twoshape.store.control.ControlMessage.PositionQuery;
 import io.twoshape.store.control.ControlMessage.PositionReply;
 import io.twoshape.store.shard.ShardContext;
 import io.twoshape.store.state.ShardCommand;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
 
 /**
- * Keeps {@code node trust-disk}, or a sole voter, from resuming a shard whose running replicas lack
- * changes that the standby has received, or that the control leader has been told of.
+ * Keeps {@code node trust-disk} from resuming a shard whose running replicas lack changes that the
+ * standby has received, or that the control leader has been told of.
  */
 public final class TrustCheck {
-  /** About 2 s. A timer could expire while the node still opens its replicas. */
-  private static final int QUERY_COUNT_MAX = 10;
-
   private final ShardContext shard;
-
   private final Network network;
-
-  /** Only a node's last reply counts, so that emptying the standby accepts the loss. */
-  private final Map<Integer, Long> standbyPositionsByNode = new HashMap<>();
-
-  // Both are -1 until the first reply.
-  private long reportedPosition = -1;
-  private long availablePosition = -1;
-  private long queryCount;
+  private long requiredPosition;
+  private long availablePosition;
 
   public TrustCheck(ShardContext shard, Network network) {
     this.shard = shard;
     this.network = network;
   }
 
-  /** Call it repeatedly while such a replica recovers. */
+  /** Call it repeatedly while a replica on a trusted disk recovers. */
   public void queryPositions() {
-    queryCount++;
     findEndPosition(this::recordAvailablePosition);
     Set<Integer> nodeIds = new TreeSet<>(shard.group().getStatus().membership().voters());
     for (Site site : Site.values()) {
@@ -54,35 +41,18 @@ public final class TrustCheck {
     nodeIds.forEach(nodeId -> network.send(nodeId, ControlMessage.PROTOCOL, query));
   }
 
-  /** Returns whether the standby and the control leader have answered, or have had the time to. */
-  public boolean isComplete() {
-    return isStandby()
-        || queryCount >= QUERY_COUNT_MAX
-        || (reportedPosition >= 0
-            && standbyPositionsByNode.keySet().containsAll(shard.getRemoteReplicas()));
-  }
-
   public boolean hasMissingChanges() {
     // A standby is behind the other site without having lost anything.
-    return !isStandby()
-        && (availablePosition < reportedPosition
-            || standbyPositionsByNode.values().stream()
-                .anyMatch(position -> availablePosition < position));
-  }
-
-  private boolean isStandby() {
     Epoch epoch = shard.epochs().getAnnouncedEpoch();
-    return epoch.number() > 0 && epoch.primarySite() != shard.getSite();
+    return (epoch.number() == 0 || epoch.primarySite() == shard.getSite())
+        && availablePosition < requiredPosition;
   }
 
   public void onMessage(int senderId, ControlMessage.PositionMessage message) {
     switch (message) {
       case PositionQuery query -> answerQuery(senderId, query);
-      case PositionReply reply
-          when reply.required() && shard.getRemoteReplicas().contains(senderId) ->
-          standbyPositionsByNode.put(senderId, reply.position());
       case PositionReply reply when reply.required() ->
-          reportedPosition = Math.max(reportedPosition, reply.position());
+          requiredPosition = Math.max(requiredPosition, reply.position());
       case PositionReply reply -> recordAvailablePosition(reply.position());
     }
   }
