@@ -28,22 +28,32 @@ final class MoveExpressionsIT {
             CREATE DOMAIN deadline AS timestamptz CHECK (VALUE >= now()); CREATE TABLE jobs (due deadline PRIMARY KEY); INSERT INTO jobs VALUES (now());
             CREATE TABLE payments (paid_on date PRIMARY KEY CHECK (paid_on = current_date OR paid_on = 'infinity') NO INHERIT, created timestamptz CHECK (created <= now()));
             CREATE TABLE offers (due timestamptz PRIMARY KEY CONSTRAINT "Is due?" CHECK (due >= now())) PARTITION BY RANGE (due);
+            CREATE TABLE bids (due timestamptz PRIMARY KEY CHECK (CASE WHEN due >= now() THEN true ELSE false END)); CREATE TABLE new_bids (LIKE bids INCLUDING ALL) INHERITS (bids);
+            DO $$ BEGIN EXECUTE 'ALTER TABLE jobs ADD CHECK (due < now()) NOT ENFORCED'; EXCEPTION WHEN syntax_error THEN /* before version 18 */ END $$;
             CREATE TABLE all_offers PARTITION OF offers DEFAULT; COMMENT ON CONSTRAINT "Is due?" ON offers IS '100% of ''offers'''
             """);
     String checksQuery =
         "SELECT ROW(conname, conislocal, connoinherit, pg_get_expr(conbin, conrelid), obj_description(oid, 'pg_constraint'))::text FROM pg_constraint WHERE contype = 'c' AND connamespace = 'public'::regnamespace ORDER BY 1";
-    List<String> expectedChecks = shard.queryAsAdmin(Site.A, checksQuery);
     move.prepareCutover();
+    move.runDdl("COMMENT ON CONSTRAINT \"Is due?\" ON all_offers IS 'partition'", Site.values());
+    List<String> expectedChecks = shard.queryAsAdmin(Site.A, checksQuery);
     insertExpiringRows(Site.A);
     shard.advanceTo(Phase.SITE_CUTOVER);
     insertExpiringRows(Site.B);
     shard.rollBackTo(Phase.READ_FLIP);
     shard.advanceTo(Phase.CONTRACT);
+    shard
+        .connect(Site.B, "owner", "public")
+        .execute("CREATE TEMP TABLE staging (LIKE bids INCLUDING ALL)");
     shard.applyTransition(new Transition.Detach());
+    shard.waitUntil(
+        () ->
+            shard.listProblems().isEmpty()
+                && !shard.queryAsAdmin(Site.B, checksQuery).toString().contains("is_apply_worker"));
+    assertThat(shard.queryAsAdmin(Site.B, checksQuery)).containsExactlyElementsOf(expectedChecks);
     move.runSql(Site.B, "owner", "CALL twoshape.move_table_back('notes_v2.notes')");
 
     assertThat(shard.queryAsAdmin(Site.B, "TABLE jobs")).hasSize(3);
-    assertThat(shard.queryAsAdmin(Site.B, checksQuery)).isEqualTo(expectedChecks);
     shard.waitUntil(
         () -> shard.queryAsAdmin(Site.B, "TABLE twoshape.suspended_constraints").isEmpty());
     assertThat(
@@ -99,7 +109,7 @@ final class MoveExpressionsIT {
       // These zones are 26 hours apart, so at least one date differs from the standby's.
       app.execute(
           """
-          INSERT INTO jobs VALUES (now()); INSERT INTO offers VALUES (now()); DELETE FROM payments;
+          INSERT INTO jobs VALUES (now()); INSERT INTO offers VALUES (now()); INSERT INTO new_bids VALUES (now()); DELETE FROM payments;
           SET TimeZone = 'Etc/GMT-14'; INSERT INTO payments VALUES (current_date);
           SET TimeZone = 'Etc/GMT+12'; INSERT INTO payments VALUES (current_date)
           """);

@@ -85,8 +85,12 @@ public final class StreamSetup extends Reconciler {
               "DELETE FROM twoshape.timeline USING twoshape.control WHERE epoch = ?",
               epoch.number());
       getPrimary(epoch).changeTriggers(false);
-      new CheckExemptions(getPrimary(epoch)).removeExemptions();
-      stream = new StreamState(State.OFF, 0, 0);
+      try {
+        new CheckExemptions(getPrimary(epoch)).removeExemptions();
+      } finally {
+        // An exemption affects no client, so its removal may continue after the move has ended.
+        stream = new StreamState(State.OFF, 0, 0);
+      }
       if (term.shard().urls().containsKey(source.getOther())) {
         getSession(source.getOther()).close();
       }

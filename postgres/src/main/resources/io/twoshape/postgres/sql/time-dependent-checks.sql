@@ -1,7 +1,7 @@
 -- The tables' and domains' check constraints that read the clock, directly or through functions. A row that passed one may violate it later.
 -- Printing a constraint would wait for its table's lock, so this searches the parse tree.
 SELECT oid FROM pg_constraint
-WHERE contype = 'c' AND coninhcount = 0 AND (strpos(conbin::text, 'SQLVALUEFUNCTION') > 0 OR EXISTS (
+WHERE contype = 'c' AND coninhcount = 0 AND NOT to_jsonb(pg_constraint) @> '{"conenforced": false}' AND (strpos(conbin::text, 'SQLVALUEFUNCTION') > 0 OR EXISTS (
   WITH RECURSIVE called (function_id) AS (
     SELECT call[1]::oid FROM regexp_matches(conbin::text, ':funcid (\d+)', 'g') AS call
     UNION
