@@ -3,10 +3,12 @@ package io.twoshape.postgres;
 import static io.twoshape.postgres.MoveFixture.CUTOVER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.postgres.replication.HeartbeatWriter;
 import io.twoshape.postgres.sql.SqlSession;
 import java.time.Duration;
@@ -148,6 +150,48 @@ final class MoveSealIT {
     HeartbeatWriter.awaitReplication(
         openedSite.getOther(), standby, primary, Duration.ofMinutes(1));
     assertThat(primary.queryTexts("SELECT id FROM notes")).containsExactly("1");
+  }
+
+  @Test
+  void commitThatTheStandbyMissesWithoutAControlLeaderStopsTheCutover() {
+    move.prepareCutover();
+    move.endTerm();
+    skipCommitBetweenHeartbeats();
+    shard.startNextTerm();
+    String mismatch = "differs between the sites";
+    shard.waitUntil(
+        () -> shard.describeBlockers().isEmpty() || shard.describeBlockers().contains(mismatch));
+    assertThat(shard.describeBlockers()).contains(mismatch);
+  }
+
+  @Test
+  @ExpectedFailure("a closed gate")
+  void commitThatTheStandbyMissesBetweenTwoHeartbeatsStopsTheCutover() {
+    move.prepareCutover();
+    skipCommitBetweenHeartbeats();
+    await("a closed gate")
+        .atMost(Duration.ofSeconds(3))
+        .until(() -> shard.describeBlockers().contains("notes"));
+  }
+
+  /** Advancing the slot has the effect of a copy of the standby that consumes it. */
+  private void skipCommitBetweenHeartbeats() {
+    try (SqlSession locker = shard.connect(Site.A, "twoshape", "public");
+        SqlSession primary = shard.connect(Site.A, "twoshape", "public");
+        SqlSession standby = shard.connect(Site.B, "twoshape", "public")) {
+      String slotName = shard.shard.formatSlotName(Site.A);
+      String heartbeatQuery = "SELECT number FROM twoshape.heartbeats WHERE site = 'a'";
+      long number = locker.queryLong("BEGIN; " + heartbeatQuery + " FOR UPDATE");
+      shard.waitUntil(() -> standby.queryLong(heartbeatQuery) == number);
+      standby.execute("ALTER SUBSCRIPTION twoshape DISABLE");
+      shard.waitUntil(
+          () ->
+              !primary.queryBoolean(
+                  "SELECT active FROM pg_replication_slots WHERE slot_name = ?", slotName));
+      primary.execute("INSERT INTO notes VALUES (1)");
+      primary.execute("SELECT pg_replication_slot_advance(?, pg_current_wal_lsn())", slotName);
+      standby.execute("ALTER SUBSCRIPTION twoshape ENABLE");
+    }
   }
 
   @Test

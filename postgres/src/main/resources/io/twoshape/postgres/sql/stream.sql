@@ -205,6 +205,17 @@ CREATE OR REPLACE FUNCTION twoshape.find_apply_worker() RETURNS int LANGUAGE sql
   SELECT pid FROM pg_stat_subscription WHERE subname = 'twoshape' AND subid IN (SELECT srsubid FROM pg_subscription_rel) AND relid IS NULL
 $$;
 
+-- While the apply worker restarts, a copy of this server can consume its slot. Only heartbeats reveal that gap.
+CREATE OR REPLACE FUNCTION twoshape.check_apply_worker(had_heartbeats boolean) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  worker_pid int := twoshape.find_apply_worker();
+BEGIN
+  UPDATE twoshape.control SET apply_worker_pid = worker_pid WHERE apply_worker_pid IS DISTINCT FROM worker_pid;
+  IF (FOUND OR worker_pid IS NULL) AND NOT had_heartbeats THEN
+    PERFORM twoshape.invalidate_verification(table_id) FROM twoshape.verified_tables;
+  END IF;
+END $$;
+
 -- A TRUNCATE reaches the standby without its partitioned tables, whose foreign keys would refuse it.
 -- So the standby drops them before it, and adds them to the empty table after it, in the same transaction.
 CREATE OR REPLACE FUNCTION twoshape.announce_truncation() RETURNS trigger
