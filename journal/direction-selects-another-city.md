@@ -15,3 +15,5 @@
 **Siblings.** An independent test of the fix found that the unit letter in `Apt O West Orange` counted as a French direction, and that `Birds Hill Rd East St Paul MB` got the city St Paul. After an undelimited direction, a Canadian city must now be one of its province's larger ones.
 
 `Main St East Selkirk MB` has the same form as `King St East Hamilton ON`, which is Canada's usual one. The lists have the places of 1,000 inhabitants or more, and a smaller one has a rural postal code, with 0 as its second character. So this form now needs an urban code (`declinesAnUnlistedPlaceWhoseNameEndsWithAListedOne`, which failed before). Without a code, it stays unparsed.
+An independent test of that fix found East Amherst, which shares the urban code of Amherst. So the direction must also be abbreviated.
+That leaves `queen street west toronto` unparsed too: 10 of 175 North American texts instead of 9, and the test's bound moved by one.

@@ -132,13 +132,16 @@ final class Ambiguities {
   }
 
   /**
-   * Judges a Canadian address. "King St East Hamilton" is usual, but no list has all small places
-   * such as "East Selkirk". Their postal codes are rural, with 0 as the second character.
+   * Judges a Canadian address. "King St E Hamilton" is usual, but no list has all small places such
+   * as "East Selkirk". They spell out the direction, and most have a rural postal code, with 0 as
+   * its second character.
    */
   static boolean mayLackDirection(Tokens tokens, int cityStart, int cityEnd, boolean hasUrbanCode) {
     return !tokens.hasClass(cityStart, DELIMITED)
         && tokens.hasClass(cityStart - 1, DIRECTION)
-        && !(hasUrbanCode && Gazetteer.contains(tokens, cityStart, cityEnd));
+        && !(hasUrbanCode
+            && tokens.getLength(cityStart - 1) == 1
+            && Gazetteer.contains(tokens, cityStart, cityEnd));
   }
 
   /** In "10 Royal Oak Park IL", the whole name may be the street's. */
