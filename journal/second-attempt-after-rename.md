@@ -7,6 +7,7 @@
 **Cause.** Both shapes share a renamed column's cell, which does not record who wrote it. The check of a later plan skipped such columns.
 
 **Fix.** A later plan that gives that name to another cell is refused. The operator must decide which values are meant, and discard.
+An independent test of the fix hid the rename behind a further attempt, so every earlier attempt is checked.
 
 **Test.** `WrittenValuesTest.secondAttemptCannotDeriveARenamedColumn`.
 

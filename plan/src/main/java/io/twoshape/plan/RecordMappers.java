@@ -55,8 +55,7 @@ public final class RecordMappers {
     return parseOperations(table, migration.describeAttempt());
   }
 
-  private static List<PlanOperation> parseEarlierOperations(
-      Table table, Migration.Attempt attempt) {
+  static List<PlanOperation> parseEarlierOperations(Table table, Migration.Attempt attempt) {
     try {
       return parseOperations(table, attempt);
     } catch (InvalidInputException e) {

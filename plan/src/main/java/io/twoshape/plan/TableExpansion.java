@@ -136,10 +136,12 @@ final class TableExpansion {
                   + " is already being migrated by plan "
                   + previous.planName());
     }
+    for (Migration.Attempt attempt : listAttempts(previous)) {
+      RecordMappers.parseEarlierOperations(table, attempt).stream()
+          .filter(PlanOperation::sharesCell)
+          .forEach(rename -> requireSameRename(rename, attempt));
+    }
     for (PlanOperation earlier : Plan.restore(table, previous).operations()) {
-      if (earlier.sharesCell()) {
-        requireSameRename(earlier, previous);
-      }
       if (earlier.sharesCell() || earlier.getTargets().isEmpty()) {
         continue;
       }
@@ -162,7 +164,7 @@ final class TableExpansion {
   }
 
   /** A renamed column's cell does not record which shape wrote it. */
-  private void requireSameRename(PlanOperation rename, Migration previous) {
+  private void requireSameRename(PlanOperation rename, Migration.Attempt previous) {
     String name = rename.getOutputNames(Direction.UP).getFirst();
     for (PlanOperation later : plan.operations()) {
       if (later.getOutputNames(Direction.UP).contains(name)

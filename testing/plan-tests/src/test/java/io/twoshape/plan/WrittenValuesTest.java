@@ -148,7 +148,10 @@ class WrittenValuesTest {
     assertThatThrownBy(() -> row.runPlan(CENTS))
         .isInstanceOf(InvalidInputException.class)
         .hasMessageContaining("would change what clients wrote to column cents");
-    row.runPlan("rename_column: {from: dollars, to: amount}").assertRow("v2", "{'amount':550}");
+    row.runPlan("rename_column: {from: dollars, to: amount}")
+        .assertRow("v2", "{'amount':550}")
+        .enterStage(Stage.RETAINED);
+    assertThatThrownBy(() -> row.runPlan(CENTS)).hasMessageContaining("wrote to column cents");
   }
 
   @Test
