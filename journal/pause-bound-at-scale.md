@@ -42,7 +42,7 @@ Their handshakes stalled the preferred follower for 99 ms, so the next rank righ
 ## Real processes
 
 `bench` ran 120 store and 6 control nodes at ac0f76ae, on 28 cores of one machine: 40 shards, 120,000 rows, 80 clients, 3,000 requests a second and a 30 ms link.
-Across 6 of its 13 cutovers, firewall rules took a fifth of their links from three store nodes, and all clients from one. The control leader froze for 3 s at two seals, and four shard leaders were killed at once. The lag drill and frozen stragglers followed.
+Across 6 of its 13 cutovers, the transport's link emulation took a fifth of their links from three store nodes, and all clients from one. The control leader froze for 3 s at two seals, and four shard leaders were killed at once. The lag drill and frozen stragglers followed.
 
 One run had no violation in 504,202 operations, and no failed request. The worst write pause was 401 ms, and the slowest write took 655 ms. Only one of the six process faults fell inside a cutover.
 Before the migration, the run took 13 cores. A shard's load was a twentieth of that on 1,000 machines, and no larger cluster was tried.
