@@ -4,12 +4,18 @@
 
 **Symptom.** While no control leader ran, a started backup of the standby received a commit in its place. The later cutover succeeded without that row.
 
-**Cause.** Only a missing heartbeat reveals a gap, and only a leader writes heartbeats.
+**Cause.** Only a missing heartbeat revealed a gap. There are none without a leader, and a gap can also lie between two.
 
-**Fix.** The driver records the standby's apply worker. If that has changed or is missing when the heartbeats start, or after 30 s without a complete poll, every table is compared again.
+**Fix.** An apply worker connects once, and holds the slot until it exits. So two consecutive heartbeats that one worker applies have no gap between them.
+A trigger at the standby invalidates every table's verification when a heartbeat arrives through another worker. The seal has a heartbeat too, so this does not depend on a poll.
 
-**Test.** `MoveSealIT.commitThatTheStandbyMissesWithoutAControlLeaderStopsTheCutover`.
+A seal restarts the worker of its own database, which then becomes the standby. That needs no comparison: the transaction that opens the new primary precedes its clients' commits, and has a heartbeat.
+The standby tracks the worker that applies it, and sees a gap if it misses it.
 
-**Rejected.** Comparing after each restart of the worker would scan the database after every lost connection and every seal.
+**Tests.** In `MoveSealIT`: `commitThatTheStandbyMissesWithoutAControlLeaderStopsTheCutover`, `commitThatTheStandbyMissesBetweenTwoHeartbeatsStopsTheCutover` and `cutoverAndRollbackKeepTheVerificationUnlessACommitIsMissed`.
 
-**Open,** for that reason (`MoveSealIT.commitThatTheStandbyMissesBetweenTwoHeartbeatsStopsTheCutover`). A copy that takes the slot and stops again between two heartbeats of one leader, which are normally 40 ms apart but up to 30 s if it stalls, still goes unnoticed until `migrate verify`.
+**Failed attempt.** The first fix compared again only if the worker had changed when a leader began to poll, or after 30 s without a poll. It missed shorter gaps, and a new leader just after a cutover compared every table needlessly.
+
+**Rejected.** The slot's position proves nothing, because keepalives also advance it past the last applied commit.
+
+**Cost.** After any other reconnect, as for a lost connection or a new password, a cutover or its rollback waits until every table has been compared again.

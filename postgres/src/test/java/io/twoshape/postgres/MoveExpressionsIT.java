@@ -27,6 +27,7 @@ final class MoveExpressionsIT {
             + """
             CREATE DOMAIN deadline AS timestamptz CHECK (VALUE >= now()); CREATE TABLE jobs (due deadline PRIMARY KEY); INSERT INTO jobs VALUES (now());
             CREATE TABLE payments (paid_on date PRIMARY KEY CHECK (paid_on = current_date OR paid_on = 'infinity') NO INHERIT, created timestamptz CHECK (created <= now()));
+            ALTER TABLE payments ADD CONSTRAINT unvalidated CHECK (CASE WHEN created > now() THEN false END) NOT VALID;
             CREATE TABLE offers (due timestamptz PRIMARY KEY CONSTRAINT "Is due?" CHECK (due >= now())) PARTITION BY RANGE (due);
             CREATE TABLE bids (due timestamptz PRIMARY KEY CHECK (CASE WHEN due >= now() THEN true ELSE false END)); CREATE TABLE new_bids (LIKE bids INCLUDING ALL) INHERITS (bids);
             DO $$ BEGIN EXECUTE 'ALTER TABLE jobs ADD CHECK (due < now()) NOT ENFORCED'; EXCEPTION WHEN syntax_error THEN /* before version 18 */ END $$;
@@ -59,8 +60,8 @@ final class MoveExpressionsIT {
     assertThat(
             shard.queryAsAdmin(
                 Site.B,
-                "SELECT convalidated FROM pg_constraint WHERE conname = 'payments_created_check'"))
-        .containsExactly("t");
+                "SELECT convalidated FROM pg_constraint WHERE conname IN ('payments_created_check', 'unvalidated') ORDER BY conname"))
+        .containsExactly("t", "f");
   }
 
   @Test

@@ -3,12 +3,10 @@ package io.twoshape.postgres;
 import static io.twoshape.postgres.MoveFixture.CUTOVER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
-import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.postgres.replication.HeartbeatWriter;
 import io.twoshape.postgres.sql.SqlSession;
 import java.time.Duration;
@@ -165,13 +163,38 @@ final class MoveSealIT {
   }
 
   @Test
-  @ExpectedFailure("a closed gate")
   void commitThatTheStandbyMissesBetweenTwoHeartbeatsStopsTheCutover() {
     move.prepareCutover();
     skipCommitBetweenHeartbeats();
-    await("a closed gate")
-        .atMost(Duration.ofSeconds(3))
-        .until(() -> shard.describeBlockers().contains("notes"));
+    move.assertSealIsRefused();
+    move.awaitBlocker("differs between the sites");
+  }
+
+  @Test
+  void cutoverAndRollbackKeepTheVerificationUnlessACommitIsMissed() {
+    move.prepareCutover();
+    List<String> expectedCounts = listInvalidationCounts();
+    shard.commitTransition(CUTOVER);
+    shard.waitUntil(move::isDrained);
+    shard.applyTransition(new Transition.Abort());
+    shard.advanceTo(Phase.SITE_CUTOVER);
+    shard.startNextTerm();
+    shard.rollBackTo(Phase.READ_FLIP);
+    shard.awaitGates(CUTOVER);
+    assertThat(listInvalidationCounts()).isEqualTo(expectedCounts);
+
+    skipCommitBetweenHeartbeats();
+    move.assertSealIsRefused();
+  }
+
+  private List<String> listInvalidationCounts() {
+    List<String> counts = new ArrayList<>();
+    for (Site site : Site.values()) {
+      counts.addAll(
+          shard.queryAsAdmin(
+              site, "SELECT coalesce(sum(invalidation_count), 0) FROM twoshape.verified_tables"));
+    }
+    return counts;
   }
 
   /** Advancing the slot has the effect of a copy of the standby that consumes it. */

@@ -30,9 +30,6 @@ import java.util.stream.Collectors;
 public final class StreamSetup extends Reconciler {
   private static final Duration INTERVAL = Duration.ofMillis(500);
 
-  /** After a longer time without a complete poll, the heartbeats may have stopped too. */
-  private static final Duration OBSERVATION_AGE_MAX = Duration.ofSeconds(30);
-
   /** Empty for a table whose updates would fail if it were published. */
   private static final String PUBLISHABLE_COLUMNS =
       """
@@ -58,8 +55,6 @@ public final class StreamSetup extends Reconciler {
 
   /** Whether the standby is known to have its constraints, and no throttle's trigger. */
   private boolean isCopyFinished;
-
-  private long observedNanos;
 
   /** A copy starts once {@code isConverted}, so that the standby receives each row once. */
   public StreamSetup(ShardTerm term, BooleanSupplier isConverted) {
@@ -230,11 +225,9 @@ public final class StreamSetup extends Reconciler {
     extendReverseStream(epoch, reversed);
     new HeartbeatSubscription(getPrimary(epoch), getStandby(epoch), epoch.primarySite().getOther())
         .selectHeartbeats();
+    // The next heartbeat would do this too, but a gate could open before it arrives.
     standby.execute(
-        "SELECT twoshape.check_apply_worker(?)",
-        stream.state() == State.STREAMING
-            && System.nanoTime() - observedNanos < OBSERVATION_AGE_MAX.toNanos());
-    observedNanos = System.nanoTime();
+        "SELECT twoshape.check_apply_worker(twoshape.find_apply_worker()) FROM twoshape.control WHERE apply_worker_id IS NOT NULL");
     stream = new StreamState(State.STREAMING, 0, retainedBytes);
     getPrimary(epoch).changeTriggers(true);
     getStandby(epoch).changeTriggers(true);

@@ -1,10 +1,11 @@
 -- The statements that exempt the apply worker from the checks whose ids are the second parameter, or with a false first one end that.
 -- None scans a table. A domain stays NOT VALID, because its validation would block writes.
+-- Every exemption is NOT VALID, so the operand "false" marks one whose original was NOT VALID too.
 SELECT CASE WHEN conrelid = 0 THEN 'SET LOCAL lock_timeout = 50; ' || replacement ELSE format('SELECT twoshape.change_table(%s, %L, true);', conrelid, replacement) END
-  || CASE WHEN should_exempt OR conrelid = 0 THEN '' ELSE format(
+  || CASE WHEN should_exempt OR conrelid = 0 OR pg_get_expr(conbin, conrelid) ^@ '(twoshape.is_apply_worker() OR false OR' THEN '' ELSE format(
        'INSERT INTO twoshape.suspended_constraints VALUES (%s, %L)', pg_constraint.oid, format('ALTER TABLE %s VALIDATE CONSTRAINT %I', conrelid::regclass, conname)) END
 FROM CAST(? AS boolean) AS should_exempt, pg_constraint LEFT JOIN pg_type ON pg_type.oid = contypid,
-  format('CHECK (%s (%s)) %s NOT VALID', CASE WHEN should_exempt THEN 'twoshape.is_apply_worker() OR' END, ${original-check},
+  format('CHECK (%s (%s)) %s NOT VALID', CASE WHEN should_exempt THEN 'twoshape.is_apply_worker() OR' || CASE WHEN convalidated THEN '' ELSE ' false OR' END END, ${original-check},
          CASE WHEN connoinherit THEN 'NO INHERIT' END) AS definition, LATERAL (
   -- A child has its own comment, and may also declare the constraint itself.
   WITH RECURSIVE family (id, table_id, is_local, depth) AS (

@@ -89,6 +89,10 @@ CREATE OR REPLACE FUNCTION twoshape.set_serving(should_serve boolean) RETURNS vo
   UPDATE twoshape.control SET is_serving = should_serve RETURNING pg_notify('twoshape', '')
 $$;
 
+CREATE OR REPLACE FUNCTION twoshape.write_heartbeat() RETURNS void LANGUAGE sql AS $$
+  UPDATE twoshape.heartbeats SET number = number + 1 FROM twoshape.control WHERE identity LIKE '% at site ' || site || ' of %'
+$$;
+
 -- At the primary, opens the database if it is sealed, and runs the epoch's script once.
 CREATE OR REPLACE FUNCTION twoshape.install_epoch(
   command_term bigint, command_epoch bigint, handover_epoch bigint, preparation text, epoch_script text
@@ -110,6 +114,8 @@ BEGIN
     -- A restart since the drain has reset the unlogged ones.
     PERFORM twoshape.write_sequences(seal.sequences);
     control.connect_roles := seal.connect_roles;
+    -- The standby tracks its apply worker from this transaction on, so missing it must show as a gap.
+    PERFORM twoshape.write_heartbeat();
   END IF;
   PERFORM twoshape.set_fence(true), twoshape.set_serving(true);
   BEGIN
@@ -155,5 +161,5 @@ BEGIN
   WHERE database = current_database() AND (slot_name = stream_name OR slot_name ~ '^pg_\d+_sync_' AND copy_id IS NOT NULL);
   DROP PUBLICATION IF EXISTS twoshape, twoshape_heartbeats;
   PERFORM twoshape.set_role_default(unnest(pinned_settings), 'DEFAULT') FROM twoshape.control;
-  UPDATE twoshape.control SET copy_id = NULL, pinned_settings = NULL;
+  UPDATE twoshape.control SET copy_id = NULL, pinned_settings = NULL, apply_worker_id = DEFAULT;
 END $$;

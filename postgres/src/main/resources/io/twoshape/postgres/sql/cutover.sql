@@ -193,6 +193,7 @@ BEGIN
   PERFORM twoshape.check_command(command_term, seal_epoch), twoshape.set_serving(false);
   UPDATE twoshape.control SET heartbeat_seal_epoch = seal_epoch
   WHERE EXISTS (SELECT FROM pg_subscription WHERE oid IN (SELECT srsubid FROM pg_subscription_rel) AND subpublications = '{twoshape_heartbeats}');
+  UPDATE twoshape.control SET apply_worker_id = NULL FROM twoshape.fence WHERE is_open;
   PERFORM twoshape.select_publication('twoshape');
   -- Only the last commit must be durable.
   SET LOCAL synchronous_commit = off;
@@ -219,7 +220,7 @@ BEGIN
   -- A worker restarts by itself for the new publication. One that has not would skip the other site's writes.
   PERFORM pg_terminate_backend(worker_pid) WHERE worker_pid = twoshape.find_apply_worker();
   -- This reveals a gap that no heartbeat has followed yet.
-  UPDATE twoshape.heartbeats SET number = number + 1 FROM twoshape.control WHERE identity LIKE '% at site ' || site || ' of %';
+  PERFORM twoshape.write_heartbeat();
   INSERT INTO twoshape.epochs (number, sequences, connect_roles, catalog_hash)
   SELECT seal_epoch, twoshape.read_sequences(), connect_roles, CASE WHEN twoshape.is_unchanged(compared_catalogs[1]) THEN compared_catalogs[2] ELSE '' END
   FROM twoshape.control ON CONFLICT DO NOTHING;

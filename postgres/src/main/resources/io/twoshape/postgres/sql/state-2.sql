@@ -20,7 +20,7 @@ ALTER TABLE twoshape.control
   ADD compared_catalogs text[],              -- hash_catalog() here and at the other site, when they were found equal
   ADD dropped_origin_count bigint,           -- how many replication origins the server had dropped at the last check
   ADD heartbeat_seal_epoch bigint,           -- the seal after which the other site's heartbeat publication is known to be usable
-  ADD apply_worker_pid int,                  -- at the standby's last check
+  ADD apply_worker_id text DEFAULT '',       -- at the last check; NULL from this database's seal until the other site's first epoch
   ADD pinned_settings text[];                -- what the move has set for the driver's role
 
 -- A copy of format 1 lacks this publication.

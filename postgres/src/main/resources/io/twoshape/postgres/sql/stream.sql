@@ -205,16 +205,38 @@ CREATE OR REPLACE FUNCTION twoshape.find_apply_worker() RETURNS int LANGUAGE sql
   SELECT pid FROM pg_stat_subscription WHERE subname = 'twoshape' AND subid IN (SELECT srsubid FROM pg_subscription_rel) AND relid IS NULL
 $$;
 
--- While the apply worker restarts, a copy of this server can consume its slot. Only heartbeats reveal that gap.
-CREATE OR REPLACE FUNCTION twoshape.check_apply_worker(had_heartbeats boolean) RETURNS void LANGUAGE plpgsql AS $$
+-- The start time distinguishes two processes with the same pid.
+CREATE OR REPLACE FUNCTION twoshape.get_process_id(process_pid int) RETURNS text LANGUAGE sql AS $$
+  SELECT concat_ws(' ', process_pid, (SELECT extract(epoch FROM backend_start) FROM pg_stat_get_activity(process_pid) WHERE pid = process_pid))
+$$;
+
+-- A worker connects once, and holds the slot until it exits. Between two workers, a copy of this server can consume the slot.
+-- The seal's heartbeat follows every commit, so no such gap passes a cutover.
+CREATE OR REPLACE FUNCTION twoshape.check_apply_worker(worker_pid int) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-  worker_pid int := twoshape.find_apply_worker();
+  worker_id text := twoshape.get_process_id(worker_pid);
 BEGIN
-  UPDATE twoshape.control SET apply_worker_pid = worker_pid WHERE apply_worker_pid IS DISTINCT FROM worker_pid;
-  IF (FOUND OR worker_pid IS NULL) AND NOT had_heartbeats THEN
-    PERFORM twoshape.invalidate_verification(table_id) FROM twoshape.verified_tables;
+  UPDATE twoshape.control SET apply_worker_id = worker_id WHERE apply_worker_id <> worker_id;
+  -- As in a seal, the fence is locked only after the control row.
+  IF FOUND THEN
+    PERFORM twoshape.invalidate_verification(oid) FROM twoshape.user_relations, twoshape.fence WHERE relkind = 'r' AND NOT is_open;
   END IF;
 END $$;
+
+-- A seal restarts its database's worker. The other site's first epoch precedes its clients' commits, so the worker that applies it has missed none.
+CREATE OR REPLACE FUNCTION twoshape.track_apply_worker() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  IF TG_TABLE_NAME = 'epochs' THEN
+    UPDATE twoshape.control SET apply_worker_id = twoshape.get_process_id(pg_backend_pid()) WHERE apply_worker_id IS NULL;
+  ELSE
+    PERFORM twoshape.check_apply_worker(pg_backend_pid());
+  END IF;
+  RETURN NULL;
+END $$;
+CREATE OR REPLACE TRIGGER track_apply_worker AFTER INSERT ON twoshape.epochs FOR EACH ROW EXECUTE FUNCTION twoshape.track_apply_worker();
+ALTER TABLE twoshape.epochs ENABLE REPLICA TRIGGER track_apply_worker;
+CREATE OR REPLACE TRIGGER track_apply_worker AFTER UPDATE ON twoshape.heartbeats FOR EACH ROW EXECUTE FUNCTION twoshape.track_apply_worker();
+ALTER TABLE twoshape.heartbeats ENABLE REPLICA TRIGGER track_apply_worker;
 
 -- A TRUNCATE reaches the standby without its partitioned tables, whose foreign keys would refuse it.
 -- So the standby drops them before it, and adds them to the empty table after it, in the same transaction.
