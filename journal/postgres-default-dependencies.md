@@ -11,8 +11,6 @@ and an insert failed if its role lacked `USAGE` on the schema of the default's f
 
 **Why the copies stay:** Without them, `SET column = DEFAULT` stores null, which is worse than refused DDL.
 
-**Fix:** The copy calls a generated SQL function whose body is the default's text. PostgreSQL records no dependency for that, and the planner inlines it.
+**Second failed attempt:** The copy called a generated SQL function whose body was the default's text, for which PostgreSQL records no dependency. That [failed inserts and lost copied defaults](postgres-wrapped-defaults.md), and was undone.
 
-**Test:** `ColumnDefaultsIT.defaultAndItsSequenceOrFunctionAreDroppedInOneTransaction`.
-
-**Open:** That body's names are resolved as the caller, who is known to have `USAGE` only on the table's schema. So a default that uses another schema keeps its dependency (`defaultAndItsSequenceInAnotherSchemaAreDroppedInOneTransaction`).
+**Open:** The expected failures are `ColumnDefaultsIT.defaultAndItsSequenceOrFunctionAreDroppedInOneTransaction` and `defaultAndItsSequenceInAnotherSchemaAreDroppedInOneTransaction`.

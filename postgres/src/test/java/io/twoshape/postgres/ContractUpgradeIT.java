@@ -36,6 +36,18 @@ final class ContractUpgradeIT extends ShapeFixture {
   }
 
   @Test
+  void partitionInTheFormerSchemaRefusesAStragglersTruncate() {
+    assertThat(catchThrowable(() -> countRowsAfterTruncate("t_high")))
+        .hasMessageContaining("shape v1 of this table does not exist");
+    assertThat(countRowsAfterTruncate("t_v2.t")).isZero();
+  }
+
+  private long countRowsAfterTruncate(String table) {
+    return owner.callAndRollBack(
+        () -> owner.queryLong("TRUNCATE " + table + "; SELECT count(*) FROM t_v2.t"));
+  }
+
+  @Test
   void partitionIsWritableOnceItIsDetachedOrItsTableHasMovedBack() {
     for (String change : List.of("DETACH PARTITION t_high", "SET SCHEMA public")) {
       assertThat(

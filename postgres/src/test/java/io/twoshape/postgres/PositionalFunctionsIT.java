@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.postgres.sql.Sql;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -85,6 +86,20 @@ final class PositionalFunctionsIT extends ShapeFixture {
             "unsafe_with",
             "unsafe_alias")
         .doesNotContain("valid_");
+  }
+
+  @Test
+  @ExpectedFailure("(?s)(?=.*valid_subquery)(?=.*valid_record)")
+  void subqueryWithoutLateralAndReusedRecordAreAccepted() {
+    shard.createTables(
+        WEIGHT_TABLE
+            + """
+            ; CREATE TABLE labels (item_id int, weight bigint);
+            CREATE PROCEDURE valid_subquery() LANGUAGE sql AS 'SELECT FROM labels l JOIN (SELECT max(weight) FROM t) s ON true';
+            CREATE FUNCTION valid_record() RETURNS SETOF labels LANGUAGE plpgsql AS $$
+              DECLARE r record; BEGIN SELECT * INTO r FROM t; SELECT * INTO r FROM labels; RETURN NEXT r; END $$
+            """);
+    assertThat(describePlanBlockers(GRAMS_PLAN)).isEmpty();
   }
 
   @Test

@@ -3,6 +3,9 @@ package io.twoshape.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.expectedfailure.ExpectedFailure;
+import java.util.List;
+import java.util.Locale;
 import org.junit.jupiter.api.Test;
 
 /** An update can assign a column without meaning to change it, and the reverse. */
@@ -54,6 +57,59 @@ final class WholeRowUpdateIT extends ShapeFixture {
     oldApp.execute("UPDATE t SET note = 'packed', twoshape_4_grams = 5000, twoshape_5_tag = 0");
     assertThat(newApp.queryTexts("SELECT t::text FROM t")).containsExactly("(1,packed,5400,7)");
     assertRefused(oldApp, "UPDATE t SET twoshape_5_tag = 1", "write them through");
+  }
+
+  @Test
+  void partialSaveIsRecognizedWhateverItsQueryText() {
+    migrateTo(Phase.DUAL_SHAPE, WEIGHT_TABLE, GRAMS_PLAN + ADDITION);
+    String save = "UPDATE t SET note = concat(note, 1), twoshape_5_tag = 0";
+    oldApp.execute("PREPARE save_row AS " + save);
+    oldApp.execute("CREATE PROCEDURE pg_temp.save_row() LANGUAGE sql AS '" + save + "'");
+    oldApp.execute("DO 'BEGIN UPDATE t_v2.t SET tag = 7; END'");
+    for (String statement :
+        List.of("EXECUTE save_row", save.toUpperCase(Locale.ROOT), "CALL pg_temp.save_row()")) {
+      oldApp.execute(statement);
+      assertThat(newApp.queryLong("SELECT tag FROM t")).as(statement).isEqualTo(7);
+    }
+    assertThat(newApp.queryTexts("SELECT note FROM t")).containsExactly("111");
+  }
+
+  @Test
+  void directUpdateIsRefusedDespiteATriggerOrGeneratedColumn() {
+    migrateTo(
+        Phase.DUAL_SHAPE,
+        WEIGHT_TABLE
+            + """
+            ; CREATE FUNCTION set_note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.note = clock_timestamp(); RETURN NEW; END';
+            CREATE TRIGGER "00_set_note" BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION set_note()
+            """,
+        HEADER + ADDITION);
+    String update = "UPDATE t SET twoshape_4_tag = 7";
+    assertRefused(owner, update, "write them through");
+    owner.execute(
+        "DROP FUNCTION set_note CASCADE; ALTER TABLE t ADD doubled int GENERATED ALWAYS AS (id * 2) STORED");
+    assertRefused(owner, update, "write them through");
+    assertThat(oldApp.queryLong(update + ", note = 'saved' RETURNING twoshape_4_tag")).isZero();
+  }
+
+  @Test
+  @ExpectedFailure("write them through")
+  void partialSaveOfOnlyAnOutdatedAddedColumnSucceeds() {
+    migrateTo(Phase.DUAL_SHAPE, WEIGHT_TABLE, HEADER + ADDITION);
+    newApp.execute("UPDATE t SET tag = 7");
+    oldApp.execute("UPDATE t SET weight = 5, twoshape_4_tag = 0");
+    assertThat(newApp.queryLong("SELECT tag FROM t")).isEqualTo(7);
+  }
+
+  @Test
+  @ExpectedFailure("the added column of a staged row")
+  void insertFromAStagingTableUsesTheDefaultOfAnAddedColumn() {
+    migrateTo(Phase.EXPAND, WEIGHT_TABLE, HEADER + ADDITION);
+    oldApp.execute(
+        "CREATE TEMP TABLE stage (LIKE t); INSERT INTO stage (id) VALUES (2); INSERT INTO t TABLE stage");
+    assertThat(newApp.queryBoolean("SELECT (tag = 0) IS TRUE FROM t WHERE id = 2"))
+        .as("the added column of a staged row")
+        .isTrue();
   }
 
   @Test

@@ -55,7 +55,7 @@ public final class ContractUpgrade {
             UNPROTECTED_PARTITIONS,
             row ->
                 TableLock.formatLock(row.getString(1), row.getString(1))
-                    + "CREATE TRIGGER twoshape_retired BEFORE INSERT OR UPDATE OR DELETE ON %s FOR EACH STATEMENT WHEN (pg_trigger_depth() = 0) EXECUTE FUNCTION twoshape.check_partition_writer(%s, %s)"
+                    + "CREATE TRIGGER twoshape_retired BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s FOR EACH STATEMENT WHEN (pg_trigger_depth() = 0) EXECUTE FUNCTION twoshape.check_partition_writer(%s, %s)"
                         .formatted(
                             row.getString(1),
                             Sql.quoteText(row.getString(2)),

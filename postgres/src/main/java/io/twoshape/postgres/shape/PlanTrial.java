@@ -103,7 +103,8 @@ public record PlanTrial(SqlSession session, ShapeLayout layout) {
                     .toList(),
                 changesColumns,
                 layout.migration().stage() == Migration.Stage.EXPANDED,
-                readInstalledViewSchema()));
+                readInstalledViewSchema(),
+                ShapeLayout.getUnqualifiedName(layout.table())));
     blockers.addAll(
         new PositionalFunctions(
                 session,

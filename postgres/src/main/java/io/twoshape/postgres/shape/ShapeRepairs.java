@@ -82,7 +82,7 @@ public record ShapeRepairs(SqlSession session, ShapeLayout layout) {
         session.queryTexts(
             """
             SELECT format('ALTER TABLE ONLY %s ENABLE ALWAYS TRIGGER %I;', relation, tgname) FROM twoshape.list_partition_tree(?::regclass) AS relation
-            JOIN pg_trigger ON tgrelid = relation WHERE starts_with(tgname, '~twoshape_') AND tgenabled IN ('O', 'R')
+            JOIN pg_trigger ON tgrelid = relation WHERE tgname ~ '^[!~]twoshape_' AND tgenabled IN ('O', 'R')
             """,
             layout.stored().quoteName()));
   }

@@ -7,16 +7,19 @@ import java.util.stream.Collectors;
 
 /** Generates the DDL that attaches functions to a migrating table's writes. */
 record TableTriggers(ShapeLayout layout) {
-  /**
-   * The name sorts last, so the trigger sees what the application's triggers have changed. It skips
-   * the standby's apply worker, whose rows already have both shapes.
-   */
+  /** The name sorts last, so the trigger sees what the application's triggers have changed. */
+  static final String LAST_PREFIX = "~twoshape_";
+
+  /** The name sorts first, so the trigger sees only what the statement has changed. */
+  static final String FIRST_PREFIX = "!twoshape_";
+
+  /** The trigger skips the standby's apply worker, whose rows already have both shapes. */
   String formatRowTrigger(String name, String events, String condition, String function) {
     return """
-        CREATE OR REPLACE TRIGGER "~twoshape_%1$s" BEFORE %2$s ON %3$s FOR EACH ROW
+        CREATE OR REPLACE TRIGGER "%1$s" BEFORE %2$s ON %3$s FOR EACH ROW
         WHEN (%4$s AND (current_query() IS NOT NULL OR current_setting('session_replication_role') <> 'replica'))
         EXECUTE FUNCTION %5$s();
-        ALTER TABLE %3$s ENABLE ALWAYS TRIGGER "~twoshape_%1$s";
+        ALTER TABLE %3$s ENABLE ALWAYS TRIGGER "%1$s";
         """
         .formatted(name, events, layout.stored().quoteName(), condition, function);
   }
@@ -31,7 +34,7 @@ record TableTriggers(ShapeLayout layout) {
             .map(translation -> ", " + CatalogColumn.formatReferences("NEW", translation.sources()))
             .collect(Collectors.joining());
     return formatRowTrigger(
-        "translate",
+        LAST_PREFIX + "translate",
         "INSERT OR UPDATE",
         "num_nonnulls(true" + sources + ") > 0",
         ShapeLayout.formatFunctionSchema(layout.table()) + ".translate_row");

@@ -65,6 +65,7 @@ public record UpdateGuards(ShapeLayout layout) {
     return (origins.isEmpty()
             ? ""
             : formatTrigger(
+                TableTriggers.FIRST_PREFIX,
                 "all_columns",
                 origins,
                 "true",
@@ -74,22 +75,33 @@ public record UpdateGuards(ShapeLayout layout) {
 
   /**
    * A client that saves only the columns which differ leaves out an equal origin. A write through
-   * the view need not name a stored column, which is cheaper to test than its lock.
+   * the view need not name a stored column, which is cheaper to test than its lock. The query text
+   * lacks a prepared statement, and a nested one, whose context has several lines. A generated
+   * column of NEW is not computed yet.
    */
   private String formatDifferingColumnsTrigger(List<CatalogColumn> kept) {
     return formatTrigger(
+        TableTriggers.FIRST_PREFIX,
         "differing_columns",
         kept,
         "NOT (" + TriggerFunction.formatTargetSession(layout) + ") AND pg_trigger_depth() = 0",
         """
         IF NOT %1$s OR current_setting('twoshape.view_statement', true) = statement_timestamp()::text THEN
           RETURN NEW;
-        ELSIF strpos(current_query(), '%2$s') = 0 OR twoshape.has_write_lock(%3$s) THEN
-          PERFORM set_config('twoshape.view_statement', statement_timestamp()::text, true);
-          RETURN NEW;
         END IF;
+        DECLARE
+          call_stack text;
+        BEGIN
+          GET DIAGNOSTICS call_stack = PG_CONTEXT;
+          IF (strpos(call_stack, chr(10)) = 0 AND current_query() COLLATE "C" !~* '%2$s|execute') OR twoshape.has_write_lock(%3$s) THEN
+            PERFORM set_config('twoshape.view_statement', statement_timestamp()::text, true);
+            RETURN NEW;
+          END IF;
+        END;
         %4$s
-        IF record_image_eq(NEW, OLD) THEN
+        IF record_image_eq(NEW, OLD) OR (
+            SELECT to_jsonb(NEW) - array_agg(attname::text) = to_jsonb(OLD) - array_agg(attname::text)
+            FROM pg_catalog.pg_attribute WHERE attrelid = TG_RELID AND attgenerated <> '' HAVING count(*) > 0) THEN
           RAISE USING MESSAGE = %5$s, ERRCODE = 'check_violation';
         END IF;
         RAISE WARNING USING MESSAGE = %5$s;
@@ -116,6 +128,7 @@ public record UpdateGuards(ShapeLayout layout) {
     List<CatalogColumn> fields = targets.subList(0, targets.size() - 1);
     String origin = translation.origin().quoteName();
     return formatTrigger(
+            TableTriggers.LAST_PREFIX,
             "field_" + translation.index(),
             fields,
             "OLD.%s > 0 AND OLD.%s IS NOT NULL AND num_nonnulls(%s) = 0"
@@ -125,6 +138,7 @@ public record UpdateGuards(ShapeLayout layout) {
                     CatalogColumn.formatReferences("NEW", fields)),
             "NEW.%s := %s;".formatted(origin, Translation.CLEARED_FIELD_ORIGIN))
         + formatTrigger(
+            TableTriggers.LAST_PREFIX,
             "full_text_" + translation.index(),
             List.of(targets.getLast()),
             "NEW.%s = %s".formatted(origin, Translation.CLEARED_FIELD_ORIGIN),
@@ -132,9 +146,14 @@ public record UpdateGuards(ShapeLayout layout) {
   }
 
   private String formatTrigger(
-      String name, List<CatalogColumn> assigned, String condition, String statements) {
+      String prefix,
+      String name,
+      List<CatalogColumn> assigned,
+      String condition,
+      String statements) {
     return new WriterMarks(layout)
         .formatTrigger(
+            prefix,
             name,
             "UPDATE OF " + Sql.formatList(assigned, CatalogColumn::quoteName),
             condition + " AND " + CLIENT_CONDITION,

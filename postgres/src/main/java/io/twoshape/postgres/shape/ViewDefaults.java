@@ -66,10 +66,9 @@ record ViewDefaults(ShapeLayout layout) {
   private String formatCopy(CatalogColumn column, String viewColumnName) {
     return """
         SELECT twoshape.run_script(format(
-          'ALTER VIEW %%s ALTER %%I SET DEFAULT CASE WHEN twoshape.get_default(%%L, %%L) = %%L THEN (%%8$s)::%%6$s ELSE %6$s%%3$L, %%7$s, NULL::%%6$s) END',
+          'ALTER VIEW %%s ALTER %%I SET DEFAULT CASE WHEN twoshape.get_default(%%L, %%L) = %%L THEN (%%5$s)::%%6$s ELSE %6$s%%3$L, %%7$s, NULL::%%6$s) END',
           shown.attrelid::regclass, shown.attname, %3$s, stored.attname, %5$s::text, twoshape.format_base_type(stored.atttypid),
-          (SELECT count(*) FROM pg_attribute WHERE attrelid = stored.attrelid AND attnum BETWEEN 1 AND stored.attnum - 1 AND NOT attisdropped),
-          twoshape.wrap_default(%3$s, stored.attnum, twoshape.format_base_type(stored.atttypid), %5$s, '%7$s')))
+          (SELECT count(*) FROM pg_attribute WHERE attrelid = stored.attrelid AND attnum BETWEEN 1 AND stored.attnum - 1 AND NOT attisdropped)))
         FROM pg_attribute AS stored, pg_attribute AS shown
         WHERE shown.attrelid = %1$s::regclass AND shown.attname = %2$s AND stored.attrelid = %3$s AND stored.attname = %4$s
           AND stored.atthasdef AND stored.attgenerated = '' AND NOT shown.atthasdef;
@@ -80,9 +79,6 @@ record ViewDefaults(ShapeLayout layout) {
             layout.stored().formatId(),
             Sql.quoteText(column.name()),
             Sql.quoteText(column.defaultValue()),
-            COPY_MARK,
-            ShapeLayout.formatFunctionSchema(layout.table())
-                + ".default_"
-                + layout.stored().columns().indexOf(column));
+            COPY_MARK);
   }
 }

@@ -93,6 +93,7 @@ record WriterMarks(ShapeLayout layout) {
   private String formatInsertTrigger(Translation translation) {
     String origin = "NEW." + translation.origin().quoteName();
     return formatTrigger(
+        TableTriggers.LAST_PREFIX,
         "insert_" + translation.index(),
         "INSERT",
         "%s = %s AND num_nonnulls(%s) > 0"
@@ -112,6 +113,7 @@ record WriterMarks(ShapeLayout layout) {
   private String formatUpdateTrigger(Translation translation) {
     String origin = translation.origin().quoteName();
     return formatTrigger(
+        TableTriggers.LAST_PREFIX,
         "source_" + translation.index(),
         "UPDATE OF " + Sql.formatList(translation.sources(), CatalogColumn::quoteName),
         "OLD.%1$s < 0 AND OLD.%1$s <> -%2$s".formatted(origin, layout.migration().attempt()),
@@ -122,10 +124,11 @@ record WriterMarks(ShapeLayout layout) {
     return "twoshape.has_write_lock(" + Sql.quoteText(layout.quoteViewName()) + ")";
   }
 
-  String formatTrigger(String name, String events, String condition, String statements) {
+  String formatTrigger(
+      String prefix, String name, String events, String condition, String statements) {
     String function = ShapeLayout.formatFunctionSchema(layout.table()) + ".mark_" + name;
     return "CREATE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql AS %s;\n"
             .formatted(function, Sql.quoteText("BEGIN " + statements + " RETURN NEW; END"))
-        + new TableTriggers(layout).formatRowTrigger(name, events, condition, function);
+        + new TableTriggers(layout).formatRowTrigger(prefix + name, events, condition, function);
   }
 }

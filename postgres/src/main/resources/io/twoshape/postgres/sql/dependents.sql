@@ -8,7 +8,7 @@ dependencies AS (
   SELECT classid, objid, deptype, format('column %I', attname) FROM plan JOIN pg_attribute ON attrelid = table_id AND attname = ANY (dropped)
   JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = table_id AND refobjsubid = attnum)
 SELECT format('%s depends on %s, which the migration removes; drop it first', pg_describe_object(classid, objid, 0), min(subject))
-FROM dependencies WHERE NOT EXISTS (SELECT FROM pg_trigger WHERE classid = tableoid AND objid = oid AND tgname LIKE '~twoshape\_%')
+FROM dependencies WHERE NOT EXISTS (SELECT FROM pg_trigger WHERE classid = tableoid AND objid = oid AND tgname ~ '^[!~]twoshape_')
   AND NOT EXISTS (SELECT FROM plan JOIN pg_rewrite ON ev_class = view_id OR starts_with(ev_class::regclass::text, 'twoshape_table_')
                   WHERE classid = pg_rewrite.tableoid AND objid = oid)
 GROUP BY classid, objid HAVING bool_and(deptype = 'n') ORDER BY 1

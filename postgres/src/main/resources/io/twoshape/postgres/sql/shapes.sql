@@ -110,11 +110,15 @@ BEGIN
 END $$;
 
 -- For a partition that release 0.2.0 left in the former schema. The arguments are its table's schema and the retired shape.
--- It refuses nothing once the partition is detached, or it or its table has moved.
+-- It refuses nothing once the partition is detached, or it or its table has moved. A TRUNCATE of an ancestor, which holds its lock, fires the trigger too.
 CREATE OR REPLACE FUNCTION twoshape.check_partition_writer() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
   IF TG_ARGV[0] <> ALL (current_schemas(false) || TG_TABLE_SCHEMA) AND EXISTS (
     SELECT FROM pg_catalog.pg_class WHERE oid = pg_partition_root(TG_RELID) AND relnamespace = to_regnamespace(quote_ident(TG_ARGV[0]))) THEN
+    IF TG_OP = 'TRUNCATE' AND EXISTS (SELECT FROM pg_partition_ancestors(TG_RELID) JOIN pg_catalog.pg_locks ON relation = relid
+                                      WHERE relid <> TG_RELID AND pid = pg_backend_pid() AND mode = 'AccessExclusiveLock') THEN
+      RETURN NULL;
+    END IF;
     RAISE 'shape % of this table does not exist any more; a write to a partition needs % in its search_path', TG_ARGV[1], TG_ARGV[0] USING ERRCODE = 'undefined_table';
   END IF;
   RETURN NULL;

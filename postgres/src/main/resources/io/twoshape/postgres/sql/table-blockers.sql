@@ -1,7 +1,7 @@
 -- What stops a change of shape. Parameters: the table; the view's schema; the columns that the plan replaces, translates, changes the meaning of,
--- and reuses the names of; whether it adds or drops any column; whether it is being started; and the schema of the installed view.
-WITH plan (table_id, view_schema, replaced, translated, retired, reused, changes_columns, is_starting, installed_schema) AS (
-  SELECT ?::regclass, ?::name, ?::name[], ?::name[], ?::name[], ?::name[], ?::boolean, ?::boolean, ?::name),
+-- and reuses the names of; whether it adds or drops any column; whether it is being started; and the schema and name of the installed view.
+WITH plan (table_id, view_schema, replaced, translated, retired, reused, changes_columns, is_starting, installed_schema, view_name) AS (
+  SELECT ?::regclass, ?::name, ?::name[], ?::name[], ?::name[], ?::name[], ?::boolean, ?::boolean, ?::name, ?::name),
 tables AS (SELECT table_id AS oid FROM plan UNION SELECT relid FROM plan, pg_partition_tree(table_id)),
 reserved_types AS (SELECT contypid FROM pg_constraint WHERE conname = 'reserved_by_twoshape'),
 columns AS (SELECT pg_attribute.* FROM plan, tables JOIN pg_attribute ON attrelid = oid WHERE attname = ANY (replaced))
@@ -26,8 +26,8 @@ FROM columns JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = 
 WHERE NOT EXISTS (SELECT FROM pg_attrdef WHERE classid = tableoid AND objid = oid AND adnum = attnum)
   AND NOT EXISTS (SELECT FROM pg_constraint WHERE classid = tableoid AND objid = oid AND contype = 'n')
   AND NOT EXISTS (SELECT FROM plan, pg_rewrite JOIN pg_class ON pg_class.oid = ev_class WHERE classid = pg_rewrite.tableoid AND objid = pg_rewrite.oid
-                    AND (starts_with(ev_class::regclass::text, 'twoshape_table_') OR relnamespace = to_regnamespace(quote_ident(installed_schema))))
-  AND NOT EXISTS (SELECT FROM pg_trigger WHERE classid = tableoid AND objid = oid AND tgname LIKE '~twoshape\_%')
+                    AND (starts_with(ev_class::regclass::text, 'twoshape_table_') OR relname = view_name AND relnamespace = to_regnamespace(quote_ident(installed_schema))))
+  AND NOT EXISTS (SELECT FROM pg_trigger WHERE classid = tableoid AND objid = oid AND tgname ~ '^[!~]twoshape_')
 UNION
 SELECT format('column %I is generated; drop its expression first', attname) FROM columns WHERE attgenerated <> ''
 UNION

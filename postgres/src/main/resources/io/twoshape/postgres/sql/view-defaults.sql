@@ -1,20 +1,4 @@
--- The defaults of a shape's view.
-
--- Returns the expression for a view's copy of a default. A function with a textual body does not keep the owner from dropping the default's sequence or function,
--- and the planner inlines it. Its caller needs USAGE on their schemas, and is known to have that only on the table's.
-CREATE OR REPLACE FUNCTION twoshape.wrap_default(table_id regclass, column_number int, type_name text, expression text, function_name text) RETURNS text LANGUAGE plpgsql AS $$
-BEGIN
-  IF (SELECT typnamespace IN (relnamespace, 'pg_catalog'::regnamespace) FROM pg_type, pg_class WHERE pg_type.oid = type_name::regtype AND pg_class.oid = table_id) AND (
-      SELECT bool_and((pg_identify_object(refclassid, refobjid, 0)).schema = (pg_identify_object('pg_class'::regclass, adrelid, 0)).schema)
-      FROM pg_attrdef JOIN pg_depend ON classid = pg_attrdef.tableoid AND objid = oid
-      WHERE adrelid = table_id AND adnum = column_number AND deptype = 'n' HAVING bool_or(refclassid IN ('pg_class'::regclass, 'pg_proc'::regclass))) THEN
-    EXECUTE format('CREATE FUNCTION %s() RETURNS %s LANGUAGE sql AS %L', function_name, type_name, format('SELECT (%s)::%s', expression, type_name));
-    RETURN function_name || '()';
-  END IF;
-  RETURN expression;
-END $$;
-
--- The rest keeps the defaults that the owner has given the view, which a DROP of the view would lose.
+-- Keeps the defaults that the owner has given the view, which a DROP of the view would lose.
 
 CREATE OR REPLACE FUNCTION twoshape.list_view_defaults(view_id regclass) RETURNS TABLE (column_name name, expression text) LANGUAGE sql
 SET search_path = pg_catalog, pg_temp SET DateStyle = ISO SET extra_float_digits = 3 AS $$

@@ -1,0 +1,13 @@
+# An update of only an added column was acknowledged and dropped
+
+**Found by:** an independent test of the PostgreSQL fixes. Release 0.2.0 does not have it.
+
+**Symptom:** On a table with an `updated_at` trigger or a generated column, `UPDATE t SET twoshape_5_tag = 7` in the old shape succeeded with a warning, and stored nothing.
+
+**Cause:** The [guard](postgres-whole-row-save.md) refuses such an update if the rest of the row is unchanged. The application's trigger had already changed it, and a generated column was not computed yet.
+
+**Fix:** Both save guards are named `!twoshape_*`, and so run before the application's triggers. The comparison leaves out generated columns.
+
+**Test:** `WholeRowUpdateIT.directUpdateIsRefusedDespiteATriggerOrGeneratedColumn`.
+
+**Open:** An old version's save in which only an outdated added column differs is the same statement as a deliberate update, so it is refused too (`partialSaveOfOnlyAnOutdatedAddedColumnSucceeds`).
