@@ -31,12 +31,12 @@ final class MoveExpressionsIT {
             CREATE TABLE offers (due timestamptz PRIMARY KEY CONSTRAINT "Is due?" CHECK (due >= now())) PARTITION BY RANGE (due);
             CREATE TABLE bids (due timestamptz PRIMARY KEY CHECK (CASE WHEN due >= now() THEN true ELSE false END)); CREATE TABLE new_bids (LIKE bids INCLUDING ALL) INHERITS (bids);
             DO $$ BEGIN EXECUTE 'ALTER TABLE jobs ADD CHECK (due < now()) NOT ENFORCED'; EXCEPTION WHEN syntax_error THEN /* before version 18 */ END $$;
-            CREATE TABLE all_offers PARTITION OF offers DEFAULT; COMMENT ON CONSTRAINT "Is due?" ON offers IS '100% of ''offers'''
+            CREATE TABLE all_offers PARTITION OF offers DEFAULT; COMMENT ON CONSTRAINT "Is due?" ON offers IS '100% of ''offers''';
+            COMMENT ON CONSTRAINT "Is due?" ON all_offers IS 'partition'
             """);
     String checksQuery =
         "SELECT ROW(conname, conislocal, connoinherit, pg_get_expr(conbin, conrelid), obj_description(oid, 'pg_constraint'))::text FROM pg_constraint WHERE contype = 'c' AND connamespace = 'public'::regnamespace ORDER BY 1";
     move.prepareCutover();
-    move.runDdl("COMMENT ON CONSTRAINT \"Is due?\" ON all_offers IS 'partition'", Site.values());
     List<String> expectedChecks = shard.queryAsAdmin(Site.A, checksQuery);
     insertExpiringRows(Site.A);
     shard.advanceTo(Phase.SITE_CUTOVER);

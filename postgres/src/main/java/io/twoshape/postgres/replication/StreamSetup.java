@@ -41,6 +41,15 @@ public final class StreamSetup extends Reconciler {
       ORDER BY attnum
       """;
 
+  /** pg_dump omits the comments of inherited constraints. */
+  private static final String INHERITED_COMMENT_SCRIPTS =
+      """
+      SELECT format('COMMENT ON CONSTRAINT %I ON %s IS %L', conname, name, description)
+      FROM twoshape.user_relations JOIN pg_constraint ON conrelid = user_relations.oid
+        JOIN pg_description ON classoid = pg_constraint.tableoid AND objoid = pg_constraint.oid
+      WHERE coninhcount > 0
+      """;
+
   /**
    * How far the setup is.
    *
@@ -275,7 +284,8 @@ public final class StreamSetup extends Reconciler {
     for (String script :
         getSession(epoch.primarySite())
             .queryTexts(
-                "SELECT twoshape.format_constraint(twoshape.list_unvalidated_constraints())")) {
+                "SELECT twoshape.format_constraint(twoshape.list_unvalidated_constraints()) UNION ALL "
+                    + INHERITED_COMMENT_SCRIPTS)) {
       try {
         getSession(epoch.primarySite().getOther())
             .execute(term.formatCommand(epoch) + "SELECT twoshape.run_script(?)", script);
