@@ -23,7 +23,7 @@ import io.twoshape.postgres.term.Reconciler;
 import io.twoshape.postgres.term.Shard;
 import io.twoshape.postgres.term.ShardTerm;
 import io.twoshape.postgres.work.BulkWorker;
-import io.twoshape.postgres.work.PendingContract;
+import io.twoshape.postgres.work.PendingEpoch;
 import io.twoshape.postgres.work.QueueWorker;
 import io.twoshape.postgres.work.ReverificationWorker;
 import java.time.Duration;
@@ -232,10 +232,14 @@ final class ShardSteering {
 
   private Orders getWorkOrders() {
     Orders orders = term.orders().get();
-    return Objects.requireNonNull(installers.get(orders.epoch().primarySite()))
-            .findProblem()
-            .isPresent()
-        ? PendingContract.rewindOrders(orders)
+    EpochInstaller installer = Objects.requireNonNull(installers.get(orders.epoch().primarySite()));
+    return installer.findProblem().isPresent()
+        ? PendingEpoch.rewindOrders(
+            orders,
+            installer
+                .findReport()
+                .filter(report -> report.epoch() == orders.epoch().number())
+                .isPresent())
         : orders;
   }
 

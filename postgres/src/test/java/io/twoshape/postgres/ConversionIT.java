@@ -163,6 +163,21 @@ final class ConversionIT extends ShapeFixture {
   }
 
   @Test
+  void scanThatRestartsAfterTheGateDoesNotKeepDualShapePending() {
+    migrateTo(Phase.EXPAND, WEIGHT_TABLE, GRAMS_PLAN);
+    Transition advance = new Transition.Advance(false);
+    shard.awaitGates(advance);
+    // The pause keeps the new scan from running before the epoch commits.
+    shard.setPaused(true);
+    owner.execute(
+        "ALTER TABLE t DISABLE TRIGGER USER; INSERT INTO t VALUES (2, 7); ALTER TABLE t ENABLE TRIGGER USER");
+    awaitCondition("(SELECT attempt = 0 FROM twoshape.progress)");
+    shard.applyTransition(advance);
+    assertThat(newApp.queryTexts("SELECT grams FROM t ORDER BY id"))
+        .containsExactly("5000", "7000");
+  }
+
+  @Test
   void newShapeFailsWhileAnotherTableHasThePlansName() {
     migrateTo(Phase.SITE_CUTOVER, WEIGHT_TABLE, GRAMS_PLAN);
     owner.execute("ALTER TABLE t RENAME TO t_old; CREATE TABLE t AS TABLE t_old");

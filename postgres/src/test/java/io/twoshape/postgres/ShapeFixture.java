@@ -116,7 +116,7 @@ abstract class ShapeFixture {
             + "')");
   }
 
-  private void awaitCondition(String condition) {
+  final void awaitCondition(String condition) {
     try (SqlSession admin = shard.connect(Site.A, "admin", "public")) {
       shard.waitUntil(() -> admin.queryBoolean("SELECT " + condition));
     }

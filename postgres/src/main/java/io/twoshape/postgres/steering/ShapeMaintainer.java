@@ -36,7 +36,9 @@ public final class ShapeMaintainer extends Reconciler {
       """;
 
   private final Site site;
-  private boolean bypassed;
+
+  /** The attempt whose trigger was last seen to miss writes, or 0. */
+  private long bypassedAttempt;
 
   public ShapeMaintainer(ShardTerm term, Site site) {
     super(term, Duration.ofSeconds(30));
@@ -114,7 +116,7 @@ public final class ShapeMaintainer extends Reconciler {
     runScript.accept(repairs.planDefaultRecord());
     runScript.accept(repairs.planDetachedPartitions());
     if (converts) {
-      reportBypass(repairs.findBypass(), runScript);
+      reportBypass(repairs.findBypass(), repairs.layout().migration().attempt(), runScript);
     }
     runScript.accept(repairs.planNewPartitions(converts));
     repairs.requireSameTable();
@@ -125,14 +127,14 @@ public final class ShapeMaintainer extends Reconciler {
     }
   }
 
-  private void reportBypass(Optional<String> bypass, Consumer<String> runScript) {
+  private void reportBypass(Optional<String> bypass, long attempt, Consumer<String> runScript) {
     if (bypass.isPresent()) {
-      bypassed = true;
+      bypassedAttempt = attempt;
       runScript.accept(
           "UPDATE twoshape.progress SET verification_id = 0 WHERE verification_id <> 0");
       throw new DatabaseException(bypass.get());
     }
-    runScript.accept(bypassed ? ShapeRepairs.RESTART_SCAN : "");
-    bypassed = false;
+    runScript.accept(bypassedAttempt == attempt ? ShapeRepairs.RESTART_SCAN : "");
+    bypassedAttempt = 0;
   }
 }
