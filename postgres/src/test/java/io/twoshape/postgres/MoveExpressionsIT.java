@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.postgres.replication.HeartbeatWriter;
 import io.twoshape.postgres.sql.SqlSession;
 import java.time.Duration;
@@ -62,6 +63,27 @@ final class MoveExpressionsIT {
                 Site.B,
                 "SELECT convalidated FROM pg_constraint WHERE conname IN ('payments_created_check', 'unvalidated') ORDER BY conname"))
         .containsExactly("t", "f");
+  }
+
+  @Test
+  @ExpectedFailure("VALUE <= now.*NOT VALID")
+  void exemptedCheckOfADomainIsValidAfterTheMove() {
+    shard.createTables(
+        NOTES
+            + """
+            CREATE DOMAIN deadline AS timestamptz CHECK (VALUE >= now()); CREATE DOMAIN past AS timestamptz CHECK (VALUE <= now());
+            CREATE TABLE jobs (due deadline PRIMARY KEY, created past); INSERT INTO jobs VALUES (now(), now())
+            """);
+    move.prepareCutover();
+    shard.advanceTo(Phase.CONTRACT);
+    shard.applyTransition(new Transition.Detach());
+    String query =
+        "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname = 'past_check'";
+    shard.waitUntil(
+        () ->
+            !shard.queryAsAdmin(Site.B, query).toString().contains("is_apply_worker")
+                && shard.queryAsAdmin(Site.B, "TABLE twoshape.suspended_constraints").isEmpty());
+    assertThat(shard.queryAsAdmin(Site.B, query)).containsExactly("CHECK ((VALUE <= now()))");
   }
 
   @Test
