@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.postgres.replication.HeartbeatWriter;
 import io.twoshape.postgres.sql.SqlSession;
 import java.time.Duration;
@@ -185,6 +186,29 @@ final class MoveSealIT {
 
     skipCommitBetweenHeartbeats();
     move.assertSealIsRefused();
+  }
+
+  @Test
+  @ExpectedFailure("the invalidations after a reconnect")
+  void reconnectThatMissesNoCommitKeepsTheVerification() {
+    move.prepareCutover();
+    List<String> expectedCounts = listInvalidationCounts();
+    try (SqlSession primary = shard.connect(Site.A, "twoshape", "public");
+        SqlSession standby = shard.connect(Site.B, "twoshape", "public")) {
+      standby.execute("ALTER SUBSCRIPTION twoshape DISABLE");
+      shard.waitUntil(
+          () ->
+              !primary.queryBoolean(
+                  "SELECT active FROM pg_replication_slots WHERE slot_name = ?",
+                  shard.shard.formatSlotName(Site.A)));
+      String heartbeatQuery = "SELECT number FROM twoshape.heartbeats WHERE site = 'a'";
+      long number = primary.queryLong(heartbeatQuery);
+      standby.execute("ALTER SUBSCRIPTION twoshape ENABLE");
+      shard.waitUntil(() -> standby.queryLong(heartbeatQuery) > number);
+    }
+    assertThat(listInvalidationCounts())
+        .as("the invalidations after a reconnect")
+        .isEqualTo(expectedCounts);
   }
 
   private List<String> listInvalidationCounts() {

@@ -113,6 +113,31 @@ final class WholeRowUpdateIT extends ShapeFixture {
   }
 
   @Test
+  @ExpectedFailure("the tag of the saved row")
+  void partialSaveIsRecognizedAfterAWriteThroughTheView() {
+    migrateTo(Phase.DUAL_SHAPE, WEIGHT_TABLE + ", (2, 6)", HEADER + ADDITION);
+    newApp.execute("UPDATE t SET tag = 7");
+    oldApp.execute("BEGIN; UPDATE t_v2.t SET tag = 1 WHERE id = 2");
+    oldApp.execute("UPDATE t SET note = 'saved', twoshape_4_tag = 0 WHERE id = 1; COMMIT");
+    assertThat(newApp.queryLong("SELECT tag FROM t WHERE id = 1"))
+        .as("the tag of the saved row")
+        .isEqualTo(7);
+  }
+
+  @Test
+  @ExpectedFailure("unsupported Unicode escape|22P05")
+  void partialSaveAcceptsAnyJsonBesideAGeneratedColumn() {
+    migrateTo(
+        Phase.DUAL_SHAPE,
+        "CREATE TABLE t (id int PRIMARY KEY, body json, doubled int GENERATED ALWAYS AS (id * 2) STORED); INSERT INTO t VALUES (1)",
+        HEADER + ADDITION);
+    newApp.execute("UPDATE t SET tag = 7");
+    oldApp.execute(
+        "UPDATE t SET body = concat('\"', chr(92), 'u0000\"')::json, twoshape_4_tag = 0");
+    assertThat(newApp.queryLong("SELECT tag FROM t")).isEqualTo(7);
+  }
+
+  @Test
   void fieldCannotBeClearedWhileItsRefinementIsPending() {
     migrateTo(
         Phase.DUAL_SHAPE, ADDRESS_TABLE + "; INSERT INTO t VALUES (2, 'barn')", readAddressPlan());
