@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.twoshape</groupId>
   <artifactId>twoshape</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>Changes a live database's schema and moves it to another site.</description>
 
@@ -41,6 +41,8 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <test.jvm.options/>
+    <it.thread.strategy>dynamic</it.thread.strategy>
+    <it.thread.count>1</it.thread.count>
     <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow ${test.jvm.options}</argLine>
     <!-- Seconds after which a module's unit tests, or the tests on real processes, are killed. -->
     <surefire.timeout>1200</surefire.timeout>
@@ -197,6 +199,18 @@
   </build>
 
   <profiles>
+    <!-- -Dit.thread.count=N replaces the thread count that follows from the number of cores. -->
+    <profile>
+      <id>fixed-thread-count</id>
+      <activation>
+        <property>
+          <name>it.thread.count</name>
+        </property>
+      </activation>
+      <properties>
+        <it.thread.strategy>fixed</it.thread.strategy>
+      </properties>
+    </profile>
     <profile>
       <id>driver</id>
       <activation>

@@ -10,7 +10,7 @@ import java.util.Optional;
 
 /** The schema twoshape, which holds the driver's state and commands in each database. */
 public final class DriverSchema {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   /** Before the first start there is no control row, and a custom setting needs a superuser. */
   public static final String LOCK_TIMEOUT_EXAMPLE =
@@ -56,7 +56,8 @@ public final class DriverSchema {
     return String.join(
         "\n",
         Sql.loadScript("state"),
-        formatUpgrade(identity),
+        formatUpgradeToFormat2(identity),
+        formatUpgradeFromFormat2(),
         "INSERT INTO twoshape.control VALUES (%s, %s, %s, %s, %s);"
             .formatted(FORMAT_VERSION, Sql.quoteText(identity), term, epoch, primary),
         INITIAL_LOCK_TIMEOUT,
@@ -66,13 +67,15 @@ public final class DriverSchema {
   }
 
   /**
-   * Brings a schema of release 0.2.0 to the current format, in one transaction. Each site is
+   * Brings a schema of an earlier release to the current format, in one transaction. Each site is
    * upgraded by itself, and {@link #readControlRow} throws until then.
    */
   public static void upgradeSchema(SqlSession session, String expectedIdentity) {
     if (!isCreated(session)
         || session.queryLastingFact(
-            "SELECT EXISTS (SELECT FROM twoshape.control WHERE format_version > 1)")) {
+            "SELECT EXISTS (SELECT FROM twoshape.control WHERE format_version >= "
+                + FORMAT_VERSION
+                + ")")) {
       return;
     }
     // Applications' triggers read the control row, so they queue behind this lock.
@@ -84,16 +87,20 @@ public final class DriverSchema {
           IF (SELECT count(*) > 1 FROM twoshape.control) THEN
             RAISE 'a restore has added a row to twoshape.control; delete the one with the lower script_epoch';
           END IF;
-          UPDATE twoshape.control SET format_version = %s WHERE format_version = 1 AND identity = %s;
+          UPDATE twoshape.control SET format_version = 2 WHERE format_version = 1 AND identity = %1$s;
           IF FOUND THEN
-            EXECUTE %s;
+            EXECUTE %2$s;
+          END IF;
+          UPDATE twoshape.control SET format_version = 3 WHERE format_version = 2 AND identity = %1$s;
+          IF FOUND THEN
+            EXECUTE %3$s;
           END IF;
         END
         """
             .formatted(
-                FORMAT_VERSION,
                 Sql.quoteText(expectedIdentity),
-                Sql.quoteText(formatUpgrade(expectedIdentity)));
+                Sql.quoteText(formatUpgradeToFormat2(expectedIdentity)),
+                Sql.quoteText(formatUpgradeFromFormat2()));
     session.execute("DO " + Sql.quoteText(block));
   }
 
@@ -113,26 +120,15 @@ public final class DriverSchema {
     }
   }
 
-  /** Every script but state-2 replaces what exists. */
-  private static String formatUpgrade(String identity) {
-    return String.join(
-        "\n",
-        Sql.loadScript("state-2"),
-        // Unlike the control row, a default applies under any snapshot.
-        "ALTER TABLE twoshape.commit_markers ALTER site SET DEFAULT split_part(split_part(%s, ' at site ', 2), ' ', 1);"
-            .formatted(Sql.quoteText(identity)),
-        "CREATE OR REPLACE VIEW twoshape.user_relations AS "
-            + Sql.loadScript("user-relations")
-            + ";",
-        Sql.loadScript("commands"),
-        Sql.loadScript("stream"),
-        Sql.loadScript("commit-markers"),
-        Sql.loadScript("cutover"),
-        Sql.loadScript("functions"),
-        Sql.loadScript("shapes"),
-        Sql.loadScript("read-hook"),
-        Sql.loadScript("view-defaults"),
-        Sql.loadScript("privileges"));
+  private static String formatUpgradeToFormat2(String identity) {
+    // Unlike the control row, a default applies under any snapshot.
+    return Sql.loadScript("state-2")
+        + "\nALTER TABLE twoshape.commit_markers ALTER site SET DEFAULT split_part(split_part(%s, ' at site ', 2), ' ', 1);"
+            .formatted(Sql.quoteText(identity));
+  }
+
+  private static String formatUpgradeFromFormat2() {
+    return Sql.loadScript("state-3") + "\n" + Sql.loadScript("routines");
   }
 
   /**

@@ -46,6 +46,7 @@ BEGIN
   PERFORM pg_advisory_xact_lock_shared(hashtext('twoshape'), pg_backend_pid());
   RETURN NULL;
 END $$;
+DROP TRIGGER IF EXISTS lock_commit ON twoshape.commit_markers;
 CREATE CONSTRAINT TRIGGER lock_commit AFTER INSERT ON twoshape.commit_markers INITIALLY DEFERRED
 FOR EACH ROW WHEN (NOT twoshape.is_apply_worker()) EXECUTE FUNCTION twoshape.lock_commit();
 ALTER TABLE twoshape.commit_markers ENABLE ALWAYS TRIGGER lock_commit;

@@ -1,0 +1,24 @@
+-- The driver's views, functions and triggers. Each script replaces what exists, so every upgrade runs them all.
+
+CREATE OR REPLACE VIEW twoshape.user_relations AS
+${user-relations};
+
+${commands}
+
+${stream}
+
+${commit-markers}
+
+${cutover}
+
+${functions}
+
+${shapes}
+
+${contract}
+
+${read-hook}
+
+${view-defaults}
+
+${privileges}

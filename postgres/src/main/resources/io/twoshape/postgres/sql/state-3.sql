@@ -1,0 +1,1 @@
+-- Changes the tables of format 2 to format 3. A new database runs this too.
