@@ -56,8 +56,9 @@
     </dependency>
   </dependencies>
   <properties>
-    <!-- GuardRemovalTest compiles the whole system again for each guard. -->
-    <test.jvm.options>-XX:+UseParallelGC -XX:ReservedCodeCacheSize=1g -XX:TieredStopAtLevel=1</test.jvm.options>
+    <!-- GuardRemovalTest loads the whole system again for each guard, too briefly for the optimizing JIT. -->
+    <simulator.jit.level>1</simulator.jit.level>
+    <test.jvm.options>-XX:+UseParallelGC -XX:ReservedCodeCacheSize=1g -XX:TieredStopAtLevel=${simulator.jit.level}</test.jvm.options>
     <surefire.timeout>3600</surefire.timeout>
   </properties>
 </project>
