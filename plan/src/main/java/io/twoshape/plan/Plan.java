@@ -6,6 +6,7 @@ import io.twoshape.core.row.Row;
 import io.twoshape.core.schema.Column;
 import io.twoshape.core.schema.Migration;
 import io.twoshape.core.schema.Table;
+import io.twoshape.plan.input.InvalidInputException;
 import io.twoshape.plan.input.Suggestions;
 import io.twoshape.plan.input.TextFiles;
 import io.twoshape.plan.input.YamlNode;
@@ -64,7 +65,15 @@ public record Plan(
     YamlNode root =
         YamlNode.parse(fileName, text)
             .allowKeys(
-                "name", "table", "from", "to", "target_site", "translator_versions", "operations");
+                "name",
+                "table",
+                "from",
+                "to",
+                "target_site",
+                "translator_versions",
+                "operations",
+                "waive");
+    var _ = Waiver.parseList(root);
     String name = Names.parse(root.get("name"));
     String table = Names.parse(root.get("table"));
     String from = Names.parse(root.get("from"));
@@ -95,6 +104,10 @@ public record Plan(
         versions ->
             versions.allowKeys(plan.getTranslatorVersions().keySet().toArray(String[]::new)));
     return plan;
+  }
+
+  public List<Waiver> listWaivers() {
+    return Waiver.parseList(document);
   }
 
   /** Returns a prefix of the SHA-256 digest of the plan's text. */

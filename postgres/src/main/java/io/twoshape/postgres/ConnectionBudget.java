@@ -1,6 +1,7 @@
 package io.twoshape.postgres;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.postgres.check.Finding;
 import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.postgres.term.Shard;
@@ -16,15 +17,15 @@ final class ConnectionBudget {
 
   private ConnectionBudget() {}
 
-  static List<String> listBlockers(
+  static List<Finding> listFindings(
       SqlSession session, Shard shard, Site site, List<Shard> shards, boolean movesSite) {
-    return session
-        .queryTexts(
+    return Finding.queryFindings(
+            session,
             Sql.loadScript("connection-blockers"),
             movesSite ? MOVE_CONNECTION_COUNT : SHAPE_CONNECTION_COUNT,
             shard.countShardsOnServer(site, shards))
         .stream()
-        .map(text -> shard.locateMessage(site, text))
+        .map(finding -> finding.addLocation(shard, site))
         .toList();
   }
 }

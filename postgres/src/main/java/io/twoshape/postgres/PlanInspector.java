@@ -10,10 +10,14 @@ import io.twoshape.core.schema.Migration;
 import io.twoshape.core.schema.Shape;
 import io.twoshape.core.schema.Table;
 import io.twoshape.plan.Plan;
+import io.twoshape.plan.input.InvalidInputException;
 import io.twoshape.plan.operation.AddColumn;
 import io.twoshape.postgres.catalog.CatalogColumn;
 import io.twoshape.postgres.catalog.CatalogTable;
 import io.twoshape.postgres.catalog.DriverSchema;
+import io.twoshape.postgres.check.Check;
+import io.twoshape.postgres.check.Finding;
+import io.twoshape.postgres.check.Waivers;
 import io.twoshape.postgres.replication.MoveChecks;
 import io.twoshape.postgres.shape.PartialTransforms;
 import io.twoshape.postgres.shape.PlanTrial;
@@ -48,15 +52,21 @@ final class PlanInspector {
    *
    * @param table the table before the plan
    */
-  record Inspection(Table table, List<String> blockers, PlanTrial.Sample sample) {}
+  record Inspection(Table table, List<Finding> findings, Waivers waivers, PlanTrial.Sample sample) {
+    List<String> blockers() {
+      return waivers.listBlockers(findings);
+    }
+  }
 
   private final Plan plan;
   private final Epoch epoch;
+  private final Waivers waivers;
 
   /** During a migration, {@code plan} is inspected as an amendment. */
   PlanInspector(Plan plan, Epoch epoch) {
     this.plan = plan;
     this.epoch = epoch;
+    waivers = Waivers.parsePlan(plan);
   }
 
   /** Throws {@link InvalidInputException} if the plan is invalid, or a primary cannot be read. */
@@ -70,19 +80,20 @@ final class PlanInspector {
                         inspectShard(shard, shards, Math.ceilDiv(sampleRowCount, shards.size()))))
             .toList();
     Table table = inspections.getFirst().table();
-    List<String> blockers = new ArrayList<>();
+    List<Finding> findings = new ArrayList<>();
     for (Shard shard : shards) {
-      blockers.addAll(inspections.get(shard.index()).blockers());
+      findings.addAll(inspections.get(shard.index()).findings());
       if (!describeColumns(inspections.get(shard.index()).table()).equals(describeColumns(table))) {
-        blockers.add(
-            shard.locateMessage(
-                epoch.primarySite(),
-                "table " + table.name() + " has other columns than on shard 0; make them equal"));
+        findings.add(
+            Check.SHARD_COLUMNS_DIFFER
+                .createFinding(table.name())
+                .addLocation(shard, epoch.primarySite()));
       }
     }
     return new Inspection(
         table,
-        blockers,
+        findings,
+        waivers,
         inspections.stream()
             .map(Inspection::sample)
             .reduce(PlanTrial.Sample.NONE, PlanTrial.Sample::add));
@@ -112,40 +123,44 @@ final class PlanInspector {
       Table table = describeTable(session);
       PlanTrial trial = new PlanTrial(session, ShapeLayout.read(session, attachPlan(table)));
       boolean changesShape = !plan.operations().isEmpty();
-      List<String> blockers = new ArrayList<>();
+      List<Finding> findings = new ArrayList<>();
       if (changesShape) {
-        trial.listBlockers().forEach(text -> blockers.add(shard.locateMessage(site, text)));
+        trial.listFindings().forEach(finding -> findings.add(finding.addLocation(shard, site)));
       }
       PlanTrial.Sample sample =
-          changesShape && blockers.isEmpty()
+          changesShape && waivers.listBlockers(findings).isEmpty()
               ? trial.translateSample(sampleRowCount)
               : PlanTrial.Sample.NONE;
-      if (changesShape && blockers.isEmpty() && !Transitions.isMigrating(epoch)) {
+      if (changesShape
+          && waivers.listBlockers(findings).isEmpty()
+          && !Transitions.isMigrating(epoch)) {
         TableLock.findStartBlocker(session, trial.layout().stored())
-            .ifPresent(text -> blockers.add(shard.locateMessage(site, text)));
+            .ifPresent(finding -> findings.add(finding.addLocation(shard, site)));
       }
       boolean movesSite = plan.targetSite() == site.getOther();
       if (!Transitions.isMigrating(epoch)) {
-        blockers.addAll(
-            ConnectionBudget.listBlockers(
+        findings.addAll(
+            ConnectionBudget.listFindings(
                 session, shard, site, shards, movesSite || epoch.replicating()));
       }
       // An amendment starts no copy, even after a detach.
       if (movesSite && !epoch.replicating() && !Transitions.isMigrating(epoch)) {
         try {
-          blockers.addAll(
-              ConnectionBudget.listBlockers(
+          findings.addAll(
+              ConnectionBudget.listFindings(
                   getSession.apply(site.getOther()), shard, site.getOther(), shards, movesSite));
           MoveChecks checks = new MoveChecks(shard, site, getSession);
-          blockers.addAll(checks.listCopyBlockers(shards));
+          findings.addAll(checks.listCopyBlockers(shards, waivers));
           if (!trial.layout().listTranslations().isEmpty()) {
-            blockers.addAll(checks.listConversionBlockers(trial.layout().stored().quoteName()));
+            findings.addAll(checks.listConversionBlockers(trial.layout().stored().quoteName()));
           }
         } catch (DatabaseException e) {
-          blockers.add("shard " + shard.index() + ": " + e.getMessage());
+          findings.add(
+              Check.DATABASE_ERROR.createFinding(
+                  "shard " + shard.index(), "shard " + shard.index() + ": " + e.getMessage()));
         }
       }
-      return new Inspection(table, blockers, sample);
+      return new Inspection(table, findings, waivers, sample);
     } catch (DatabaseException e) {
       throw plan.document().get("table").createError(shard.locateMessage(site, e.getMessage()));
     } catch (InterruptedException e) {

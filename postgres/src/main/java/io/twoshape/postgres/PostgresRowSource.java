@@ -6,6 +6,8 @@ import io.twoshape.core.row.RowProblem;
 import io.twoshape.core.schema.Migration;
 import io.twoshape.core.schema.Table;
 import io.twoshape.plan.Plan;
+import io.twoshape.postgres.check.Finding;
+import io.twoshape.postgres.check.Waivers;
 import io.twoshape.postgres.shape.PlanTrial;
 import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.sql.DatabaseException;
@@ -48,7 +50,9 @@ record PostgresRowSource(List<Shard> shards, Epoch epoch) implements RowSource {
             sample.failedCount());
     return new PlanCheck(
         inspector.attachPlan(inspection.table()),
-        inspection.blockers().stream().map(PostgresRowSource::splitBlocker).toList(),
+        inspection.findings().stream()
+            .map(finding -> describeFinding(finding, inspection.waivers()))
+            .toList(),
         Maps.transformValues(counts, count -> new PlanCheck.Rows(count, List.of())),
         sample.rowCount() < options.sampleSize() / shards.size(),
         List.of());
@@ -92,11 +96,14 @@ record PostgresRowSource(List<Shard> shards, Epoch epoch) implements RowSource {
   @Override
   public void close() {}
 
-  /** A blocker's remedy follows its last semicolon. */
-  private static PlanCheck.Blocker splitBlocker(String text) {
-    int index = text.lastIndexOf("; ");
-    return index < 0
-        ? new PlanCheck.Blocker(text, "correct that")
-        : new PlanCheck.Blocker(text.substring(0, index), text.substring(index + 2));
+  private static PlanCheck.Finding describeFinding(Finding finding, Waivers waivers) {
+    return new PlanCheck.Finding(
+        finding.check().getId(),
+        waivers.isWaived(finding)
+            ? PlanCheck.Severity.WAIVED
+            : PlanCheck.Severity.valueOf(finding.check().getSeverity().name()),
+        finding.object(),
+        finding.message(),
+        finding.remedy());
   }
 }

@@ -68,7 +68,7 @@ final class ConnectionBudgetIT extends ShapeFixture {
   void everyShardOfAServerIsCounted() {
     List<Shard> shards = Collections.nCopies(21, shard.shard);
     SqlSession session = shard.connect(Site.B, "twoshape", "pg_catalog");
-    assertThat(ConnectionBudget.listBlockers(session, shard.shard, Site.B, shards, true))
+    assertThat(ConnectionBudget.listFindings(session, shard.shard, Site.B, shards, true))
         .singleElement()
         .asString()
         .contains("max_connections is 300");

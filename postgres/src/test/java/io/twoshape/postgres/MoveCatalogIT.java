@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
+import io.twoshape.postgres.check.Waivers;
 import io.twoshape.postgres.replication.MoveChecks;
 import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.shape.ShapeRepairs;
@@ -209,8 +210,8 @@ final class MoveCatalogIT {
         SqlSession target = shard.connect(Site.B, "twoshape", "pg_catalog")) {
       assertThat(
               new MoveChecks(shard.shard, Site.A, site -> site == Site.A ? source : target)
-                  .listCopyBlockers(Collections.nCopies(40, shard.shard)))
-          .anyMatch(blocker -> blocker.contains("max_logical_replication_workers is 40"));
+                  .listCopyBlockers(Collections.nCopies(40, shard.shard), new Waivers(List.of())))
+          .anyMatch(finding -> finding.message().contains("max_logical_replication_workers is 40"));
     }
   }
 }

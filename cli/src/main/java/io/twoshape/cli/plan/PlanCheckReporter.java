@@ -13,19 +13,15 @@ import java.util.TreeMap;
 record PlanCheckReporter(PrintWriter output, Plan plan) {
   /** Prints {@code check}, then throws {@link CommandException} for a blocker or a failed row. */
   void reportCheck(PlanCheck check) {
-    if (check.blockers().isEmpty()) {
+    if (!check.hasBlockers()) {
       printShapes(check.table());
     } else {
       output.printf("Plan %s cannot start on table %s:%n", plan.name(), check.table().name());
-      check
-          .blockers()
-          .forEach(
-              blocker ->
-                  output.printf("  %s%n    Remedy: %s%n", blocker.reason(), blocker.remedy()));
     }
+    check.findings().forEach(this::printFinding);
     if (check.countSampledRows() > 0) {
       printOutcomes(check);
-    } else if (check.blockers().isEmpty() && !plan.operations().isEmpty()) {
+    } else if (!check.hasBlockers() && !plan.operations().isEmpty()) {
       output.println("The table has no rows to try it on.");
     }
     if (!check.estimates().isEmpty()) {
@@ -35,7 +31,7 @@ record PlanCheckReporter(PrintWriter output, Plan plan) {
     if (check.countRows(Outcome.LOSSY) > 0) {
       output.printf("%nThe plan is lossy: contract would need corrected rows, or --accept-loss.%n");
     }
-    if (!check.blockers().isEmpty()) {
+    if (check.hasBlockers()) {
       throw CommandException.forFailure("the plan cannot start until every blocker is removed");
     }
     if (check.countRows(Outcome.FAILED) > 0) {
@@ -56,6 +52,20 @@ record PlanCheckReporter(PrintWriter output, Plan plan) {
             shape ->
                 output.printf(
                     "  %s: %s%n", shape.name(), String.join(", ", shape.getColumnNames())));
+  }
+
+  private void printFinding(PlanCheck.Finding finding) {
+    output.printf(
+        "  %s [%s] %s%n",
+        finding.severity().name().toLowerCase(Locale.ROOT), finding.checkId(), finding.message());
+    if (finding.severity() != PlanCheck.Severity.WAIVED) {
+      output.printf("    Remedy: %s%n", finding.remedy());
+    }
+    if (finding.severity() == PlanCheck.Severity.WARNING) {
+      output.printf(
+          "    If it is harmless, add to the plan: waive: [{check: %s, object: '%s'}]%n",
+          finding.checkId(), finding.object().replace("'", "''"));
+    }
   }
 
   private void printOutcomes(PlanCheck check) {

@@ -25,7 +25,13 @@ class PlanCheckReporterTest {
     PlanCheck check =
         new PlanCheck(
             SchemaFile.load(Path.of("../examples/shipments.yaml")).getFirst(),
-            List.of(new PlanCheck.Blocker("no primary key", "add one")),
+            List.of(
+                new PlanCheck.Finding(
+                    "primary-key",
+                    PlanCheck.Severity.ERROR,
+                    "orders",
+                    "no primary key",
+                    "add one")),
             Map.of(),
             false,
             List.of());

@@ -7,6 +7,7 @@ import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.server.ClusterIds;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /** The schema twoshape, which holds the driver's state and commands in each database. */
 public final class DriverSchema {
@@ -34,6 +35,15 @@ public final class DriverSchema {
           "twoshape.queue",
           "twoshape.row_hashes",
           "twoshape.truncations");
+
+  /** The tables, sequences and views that the scripts create in the schema. */
+  public static final List<String> RELATION_NAMES =
+      Pattern.compile("\\b(?:TABLE|SEQUENCE|VIEW)(?: IF NOT EXISTS)? twoshape\\.(\\w+)")
+          .matcher(formatCreation("", 0, 0, false))
+          .results()
+          .map(match -> match.group(1))
+          .distinct()
+          .toList();
 
   /**
    * The row of twoshape.control.

@@ -5,6 +5,7 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import io.twoshape.postgres.check.Finding;
 import io.twoshape.postgres.sql.SqlSession;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,11 +41,10 @@ public record PositionalFunctions(SqlSession session, String qualifiedName, Shap
   private static final LoadingCache<StoredFunction, Set<String>> NAMES =
       createCache(StoredFunction::listNames);
 
-  private static final LoadingCache<Analysis, Optional<String>> BLOCKERS =
+  private static final LoadingCache<Analysis, Optional<Finding>> FINDINGS =
       createCache(analysis -> analysis.function().findBlocker(analysis.columnsByRelation()));
 
-  /** Returns a message with the remedy for each such function. */
-  public List<String> listBlockers() {
+  public List<Finding> listFindings() {
     List<StoredFunction> functions =
         session.queryRows(
             CANDIDATES,
@@ -62,15 +62,15 @@ public record PositionalFunctions(SqlSession session, String qualifiedName, Shap
             qualifiedName,
             change.viewSchema());
     SetMultimap<String, String> columnsByRelation = readColumns(functions);
-    List<String> blockers = new ArrayList<>();
+    List<Finding> findings = new ArrayList<>();
     for (StoredFunction function : functions) {
       SetMultimap<String, String> columns = HashMultimap.create();
       NAMES
           .getUnchecked(function)
           .forEach(name -> columns.putAll(name, columnsByRelation.get(name)));
-      BLOCKERS.getUnchecked(new Analysis(function, columns)).ifPresent(blockers::add);
+      FINDINGS.getUnchecked(new Analysis(function, columns)).ifPresent(findings::add);
     }
-    return blockers;
+    return findings;
   }
 
   private SetMultimap<String, String> readColumns(List<StoredFunction> functions) {

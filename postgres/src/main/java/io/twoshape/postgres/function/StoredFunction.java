@@ -1,6 +1,8 @@
 package io.twoshape.postgres.function;
 
 import com.google.common.collect.SetMultimap;
+import io.twoshape.postgres.check.Check;
+import io.twoshape.postgres.check.Finding;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -40,7 +42,7 @@ record StoredFunction(
   }
 
   /** {@code columnsByRelation} describes the relations among {@link #listNames}. */
-  Optional<String> findBlocker(SetMultimap<String, String> columnsByRelation) {
+  Optional<Finding> findBlocker(SetMultimap<String, String> columnsByRelation) {
     List<Token> tokens = Lexer.splitText(source);
     FunctionBody body = new FunctionBody(language, tokens);
     Predicate<Token> tableMatcher = createTableMatcher(tokens);
@@ -48,7 +50,7 @@ record StoredFunction(
         FunctionFlow.traceFunction(body, columnsByRelation, tableMatcher, returnsQueryResult);
     return (change.movesColumns()
             ? findPositionalUse(body, columnsByRelation, tableMatcher, flow.listUnsafeLines())
-            : Optional.<String>empty())
+            : Optional.<Finding>empty())
         .or(
             () ->
                 change.unsharedNames().stream()
@@ -57,11 +59,11 @@ record StoredFunction(
                     .findFirst()
                     .map(
                         name ->
-                            "function %s uses the name %s in a query of table %s, where it means a column of that table in one shape and something else in the other; qualify it"
-                                .formatted(signature, name, change.tableName())));
+                            Check.AMBIGUOUS_NAME.createFinding(
+                                signature, name, change.tableName())));
   }
 
-  private Optional<String> findPositionalUse(
+  private Optional<Finding> findPositionalUse(
       FunctionBody body,
       SetMultimap<String, String> columnsByRelation,
       Predicate<Token> tableMatcher,
@@ -85,14 +87,13 @@ record StoredFunction(
       return Optional.empty();
     }
     return Optional.of(
-        "function %s seems to match the columns of table %s by position in line %s, which differs in the new shape; name the columns instead of the row type or *%s"
-            .formatted(
-                signature,
-                tableName,
-                lines.stream().map(Object::toString).collect(Collectors.joining(", ")),
-                triggerLines.isEmpty()
-                    ? ", or give it the search_path of the old shape with ALTER FUNCTION"
-                    : ""));
+        Check.POSITIONAL_FUNCTION.createFinding(
+            signature,
+            tableName,
+            lines.stream().map(Object::toString).collect(Collectors.joining(", ")),
+            triggerLines.isEmpty()
+                ? ", or give it the search_path of the old shape with ALTER FUNCTION"
+                : ""));
   }
 
   /** If the table's name is a literal, any computed name in dynamic SQL may be that one. */

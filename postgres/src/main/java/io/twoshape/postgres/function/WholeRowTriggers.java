@@ -2,6 +2,8 @@ package io.twoshape.postgres.function;
 
 import static io.twoshape.postgres.function.Token.getToken;
 
+import io.twoshape.postgres.check.Check;
+import io.twoshape.postgres.check.Finding;
 import io.twoshape.postgres.function.FunctionBody.Statement;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.HashSet;
@@ -38,15 +40,17 @@ public record WholeRowTriggers(SqlSession session, String qualifiedName) {
     }
   }
 
-  /** Returns a message for each trigger that would record the other shape's previous values. */
-  public List<String> listEarlyTriggers() {
+  /** Returns each trigger that would record the other shape's previous values. */
+  public List<Finding> listEarlyTriggers() {
     return readTriggers()
         .filter(Trigger::precedesTranslation)
-        .flatMap(trigger -> trigger.describeUse("new"))
-        .map(
-            use ->
-                use
-                    + " before the write is translated, so it would get outdated values; make it an AFTER trigger, or name the columns")
+        .flatMap(
+            trigger ->
+                findWholeRowLine(trigger.source(), "new").stream()
+                    .mapToObj(
+                        line ->
+                            Check.TRIGGER_PASSES_ROW.createFinding(
+                                trigger.name(), line, trigger.signature())))
         .toList();
   }
 

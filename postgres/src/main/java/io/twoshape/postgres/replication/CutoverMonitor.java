@@ -4,6 +4,7 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transitions;
+import io.twoshape.postgres.check.Waivers;
 import io.twoshape.postgres.term.Orders;
 import io.twoshape.postgres.term.Reconciler;
 import io.twoshape.postgres.term.ShardTerm;
@@ -83,15 +84,18 @@ public final class CutoverMonitor extends Reconciler {
     // Until the epoch is installed, the primary lacks its grants.
     getSession(primary).execute(term.formatFence(epoch));
     MoveChecks checks = new MoveChecks(term.shard(), primary, this::getSession);
+    Waivers waivers = Waivers.readEpoch(epoch);
     List<String> hashes = queryBothSites(primary, "SELECT twoshape.hash_catalog()");
     List<String> versions = new ArrayList<>(hashes);
     versions.addAll(queryBothSites(primary, "SELECT pg_conf_load_time()"));
     if (!versions.equals(comparedVersions)) {
-      differences = checks.listDifferences(epoch.phase() == Phase.SITE_CUTOVER);
+      differences =
+          waivers.listBlockers(checks.listDifferences(epoch.phase() == Phase.SITE_CUTOVER));
     }
     comparedVersions = List.of();
     List<String> blockers =
-        new ArrayList<>(checks.listCommonBlockers(epoch.phase() == Phase.SITE_CUTOVER));
+        new ArrayList<>(
+            waivers.listBlockers(checks.listCommonBlockers(epoch.phase() == Phase.SITE_CUTOVER)));
     if (hashes.equals(queryBothSites(primary, "SELECT twoshape.hash_catalog()"))) {
       comparedVersions = versions;
     } else {
@@ -104,7 +108,7 @@ public final class CutoverMonitor extends Reconciler {
               hashes,
               hashes);
     }
-    blockers.addAll(checks.listSealBlockers());
+    blockers.addAll(waivers.listBlockers(checks.listSealBlockers()));
     blockers.addAll(differences);
     var _ =
         queryBothSites(

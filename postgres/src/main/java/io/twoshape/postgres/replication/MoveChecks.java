@@ -2,6 +2,9 @@ package io.twoshape.postgres.replication;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.postgres.catalog.DriverSchema;
+import io.twoshape.postgres.check.Check;
+import io.twoshape.postgres.check.Finding;
+import io.twoshape.postgres.check.Waivers;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.DatabaseUrl;
 import io.twoshape.postgres.sql.Sql;
@@ -16,8 +19,7 @@ import java.util.stream.Stream;
 
 /** Finds what stops a shard from leaving site {@code source}. It changes no database. */
 public record MoveChecks(Shard shard, Site source, Function<Site, SqlSession> sessions) {
-  static final String NOT_EMPTY =
-      "the database is not empty, and is no current copy; drop it and create it again (DROP DATABASE needs WITH (FORCE))";
+  static final String NOT_EMPTY = Check.TARGET_NOT_EMPTY.createFinding("database").formatLine();
 
   /** The remedy for a standby that cannot be repaired in place. */
   public static final String NEW_COPY =
@@ -27,15 +29,16 @@ public record MoveChecks(Shard shard, Site source, Function<Site, SqlSession> se
   private static final Pattern DRIVER_TRIGGER = Pattern.compile("trigger (\"[!~])?twoshape_");
 
   /** Returns the blockers of a first copy, which starts together with those of {@code shards}. */
-  public List<String> listCopyBlockers(List<Shard> shards) throws InterruptedException {
+  public List<Finding> listCopyBlockers(List<Shard> shards, Waivers waivers)
+      throws InterruptedException {
     Site target = source.getOther();
-    List<String> blockers = new ArrayList<>();
+    List<Finding> blockers = new ArrayList<>();
     for (Site site : Site.values()) {
       if (sessions.apply(site).queryLong("SHOW server_version_num") < VERSION_MIN * 10_000L) {
         blockers.add(
-            shard.locateMessage(
-                site,
-                "a site move needs PostgreSQL " + VERSION_MIN + " or later; upgrade the server"));
+            Check.SERVER_VERSION
+                .createFinding("server_version", VERSION_MIN)
+                .addLocation(shard, site));
       }
     }
     if (!blockers.isEmpty()) {
@@ -47,24 +50,26 @@ public record MoveChecks(Shard shard, Site source, Function<Site, SqlSession> se
     if (isEmpty(sessions.apply(target))) {
       var _ = DriverSchema.readControlRow(sessions.apply(target), shard.formatIdentity(target));
     } else {
-      blockers.add(shard.locateMessage(target, NOT_EMPTY));
+      blockers.add(
+          Check.TARGET_NOT_EMPTY.createFinding(shard.getUrl(target)).addLocation(shard, target));
     }
     for (Site site : Site.values()) {
       DatabaseUrl url = shard.getUrl(site);
       if (url.findPassword().isEmpty()
           && !sessions.apply(site.getOther()).queryBoolean("SHOW is_superuser")) {
-        blockers.add(
-            shard.locateMessage(
-                site, "a subscription needs a password for this database; add it to ~/.pgpass"));
+        blockers.add(Check.SUBSCRIPTION_PASSWORD.createFinding(url).addLocation(shard, site));
       }
       blockers.addAll(
           queryBlockers(site, "capacity-blockers", shard.countShardsOnServer(site, shards)));
     }
-    return blockers.isEmpty() ? locateMessages(target, tryRestore()) : blockers;
+    if (blockers.stream().allMatch(waivers::isWaived)) {
+      blockers.addAll(addLocations(target, tryRestore()));
+    }
+    return blockers;
   }
 
   /** Returns why the target could not convert or refine rows of {@code table} after a cutover. */
-  public List<String> listConversionBlockers(String table) {
+  public List<Finding> listConversionBlockers(String table) {
     if (!sessions
         .apply(source)
         .queryBoolean(
@@ -72,32 +77,31 @@ public record MoveChecks(Shard shard, Site source, Function<Site, SqlSession> se
             table)) {
       return List.of();
     }
-    return locateMessages(
+    return addLocations(
         source.getOther(),
-        sessions
-            .apply(source.getOther())
-            .queryTexts(
-                """
-        SELECT format('conversion must not fire the triggers of table %s; run GRANT SET ON PARAMETER session_replication_role TO %I', ?::text, current_user)
+        Finding.queryFindings(
+            sessions.apply(source.getOther()),
+            """
+        SELECT 'target-replication-role-privilege', ARRAY[?::text, quote_ident(current_user)]
         WHERE NOT has_parameter_privilege('session_replication_role', 'SET')
         """,
-                table));
+            table));
   }
 
   /** Returns why the source's tables must not be published now. */
-  List<String> listContentBlockers() {
+  List<Finding> listContentBlockers() {
     return Stream.of("content-blockers", "copy-blockers")
         .flatMap(scriptName -> queryScript(source, scriptName).stream())
         .toList();
   }
 
   /** Returns the blockers of both a copy and a cutover. */
-  List<String> listCommonBlockers(boolean rollback) {
+  List<Finding> listCommonBlockers(boolean rollback) {
     return Stream.of(
-            queryBlockers(source, "server-blockers"),
+            queryBlockers(source, "server-blockers", DriverSchema.RELATION_NAMES),
             queryBlockers(source, "content-blockers"),
-            queryBlockers(source.getOther(), "server-blockers"),
-            locateMessages(
+            queryBlockers(source.getOther(), "server-blockers", DriverSchema.RELATION_NAMES),
+            addLocations(
                 source.getOther(),
                 new SettingsComparison(source, sessions).listRoleDifferences(rollback)))
         .flatMap(List::stream)
@@ -105,7 +109,7 @@ public record MoveChecks(Shard shard, Site source, Function<Site, SqlSession> se
   }
 
   /** Returns what a seal could not end, or make durable. */
-  List<String> listSealBlockers() {
+  List<Finding> listSealBlockers() {
     return Stream.of(
             queryBlockers(source, "seal-blockers"),
             queryBlockers(source, "replica-blockers"),
@@ -115,8 +119,8 @@ public record MoveChecks(Shard shard, Site source, Function<Site, SqlSession> se
   }
 
   /** Compares the schemas and the servers' defaults, which is too slow to repeat each second. */
-  List<String> listDifferences(boolean rollback) throws InterruptedException {
-    List<String> differences = new ArrayList<>(listDefaultDifferences());
+  List<Finding> listDifferences(boolean rollback) throws InterruptedException {
+    List<Finding> differences = new ArrayList<>(listDefaultDifferences());
     // DDL may have added what the start would have refused.
     if (!rollback) {
       differences.addAll(queryBlockers(source, "copy-blockers"));
@@ -125,16 +129,9 @@ public record MoveChecks(Shard shard, Site source, Function<Site, SqlSession> se
         CatalogComparison.listDifferences(
             CatalogComparison.readObjects(sessions.apply(source)),
             sessions.apply(source.getOther()))) {
-      differences.add(
-          shard.locateMessage(
-              source.getOther(),
-              "%s differs from site %s; %s"
-                  .formatted(
-                      name,
-                      source,
-                      DRIVER_TRIGGER.matcher(name).lookingAt()
-                          ? "twoshape changes it once the table's open transactions have ended"
-                          : "DDL is not replicated, so run it at both sites")));
+      Check check =
+          DRIVER_TRIGGER.matcher(name).lookingAt() ? Check.TRIGGER_PENDING : Check.CATALOG_DIFFERS;
+      differences.add(check.createFinding(name, source).addLocation(shard, source.getOther()));
     }
     return differences;
   }
@@ -147,13 +144,13 @@ public record MoveChecks(Shard shard, Site source, Function<Site, SqlSession> se
                 "SELECT NOT EXISTS (SELECT FROM twoshape.heartbeats UNION ALL SELECT FROM twoshape.control WHERE copy_id IS NOT NULL)"));
   }
 
-  private List<String> listDefaultDifferences() throws InterruptedException {
-    return locateMessages(
+  private List<Finding> listDefaultDifferences() throws InterruptedException {
+    return addLocations(
         source.getOther(), new SettingsComparison(source, sessions).listDefaultDifferences());
   }
 
   /** Finds the rest, such as a missing extension, tablespace or privilege. */
-  private List<String> tryRestore() throws InterruptedException {
+  private List<Finding> tryRestore() throws InterruptedException {
     SqlSession target = sessions.apply(source.getOther());
     Map<String, CatalogComparison.Definition> objects =
         CatalogComparison.readObjects(sessions.apply(source));
@@ -164,38 +161,34 @@ public record MoveChecks(Shard shard, Site source, Function<Site, SqlSession> se
       return target.callAndRollBack(
           () -> {
             target.execute(creation + "SELECT twoshape.run_script(?)", schema);
-            List<String> blockers =
+            List<Finding> blockers =
                 new ArrayList<>(queryScript(source.getOther(), "content-blockers"));
             CatalogComparison.listDifferences(objects, target)
                 .forEach(name -> blockers.add(describeRestoreDifference(name)));
             return blockers;
           });
     } catch (DatabaseException e) {
-      return List.of("the schema of site " + source + " cannot be created here: " + e.getMessage());
+      return List.of(Check.RESTORE_FAILS.createFinding(source, e.getMessage()));
     }
   }
 
-  private String describeRestoreDifference(String name) {
-    return "%s would differ from site %s after the copy; %s"
-        .formatted(
-            name,
-            source,
-            name.startsWith("the column order")
-                ? "pg_dump puts inherited columns first, so create the table again in that order, or end its inheritance"
-                : "pg_dump does not carry that, so make it equal in both databases first");
+  private Finding describeRestoreDifference(String name) {
+    return (name.startsWith("the column order")
+            ? Check.INHERITED_COLUMN_ORDER
+            : Check.RESTORE_DIFFERS)
+        .createFinding(name, source);
   }
 
-  private List<String> queryBlockers(Site site, String scriptName, Object... parameters) {
-    return locateMessages(site, queryScript(site, scriptName, parameters));
+  private List<Finding> queryBlockers(Site site, String scriptName, Object... parameters) {
+    return addLocations(site, queryScript(site, scriptName, parameters));
   }
 
-  private List<String> queryScript(Site site, String scriptName, Object... parameters) {
-    return sessions
-        .apply(site)
-        .queryTexts(Sql.withUserRelations(Sql.loadScript(scriptName)), parameters);
+  private List<Finding> queryScript(Site site, String scriptName, Object... parameters) {
+    return Finding.queryFindings(
+        sessions.apply(site), Sql.withUserRelations(Sql.loadScript(scriptName)), parameters);
   }
 
-  private List<String> locateMessages(Site site, List<String> messages) {
-    return messages.stream().map(message -> shard.locateMessage(site, message)).toList();
+  private List<Finding> addLocations(Site site, List<Finding> findings) {
+    return findings.stream().map(finding -> finding.addLocation(shard, site)).toList();
   }
 }

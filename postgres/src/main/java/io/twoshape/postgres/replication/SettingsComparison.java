@@ -2,6 +2,8 @@ package io.twoshape.postgres.replication;
 
 import com.google.common.collect.Sets;
 import io.twoshape.core.cluster.Site;
+import io.twoshape.postgres.check.Check;
+import io.twoshape.postgres.check.Finding;
 import io.twoshape.postgres.sql.PostgresPrograms;
 import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
@@ -42,7 +44,7 @@ record SettingsComparison(Site source, Function<Site, SqlSession> sessions) {
    * rollback} needs no role that the old site never had and that no grant names, such as one for
    * backups.
    */
-  List<String> listRoleDifferences(boolean rollback) {
+  List<Finding> listRoleDifferences(boolean rollback) {
     List<PropertyRow> targetRows = readProperties(source.getOther(), null);
     List<String> targetRoles =
         targetRows.stream().map(row -> row.property().role()).distinct().toList();
@@ -65,35 +67,28 @@ record SettingsComparison(Site source, Function<Site, SqlSession> sessions) {
     return Sets.symmetricDifference(expected, actual).stream()
         .map(
             property ->
-                expected.contains(property)
-                    ? "it lacks what site %s has: %s; add it exactly as it is there"
-                        .formatted(source, describeProperty(property))
-                    : "it has what site %s lacks: %s; make it equal at both sites"
-                        .formatted(source, describeProperty(property)))
+                (expected.contains(property)
+                        ? Check.ROLE_MISSING_AT_TARGET
+                        : Check.ROLE_DIFFERS_AT_TARGET)
+                    .createFinding(describeProperty(property), source))
         .toList();
   }
 
-  List<String> listDefaultDifferences() throws InterruptedException {
+  List<Finding> listDefaultDifferences() throws InterruptedException {
     List<String> expected = readDefaults(source);
     List<String> actual = readDefaults(source.getOther());
-    List<String> hidden =
+    List<Finding> hidden =
         Stream.concat(expected.stream(), actual.stream())
             .filter(setting -> setting.endsWith(HIDDEN))
             .distinct()
-            .map(
-                setting ->
-                    "the driver's role overrides the default %s, so the servers cannot be compared; reset it with ALTER ROLE at both sites"
-                        .formatted(setting.replace(HIDDEN, "")))
+            .map(setting -> Check.DEFAULT_OVERRIDDEN.createFinding(setting.replace(HIDDEN, "")))
             .toList();
     if (!hidden.isEmpty()) {
       return hidden;
     }
     return expected.stream()
         .filter(setting -> !actual.contains(setting))
-        .map(
-            setting ->
-                "its sessions lack the default %s of site %s; set it in the server's configuration"
-                    .formatted(setting, source))
+        .map(setting -> Check.DEFAULT_DIFFERS.createFinding(setting, source))
         .toList();
   }
 

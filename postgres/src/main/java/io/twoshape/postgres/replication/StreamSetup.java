@@ -6,6 +6,7 @@ import io.twoshape.core.driver.ShardStatus.Replication.State;
 import io.twoshape.core.driver.WorkOrder;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.postgres.catalog.DriverSchema;
+import io.twoshape.postgres.check.Waivers;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.DatabaseUrl;
 import io.twoshape.postgres.sql.Sql;
@@ -162,7 +163,9 @@ public final class StreamSetup extends Reconciler {
     StreamEndpoint primary = getPrimary(epoch);
     // Publishing a table without a replica identity would make its updates fail.
     List<String> blockers =
-        new MoveChecks(term.shard(), source, this::getSession).listContentBlockers();
+        Waivers.readEpoch(epoch)
+            .listBlockers(
+                new MoveChecks(term.shard(), source, this::getSession).listContentBlockers());
     if (!blockers.isEmpty()) {
       throw new DatabaseException(blockers.getFirst());
     }

@@ -1,5 +1,6 @@
 package io.twoshape.postgres.shape;
 
+import io.twoshape.postgres.check.Finding;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
@@ -26,10 +27,10 @@ public record ConversionChecks(ShapeLayout layout) {
   }
 
   /**
-   * Returns a blocker for each check that reads the clock and that a row no longer passes. An
+   * Returns a finding for each check that reads the clock and that a row no longer passes. An
    * update evaluates every check, so that row could not be converted.
    */
-  List<String> listExpiredChecks(SqlSession session) {
+  List<Finding> listExpiredChecks(SqlSession session) {
     if (layout.listTranslations().isEmpty()) {
       return List.of();
     }
@@ -41,8 +42,8 @@ public record ConversionChecks(ShapeLayout layout) {
                 + Sql.loadScript("time-dependent-checks")
                 + """
             ))
-            SELECT format('SELECT %L FROM (SELECT tableoid, * FROM %s LIMIT %s) AS %I WHERE NOT (%s) LIMIT 1',
-                          format('some rows no longer pass constraint %I, so they cannot be converted; run ALTER TABLE %s DROP CONSTRAINT %1$I, and add it as NOT VALID from dual-shape on', conname, conrelid::regclass),
+            SELECT format('SELECT %L, %L::text[] FROM (SELECT tableoid, * FROM %s LIMIT %s) AS %I WHERE NOT (%s) LIMIT 1',
+                          'expired-check', ARRAY[quote_ident(conname), conrelid::regclass::text],
                           conrelid::regclass, ?::int, relname, pg_get_expr(conbin, conrelid))
             FROM checks JOIN pg_class ON pg_class.oid = conrelid
             """,
@@ -54,9 +55,9 @@ public record ConversionChecks(ShapeLayout layout) {
   }
 
   /** A check that cannot be evaluated here is left to the conversion, which reports its error. */
-  private static List<String> evaluateCheck(SqlSession session, String query) {
+  private static List<Finding> evaluateCheck(SqlSession session, String query) {
     try {
-      return session.queryTexts(query);
+      return Finding.queryFindings(session, query);
     } catch (DatabaseException e) {
       return List.of();
     }

@@ -3,12 +3,17 @@ package io.twoshape.postgres.shape;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import io.twoshape.core.schema.Migration;
+import io.twoshape.plan.input.InvalidInputException;
 import io.twoshape.plan.operation.Direction;
 import io.twoshape.plan.operation.DropColumn;
 import io.twoshape.plan.operation.PlanOperation;
 import io.twoshape.postgres.catalog.CatalogColumn;
 import io.twoshape.postgres.catalog.CatalogTable;
 import io.twoshape.postgres.catalog.DriverSchema;
+import io.twoshape.postgres.check.Check;
+import io.twoshape.postgres.check.Finding;
+import io.twoshape.postgres.check.Severity;
+import io.twoshape.postgres.check.Waivers;
 import io.twoshape.postgres.function.PositionalFunctions;
 import io.twoshape.postgres.function.ShapeChange;
 import io.twoshape.postgres.function.WholeRowTriggers;
@@ -47,49 +52,54 @@ public record PlanTrial(SqlSession session, ShapeLayout layout) {
     }
   }
 
-  /** Returns each property of the table that stops the plan, with its remedy. */
-  public List<String> listBlockers() {
-    List<String> blockers = new ArrayList<>(listDependents());
+  /** Returns each property of the table that stops the plan, including those that it waives. */
+  public List<Finding> listFindings() {
+    List<Finding> findings = new ArrayList<>(listDependentFindings());
     if (layout.stored().key().isEmpty()) {
-      blockers.add(
-          "table "
-              + layout.stored().quoteName()
-              + " needs a primary key of built-in types; add one");
+      findings.add(Check.PRIMARY_KEY.createFinding(layout.stored().quoteName()));
     }
     Optional<Installation> installed = Installation.findInstalled(session, layout.table());
     String viewSchema = layout.getViewSchema();
     if (viewSchema.length() > ShapeLayout.NAME_LENGTH_MAX || viewSchema.startsWith("pg_")) {
-      blockers.add(
-          "the new shape's schema cannot be named " + viewSchema + "; choose a shorter 'to'");
+      findings.add(Check.SHAPE_SCHEMA_NAME.createFinding(viewSchema));
     } else if (!installed.map(Installation::viewSchema).equals(Optional.of(viewSchema))
         && session.queryBoolean(
             // A discarded shape's name is free again.
             "SELECT EXISTS (SELECT FROM pg_namespace WHERE nspname = ? AND NOT EXISTS (SELECT FROM pg_views WHERE schemaname = nspname AND viewname = ? AND definition ~ 'twoshape.refuse_retired_shape'))",
             viewSchema,
             layout.stored().name())) {
-      blockers.add("the new shape's schema " + viewSchema + " already exists; choose another 'to'");
+      findings.add(Check.SHAPE_SCHEMA_EXISTS.createFinding(viewSchema));
     }
     if (installed.isEmpty() && !layout.listAddedColumns().isEmpty()) {
-      blockers.add(
-          "the prefix "
-              + ShapeLayout.COLUMN_PREFIX
-              + " is reserved; rename the columns that have it");
+      findings.add(Check.RESERVED_PREFIX.createFinding(ShapeLayout.COLUMN_PREFIX));
     }
-    // The other blockers include a table that the role may not read.
-    return blockers.isEmpty() ? new ConversionChecks(layout).listExpiredChecks(session) : blockers;
+    // The other findings include a table that the role may not read.
+    if (findings.stream().allMatch(finding -> finding.check().getSeverity() == Severity.WARNING)) {
+      findings.addAll(new ConversionChecks(layout).listExpiredChecks(session));
+    }
+    return findings;
   }
 
   /**
    * Returns what contract would drop or break. The application may add such objects at any time.
    */
   public List<String> listDependents() {
+    return listBlockers(listDependentFindings());
+  }
+
+  private List<String> listBlockers(List<Finding> findings) {
+    return new Waivers(layout.plan().listWaivers()).listBlockers(findings);
+  }
+
+  private List<Finding> listDependentFindings() {
     List<String> changedNames = layout.listColumnNames(Direction.UP);
     List<Translation> translations = layout.listTranslations();
     boolean changesColumns =
         !layout.plan().operations().stream().allMatch(PlanOperation::sharesCell);
-    List<String> blockers =
+    List<Finding> findings =
         new ArrayList<>(
-            session.queryTexts(
+            Finding.queryFindings(
+                session,
                 Sql.loadScript("table-blockers"),
                 layout.stored().quoteName(),
                 layout.getViewSchema(),
@@ -104,7 +114,7 @@ public record PlanTrial(SqlSession session, ShapeLayout layout) {
                 layout.migration().stage() == Migration.Stage.EXPANDED,
                 readInstalledViewSchema(),
                 ShapeLayout.getUnqualifiedName(layout.table())));
-    blockers.addAll(
+    findings.addAll(
         new PositionalFunctions(
                 session,
                 layout.stored().quoteName(),
@@ -116,33 +126,35 @@ public record PlanTrial(SqlSession session, ShapeLayout layout) {
                             Set.copyOf(changedNames),
                             Set.copyOf(layout.listColumnNames(Direction.DOWN)))
                         .immutableCopy()))
-            .listBlockers());
+            .listFindings());
     if (!translations.isEmpty()) {
-      blockers.addAll(
+      findings.addAll(
           new WholeRowTriggers(session, layout.stored().quoteName()).listEarlyTriggers());
     }
-    blockers.addAll(
-        session.queryTexts(Sql.loadScript("subscriptions"), layout.stored().quoteName()));
+    findings.addAll(
+        Finding.queryFindings(
+            session, Sql.loadScript("subscriptions"), layout.stored().quoteName()));
     layout
         .listConflictingNames()
-        .forEach(
-            name ->
-                blockers.add(
-                    "the table has a column "
-                        + name
-                        + ", and so has the new shape; rename or drop the former"));
-    new TableReplacement(layout).findProblem(session).ifPresent(blockers::add);
-    blockers.addAll(listDependents(translations.stream().map(Translation::origin).toList()));
-    return blockers;
+        .forEach(name -> findings.add(Check.COLUMN_NAME_CONFLICT.createFinding(name)));
+    new TableReplacement(layout)
+        .findProblem(session)
+        .map(problem -> problem.substring(0, problem.lastIndexOf("; ")))
+        .ifPresent(
+            cause ->
+                findings.add(Check.TABLE_REPLACED.createFinding(layout.table().name(), cause)));
+    findings.addAll(listDependents(translations.stream().map(Translation::origin).toList()));
+    return findings;
   }
 
   /** Returns what would keep a discard from dropping the view and the added columns. */
   public List<String> listDiscardBlockers() {
-    return listDependents(layout.listAddedColumns());
+    return listBlockers(listDependents(layout.listAddedColumns()));
   }
 
-  private List<String> listDependents(List<CatalogColumn> columns) {
-    return session.queryTexts(
+  private List<Finding> listDependents(List<CatalogColumn> columns) {
+    return Finding.queryFindings(
+        session,
         Sql.loadScript("dependents"),
         readInstalledViewSchema(),
         ShapeLayout.getUnqualifiedName(layout.table()),

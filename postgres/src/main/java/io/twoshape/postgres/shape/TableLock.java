@@ -2,6 +2,8 @@ package io.twoshape.postgres.shape;
 
 import io.twoshape.postgres.catalog.CatalogTable;
 import io.twoshape.postgres.catalog.DriverSchema;
+import io.twoshape.postgres.check.Check;
+import io.twoshape.postgres.check.Finding;
 import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
 import java.time.Duration;
@@ -27,12 +29,11 @@ public final class TableLock {
 
   /** Returns the message for a result of {@link #findHolder}, with the remedy. */
   public static String describeContention(CatalogTable table, String holder) {
-    return "transactions hold the lock of table %s for too long, such as %s; wait for it or, if they always overlap, raise twoshape.control.lock_timeout_ms"
-        .formatted(table.quoteName(), holder);
+    return Check.TABLE_LOCK.createFinding(table.quoteName(), holder, "").formatLine();
   }
 
   /** Returns why a start would stay pending. */
-  public static Optional<String> findStartBlocker(SqlSession session, CatalogTable table) {
+  public static Optional<Finding> findStartBlocker(SqlSession session, CatalogTable table) {
     if (!session.queryBoolean(
         "SELECT EXISTS (SELECT FROM pg_locks WHERE coalesce(pg_partition_root(relation), relation) = ?::regclass)",
         table.quoteName())) {
@@ -52,8 +53,10 @@ public final class TableLock {
               && System.nanoTime() - startNanos < START_PROBE_DURATION.toNanos());
           return holder.map(
               name ->
-                  describeContention(table, name)
-                      + (created
+                  Check.TABLE_LOCK.createFinding(
+                      table.quoteName(),
+                      name,
+                      created
                           ? ""
                           : ", whose first value you set with "
                               + DriverSchema.LOCK_TIMEOUT_EXAMPLE));

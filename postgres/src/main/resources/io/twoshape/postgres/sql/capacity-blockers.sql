@@ -1,5 +1,5 @@
 -- The limits that are too low for the number of shards on this server. Each needs one of everything, and a copy needs one more.
-SELECT format('%s is %s, but the move needs at least %s; raise it, and restart the server', name, current_setting(name), used + needed)
+SELECT 'replication-limit', ARRAY[name, current_setting(name), (used + needed)::text]::text[]
 FROM (SELECT ?::int + 1, count(subname) FROM pg_subscription WHERE subenabled) AS counts (needed, subscription_count), LATERAL (VALUES
   ('max_logical_replication_workers', subscription_count),
   ('max_worker_processes', subscription_count + 1),

@@ -1,7 +1,7 @@
 -- The limits that leave the driver too few connections. Parameters: how many it needs for one shard, and the number of shards on this server.
 WITH demand (shard_connection_count, shard_count) AS (SELECT ?::int, ?::int),
 sessions AS (SELECT datname, usename FROM pg_stat_activity WHERE datid IS NOT NULL AND usesysid IS NOT NULL AND application_name !~ '^twoshape')
-SELECT format('%s is %s, but it must be at least %s, because twoshape needs %s connections per shard beside those in use; raise it', name, maximum, needed, shard_connection_count)
+SELECT 'connection-limit', ARRAY[name, maximum::text, needed::text, shard_connection_count::text]::text[]
 FROM demand, pg_roles, pg_database, LATERAL (VALUES
   ('max_connections', current_setting('max_connections')::int, shard_count * shard_connection_count + (SELECT count(*) FROM sessions)
      + current_setting('superuser_reserved_connections')::int + coalesce(current_setting('reserved_connections', true)::int, 0)),

@@ -30,41 +30,43 @@ generating_functions AS (
     JOIN pg_depend ON classid = pg_attrdef.tableoid AND objid = pg_attrdef.oid JOIN pg_proc ON refclassid = pg_proc.tableoid AND refobjid = pg_proc.oid
     JOIN pg_language ON pg_language.oid = prolang AND lanname NOT IN ('c', 'internal')
   WHERE attgenerated = 's')
-SELECT DISTINCT format('table %s has no primary key, and the standby cannot identify a row by column %I, whose type %s has no exact equality; add a primary key', name, attname, type_id::regtype)
+SELECT DISTINCT 'inexact-equality', ARRAY[name, quote_ident(attname), type_id::regtype::text]::text[]
 FROM part_types JOIN pg_type ON oid = type_id
 WHERE typname = 'citext' OR collation_id IN (SELECT oid FROM pg_collation WHERE NOT collisdeterministic)
   OR typtype = 'b' AND typcategory <> 'A' AND NOT EXISTS (
     SELECT FROM pg_opclass JOIN pg_am ON pg_am.oid = opcmethod WHERE opcdefault AND amname IN ('btree', 'hash')
       AND (opcintype = type_id OR opcintype IN (SELECT casttarget FROM pg_cast WHERE castsource = type_id AND castmethod = 'b' AND castcontext = 'i')))
 UNION ALL
-SELECT DISTINCT format('function %s uses %I without its schema, which fails in replication, where search_path is empty; run ALTER FUNCTION %1$s SET search_path = %3$s',
-                       row_functions.oid::regprocedure, objects.name, schema::regnamespace)
+SELECT DISTINCT 'unqualified-name',
+       ARRAY[row_functions.oid::regprocedure::text, quote_ident(objects.name), schema::regnamespace::text]::text[]
 FROM row_functions, regexp_matches(regexp_replace(lower(prosrc), '(''[^'']*'')|' || ${comment-pattern}, '\1 ', 'g'), '(::|\m(?:from|join)\s+)?(?<![.\w"])(\w+)(\s*\()?', 'g') AS word,
   (SELECT proname, pronamespace, 'f' FROM pg_proc WHERE oid >= 16384 AND proname NOT IN (SELECT proname FROM pg_proc WHERE oid < 16384)
    UNION ALL SELECT typname, typnamespace, 't' FROM pg_type WHERE oid >= 16384 AND typname NOT IN (SELECT typname FROM pg_type WHERE oid < 16384)
   ) AS objects (name, schema, kind)
 WHERE word[2] = objects.name AND word[CASE kind WHEN 'f' THEN 3 ELSE 1 END] IS NOT NULL AND schema::regnamespace::text !~ '^(pg_|twoshape)'
 UNION ALL
-SELECT format('constraint %I of domain %s is not validated, and the standby would refuse a row that violates it; run ALTER DOMAIN %2$s VALIDATE CONSTRAINT %1$I', conname, contypid::regtype)
+SELECT 'unvalidated-domain', ARRAY[quote_ident(conname), contypid::regtype::text]::text[]
 FROM pg_constraint WHERE contypid <> 0 AND NOT convalidated AND oid NOT IN (${time-dependent-checks})
 UNION ALL
-SELECT format('publication %I would not move; drop it, and create it again after the move', pubname) FROM pg_publication WHERE pubname NOT IN ('twoshape', 'twoshape_heartbeats')
+SELECT 'foreign-publication', ARRAY[quote_ident(pubname)]::text[]
+FROM pg_publication WHERE pubname NOT IN ('twoshape', 'twoshape_heartbeats')
 UNION ALL
-SELECT format('table %s is partitioned by the hash of an enum, which differs between servers; partition it by another key', partrelid::regclass)
+SELECT 'enum-hash-partition', ARRAY[partrelid::regclass]::text[]
 FROM pg_partitioned_table WHERE partstrat = 'h' AND EXISTS (SELECT FROM pg_opclass WHERE oid = ANY (partclass) AND opcintype = 'anyenum'::regtype)
 UNION ALL
 -- Without its schema, an operator of such a type silently becomes that of a built-in type.
-SELECT DISTINCT format('function %s uses type %s, whose operators are not found in replication, where search_path is empty; run ALTER FUNCTION %1$s SET search_path = %3$s',
-                       row_functions.oid::regprocedure, base.oid::regtype, base.typnamespace::regnamespace)
+SELECT DISTINCT 'unqualified-operator',
+       ARRAY[row_functions.oid::regprocedure::text, base.oid::regtype::text, base.typnamespace::regnamespace::text]::text[]
 FROM row_functions JOIN pg_proc USING (oid, prosrc), pg_cast JOIN pg_type AS base ON base.oid = castsource JOIN pg_type AS used ON base.oid IN (used.oid, used.typbasetype, used.typelem)
 WHERE castsource >= 16384 AND casttarget < 16384 AND castcontext = 'i' AND prosqlbody IS NULL
   AND (used.oid = ANY (proargtypes) OR strpos(replace(lower(prosrc), '"', ''), CASE WHEN used.typname = ANY (proargnames) THEN '.' ELSE '' END || used.typname) > 0)
 UNION ALL
 -- IMMUTABLE is often declared for a cast that depends on the time zone.
-SELECT DISTINCT format('function %s computes a generated column, which replication would do in another time zone than the client''s; run ALTER FUNCTION %1$s SET TimeZone = ''UTC'', or another zone', function_id)
+SELECT DISTINCT 'generated-time-zone', ARRAY[function_id]::text[]
 FROM generating_functions WHERE coalesce(proconfig::text, '') !~* 'timezone=' AND definition ~* 'timestamptz|with time zone|to_timestamp'
 UNION ALL
-SELECT DISTINCT format('function %s uses %s, so the standby would compute another value for a generated column; run ALTER TABLE %s ALTER %I DROP EXPRESSION, and fill it in a trigger', function_id, call[1], attrelid::regclass, attname)
+SELECT DISTINCT 'generated-volatile',
+       ARRAY[function_id::text, call[1], attrelid::regclass::text, quote_ident(attname)]::text[]
 FROM generating_functions, regexp_replace(lower(definition), '(''[^'']*'')|' || ${comment-pattern}, '\1 ', 'g') AS code, regexp_match(
   -- A literal may be dynamic SQL, and a backslash may escape its quote.
   CASE WHEN code ~ '\m(execute\M|query_to_xml|ts_stat|dblink)|\\''' THEN code ELSE regexp_replace(code, '''[^'']*''', ' ', 'g') END,

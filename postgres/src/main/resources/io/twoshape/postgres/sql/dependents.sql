@@ -7,7 +7,7 @@ dependencies AS (
   UNION ALL
   SELECT classid, objid, deptype, format('column %I', attname) FROM plan JOIN pg_attribute ON attrelid = table_id AND attname = ANY (dropped)
   JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = table_id AND refobjsubid = attnum)
-SELECT format('%s depends on %s, which the migration removes; drop it first', pg_describe_object(classid, objid, 0), min(subject))
+SELECT 'migration-dependent', ARRAY[pg_describe_object(classid, objid, 0), min(subject)]::text[]
 FROM dependencies WHERE NOT EXISTS (SELECT FROM pg_trigger WHERE classid = tableoid AND objid = oid AND tgname ~ '^[!~]twoshape_')
   AND NOT EXISTS (SELECT FROM plan JOIN pg_rewrite ON ev_class = view_id OR EXISTS (
                     SELECT FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace WHERE pg_class.oid = ev_class AND starts_with(nspname, 'twoshape_table_'))

@@ -12,23 +12,23 @@ row_types AS (
   TABLE types),
 reserved_types AS (SELECT contypid FROM pg_constraint WHERE conname = 'reserved_by_twoshape'),
 columns AS (SELECT pg_attribute.* FROM plan, tables JOIN pg_attribute ON attrelid = oid WHERE attname = ANY (replaced))
-SELECT format('role %I does not own table %s; run ' || CASE relowner WHEN root_owner THEN 'GRANT %3$s TO %1$I' ELSE 'ALTER TABLE %2$s OWNER TO %3$s' END,
-              current_user, tables.oid, root_owner::regrole)
+SELECT CASE relowner WHEN root_owner THEN 'table-owner' ELSE 'partition-owner' END,
+       ARRAY[tables.oid::regclass::text, quote_ident(current_user), root_owner::regrole::text]::text[]
 FROM (SELECT relowner AS root_owner FROM plan JOIN pg_class ON oid = table_id) AS root, tables JOIN pg_class ON pg_class.oid = tables.oid WHERE NOT pg_has_role(relowner, 'USAGE')
 UNION
-SELECT format('contract could not reserve the name of table %s; run GRANT CREATE ON SCHEMA %I TO %s', table_id, nspname, relowner::regrole)
+SELECT 'schema-privilege', ARRAY[table_id::text, quote_ident(nspname), relowner::regrole::text]::text[]
 FROM plan, tables JOIN pg_class ON pg_class.oid = tables.oid JOIN pg_namespace ON pg_namespace.oid = relnamespace
 WHERE NOT has_schema_privilege(relowner, relnamespace, 'CREATE') AND NOT pg_has_role(nspowner, 'USAGE')
 UNION
-SELECT format('contract would move several relations named %I to schema %I; rename one', relname, view_schema)
+SELECT 'duplicate-relation-name', ARRAY[quote_ident(relname), quote_ident(view_schema)]::text[]
 FROM plan, pg_class WHERE oid IN (TABLE tables UNION SELECT indexrelid FROM pg_index WHERE indrelid IN (TABLE tables))
   OR relnamespace = to_regnamespace(quote_ident(view_schema)) AND relkind <> 'v'
 GROUP BY relname, view_schema HAVING count(*) > 1
 UNION
-SELECT format('role %I cannot create schemas; run GRANT CREATE ON DATABASE %I TO %1$I', current_user, current_database())
+SELECT 'create-schema-privilege', ARRAY[quote_ident(current_user), quote_ident(current_database())]::text[]
 WHERE NOT has_database_privilege(current_database(), 'CREATE')
 UNION
-SELECT format('%s depends on column %I, which the plan replaces; drop it first', pg_describe_object(classid, objid, objsubid), attname)
+SELECT 'column-dependent', ARRAY[pg_describe_object(classid, objid, objsubid), quote_ident(attname)]::text[]
 FROM columns JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = attrelid AND refobjsubid = attnum
 WHERE NOT EXISTS (SELECT FROM pg_attrdef WHERE classid = tableoid AND objid = oid AND adnum = attnum)
   AND NOT EXISTS (SELECT FROM pg_constraint WHERE classid = tableoid AND objid = oid AND contype = 'n')
@@ -36,12 +36,11 @@ WHERE NOT EXISTS (SELECT FROM pg_attrdef WHERE classid = tableoid AND objid = oi
                     AND (starts_with((SELECT nspname FROM pg_namespace WHERE pg_namespace.oid = relnamespace), 'twoshape_table_') OR relname = view_name AND relnamespace = to_regnamespace(quote_ident(installed_schema))))
   AND NOT EXISTS (SELECT FROM pg_trigger WHERE classid = tableoid AND objid = oid AND tgname ~ '^[!~]twoshape_')
 UNION
-SELECT format('column %I is generated; drop its expression first', attname) FROM columns WHERE attgenerated <> ''
+SELECT 'generated-column', ARRAY[quote_ident(attname)]::text[] FROM columns WHERE attgenerated <> ''
 UNION
-SELECT format('column %I has privileges of its own; grant them on the table instead', attname) FROM columns WHERE attacl <> '{}'
+SELECT 'column-privileges', ARRAY[quote_ident(attname)]::text[] FROM columns WHERE attacl <> '{}'
 UNION
-SELECT format('view %s reads whole rows of table %s, so contract would change the meaning of its field %I; name its columns first, or give the new column another name',
-              ev_class::regclass, tables.oid, name)
+SELECT 'view-reads-whole-rows', ARRAY[ev_class::regclass::text, tables.oid::regclass::text, quote_ident(name)]::text[]
 FROM plan, unnest(reused) AS name, tables JOIN pg_class ON pg_class.oid = tables.oid
   JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = tables.oid JOIN pg_rewrite ON classid = 'pg_rewrite'::regclass AND objid = pg_rewrite.oid
 WHERE strpos(ev_action::text, ':varattno 0 :vartype ' || reltype || ' ') > 0
@@ -49,76 +48,75 @@ WHERE strpos(ev_action::text, ':varattno 0 :vartype ' || reltype || ' ') > 0
                   WHERE classid = pg_rewrite.tableoid AND objid = pg_rewrite.oid AND starts_with((SELECT nspname FROM pg_namespace WHERE pg_namespace.oid = pronamespace), 'twoshape_table_'))
 UNION
 -- A function with an SQL-standard body is bound to the table, as a view is.
-SELECT format('function %s reads whole rows of table %s, so contract would change the meaning of its field %I; name its columns first, or give the new column another name',
-              pg_proc.oid::regprocedure, tables.oid, name)
+SELECT 'function-reads-whole-rows',
+       ARRAY[pg_proc.oid::regprocedure::text, tables.oid::regclass::text, quote_ident(name)]::text[]
 FROM plan, unnest(reused) AS name, tables JOIN pg_class ON pg_class.oid = tables.oid
   JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = tables.oid JOIN pg_proc ON classid = 'pg_proc'::regclass AND objid = pg_proc.oid
 WHERE strpos(prosqlbody::text, ':varattno 0 :vartype ' || reltype || ' ') > 0 AND NOT starts_with((SELECT nspname FROM pg_namespace WHERE pg_namespace.oid = pronamespace), 'twoshape_table_')
 UNION
-SELECT format('trigger %I mentions column %I, which the plan changes; change function %s first', tgname, name, tgfoid::regproc)
+SELECT 'trigger-mentions-column', ARRAY[quote_ident(tgname), quote_ident(name), tgfoid::regproc::text]::text[]
 FROM plan, unnest(retired) AS name, tables JOIN pg_trigger ON tgrelid = tables.oid JOIN pg_proc ON pg_proc.oid = tgfoid
 WHERE NOT tgisinternal AND (SELECT nspname FROM pg_namespace WHERE pg_namespace.oid = pronamespace) NOT LIKE 'twoshape%'
   AND prosrc || ' ' || replace(encode(tgargs, 'escape'), '\000', ' ') ~* ('\m' || regexp_replace(name, '\W', '.', 'g') || '\M')
 UNION
 -- A whole row as one argument or in a comparison still fits.
-SELECT format('trigger %I expands a whole row, whose columns the plan changes; name the columns in function %s first', tgname, tgfoid::regproc)
+SELECT 'trigger-expands-row', ARRAY[quote_ident(tgname), tgfoid::regproc::text]::text[]
 FROM plan, tables JOIN pg_trigger ON tgrelid = tables.oid JOIN pg_proc ON pg_proc.oid = tgfoid,
   regexp_replace(prosrc, '(row|json\w*|hstore)\s*\([^()]*\)|\w+\.\*[\s)]*(is\s+(not\s+)?distinct\s+from|[*<>!=]+)[\s(]*\w+\.\*', '', 'gi') AS body
 WHERE changes_columns AND NOT tgisinternal AND (SELECT nspname FROM pg_namespace WHERE pg_namespace.oid = pronamespace) NOT LIKE 'twoshape%'
   AND (body ~* '(\mnew|\mold|\$\d+)\s*\)?\s*\.\s*\*' OR num_nonnulls(tgoldtable, tgnewtable) > 0 AND body ~* '(\mselect|[,.])\s*\*')
 UNION
-SELECT format('function %s seems to use column %I of table %s, and would get the shape of its caller; give it a search_path with ALTER FUNCTION, or the new column another name',
-              oid::regprocedure, name, table_id)
+SELECT 'function-uses-reused-name', ARRAY[oid::regprocedure::text, quote_ident(name), table_id::text]::text[]
 FROM plan, unnest(reused) AS name, pg_proc
 WHERE (SELECT nspname FROM pg_namespace WHERE pg_namespace.oid = pronamespace) !~ '^(pg_|information_schema$|twoshape)' AND coalesce(proconfig::text, '') !~ 'search_path'
   AND prosrc ~* ('\m' || regexp_replace(name, '\W', '.', 'g') || '\M')
   AND prosrc ~* (SELECT '(?<![.]"?)\m' || regexp_replace(relname, '\W', '.', 'g') || '\M' FROM pg_class WHERE oid = table_id)
 UNION
-SELECT format('function %s returns rows of table %s from a fixed list of columns, which the plan changes; declare it with RETURNS TABLE', pg_proc.oid::regprocedure, table_id)
+SELECT 'function-returns-fixed-columns', ARRAY[pg_proc.oid::regprocedure::text, table_id::text]::text[]
 FROM plan JOIN pg_class ON pg_class.oid = table_id JOIN pg_proc ON prorettype = reltype JOIN pg_language ON pg_language.oid = prolang
 WHERE changes_columns AND (lanname = 'sql' OR prosrc ~* '\mreturn\s+query\M') AND prosrc !~* '(\mselect|\mdistinct|\mreturning|[.)])\s*\*|\mtable\M|\mselect\s+\w+\s+from\M'
 UNION
-SELECT format('function %s returns rows of table %s, whose field %I would have another meaning than in the new shape; declare it with RETURNS TABLE, or give the new column another name',
-              pg_proc.oid::regprocedure, table_id, name)
+SELECT 'function-returns-reused-name', ARRAY[pg_proc.oid::regprocedure::text, table_id::text, quote_ident(name)]::text[]
 FROM plan, unnest(reused) AS name, pg_proc
 WHERE pg_proc.oid >= 16384 AND (SELECT nspname FROM pg_namespace WHERE pg_namespace.oid = pronamespace) NOT LIKE 'twoshape%' AND (prorettype IN (TABLE row_types)
   OR EXISTS (SELECT FROM unnest(proallargtypes, proargmodes) AS parameters (type_id, mode) WHERE type_id IN (TABLE row_types) AND mode <> 'i'))
 UNION
-SELECT format('function %s takes a row of table %s and mentions column %I, which the plan changes; change it first', oid::regprocedure, table_id, name)
+SELECT 'function-takes-row', ARRAY[oid::regprocedure::text, table_id::text, quote_ident(name)]::text[]
 FROM plan, unnest(retired) AS name, pg_proc
 WHERE (SELECT nspname FROM pg_namespace WHERE pg_namespace.oid = pronamespace) NOT LIKE 'twoshape%' AND (SELECT reltype FROM pg_class WHERE oid = table_id) = ANY (proargtypes)
   AND prosrc ~* ('\m' || regexp_replace(name, '\W', '.', 'g') || '\M')
 UNION
-SELECT format('%s holds rows of table %s, which would not be converted; give it another type first, such as jsonb', pg_describe_object(classid, objid, objsubid), tables.oid)
+SELECT 'stored-row-type', ARRAY[pg_describe_object(classid, objid, objsubid), tables.oid::regclass::text]::text[]
 FROM plan, tables JOIN pg_type AS row_type ON typrelid = tables.oid
   JOIN pg_type ON pg_type.oid = row_type.oid OR pg_type.typbasetype = row_type.oid AND pg_type.oid IN (TABLE reserved_types)
   JOIN pg_depend ON refclassid = 'pg_type'::regclass AND refobjid IN (pg_type.oid, pg_type.typarray)
 WHERE replaced <> '{}' AND deptype = 'n'
   AND (classid = 'pg_type'::regclass AND objid NOT IN (TABLE reserved_types) OR EXISTS (SELECT FROM pg_class WHERE classid = tableoid AND oid = objid AND relkind <> 'v'))
 UNION
-SELECT 'the server does not count the writes in each shape; set track_counts = on' WHERE NOT current_setting('track_counts')::boolean
+SELECT 'track-counts', ARRAY['track_counts']::text[] WHERE NOT current_setting('track_counts')::boolean
 UNION
-SELECT format('%s may read only some columns of table %s, and the view reads all; grant it SELECT on the table, or on a view of those columns instead',
-              CASE grantee WHEN 0 THEN 'PUBLIC' ELSE 'role ' || grantee::regrole END, table_id)
+SELECT 'partial-select-privilege',
+       ARRAY[CASE grantee WHEN 0 THEN 'PUBLIC' ELSE 'role ' || grantee::regrole END, table_id::text]::text[]
 FROM plan JOIN pg_attribute ON attrelid = table_id AND NOT attisdropped, aclexplode(attacl)
 WHERE is_starting AND privilege_type = 'SELECT' AND NOT has_table_privilege(grantee, table_id, 'SELECT')
 UNION
-SELECT format('backfill must not fire trigger %I; run GRANT SET ON PARAMETER session_replication_role TO %I', tgname, current_user)
+SELECT 'replication-role-privilege', ARRAY[quote_ident(tgname), quote_ident(current_user)]::text[]
 FROM plan, tables JOIN pg_trigger ON tgrelid = tables.oid
 WHERE translated <> '{}' AND NOT tgisinternal AND tgname NOT LIKE '%twoshape\_%' AND NOT has_parameter_privilege('session_replication_role', 'SET')
 UNION
-SELECT format('backfill would fire trigger %I; run ALTER TABLE %s ENABLE TRIGGER %1$I', tgname, tables.oid)
+SELECT 'always-trigger-in-conversion', ARRAY[quote_ident(tgname), tables.oid::regclass::text]::text[]
 FROM plan, tables JOIN pg_trigger ON tgrelid = tables.oid
 WHERE translated <> '{}' AND tgenabled IN ('A', 'R') AND tgname NOT LIKE '%twoshape\_%'
 UNION
-SELECT format('table %s has the rule %I; drop it first', tables.oid, rulename) FROM tables JOIN pg_rewrite ON ev_class = tables.oid
+SELECT 'table-rule', ARRAY[tables.oid::regclass::text, quote_ident(rulename)]::text[]
+FROM tables JOIN pg_rewrite ON ev_class = tables.oid
 UNION
-SELECT format('table %s hides rows from its owner; run ALTER TABLE %1$s NO FORCE ROW LEVEL SECURITY', tables.oid)
+SELECT 'forced-row-security', ARRAY[tables.oid::regclass]::text[]
 FROM tables JOIN pg_class ON pg_class.oid = tables.oid WHERE relforcerowsecurity
 UNION
-SELECT format('table %s is a partition or takes part in inheritance; only a partitioned table as a whole is supported', table_id)
+SELECT 'inheritance', ARRAY[table_id]::text[]
 FROM plan JOIN pg_class ON oid = table_id JOIN pg_inherits ON inhrelid = table_id OR (inhparent = table_id AND relkind = 'r')
 UNION
-SELECT format('publication %I would send the new columns to subscribers that lack them; remove table %s from it', pubname, tables.oid)
+SELECT 'published-table', ARRAY[quote_ident(pubname), tables.oid::regclass::text]::text[]
 FROM tables JOIN pg_publication_tables ON format('%I.%I', schemaname, tablename) = tables.oid::text WHERE pubname <> 'twoshape'
 ORDER BY 1

@@ -14,15 +14,25 @@ import java.util.Map;
  */
 public record PlanCheck(
     Table table,
-    List<Blocker> blockers,
+    List<Finding> findings,
     Map<Outcome, Rows> outcomes,
     boolean sampledAllRows,
     List<String> estimates) {
   /** The sample size in rows, and the rates that the estimates assume. */
   public record Options(int sampleSize, long nodeRowsPerSecond, long linkMegabitsPerSecond) {}
 
-  /** A reason why the migration cannot start, and what the operator can do about it. */
-  public record Blocker(String reason, String remedy) {}
+  /** An object that fails the check {@code checkId}, and what the operator can do about it. */
+  public record Finding(
+      String checkId, Severity severity, String object, String message, String remedy) {}
+
+  /**
+   * An error or a warning stops the migration. {@code WAIVED} is a warning that the plan accepts.
+   */
+  public enum Severity {
+    ERROR,
+    WARNING,
+    WAIVED
+  }
 
   /** The result of translating one row. */
   public enum Outcome {
@@ -37,6 +47,10 @@ public record PlanCheck(
 
   /** A row's key and input columns, and its translation or error. */
   public record Example(String source, String result) {}
+
+  public boolean hasBlockers() {
+    return findings.stream().anyMatch(finding -> finding.severity() != Severity.WAIVED);
+  }
 
   public long countSampledRows() {
     return outcomes.values().stream().mapToLong(Rows::count).sum();
