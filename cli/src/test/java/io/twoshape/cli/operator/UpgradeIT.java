@@ -64,7 +64,7 @@ class UpgradeIT {
       cluster.runCommand(
           0, "migrate amend " + Installation.resolvePath("examples/split-address.yaml"));
       assertThat(cluster.runCommand(0, "migrate status").output())
-          .contains("postal-address, version 4");
+          .contains("postal-address, version 5");
       Map<String, JsonNode> amendedV1 = scanRows(app, "v1");
       Map<String, JsonNode> amendedV2 = scanRows(app, "v2");
       releasedV1.forEach(

@@ -71,7 +71,8 @@ final class ContinentalFormat {
     if (!isStreet(tokens, streetEnd, hasCountry)
         || (tokens.declinesAmbiguities()
             && (Ambiguities.isAmbiguousContinental(tokens, streetEnd, postalStart, countryStart)
-                || !Gazetteer.confirmsCity(tokens, cityStart, cityEnd, CONTINENTAL_COUNTRY)))) {
+                || !Gazetteer.confirmsCity(tokens, cityStart, cityEnd, CONTINENTAL_COUNTRY)))
+        || tokens.declinesLocality(new Locality(CONTINENTAL_COUNTRY, cityStart, cityEnd, countryStart, postalStart, cityStart, countryStart, tokens.getCount()))) {
       return;
     }
     tokens.addField(0, streetEnd, fields);

@@ -167,7 +167,7 @@ final class Gazetteer {
         .forEach((names, cities) -> addRegion(names).cities = indexCities(cities));
   }
 
-  private static HashIndex indexCities(List<String> cities) {
+  static HashIndex indexCities(List<String> cities) {
     LongStream.Builder hashes = LongStream.builder();
     cities.forEach(city -> addSpellings(city, hashes));
     return HashIndex.create(hashes.build().distinct().toArray());

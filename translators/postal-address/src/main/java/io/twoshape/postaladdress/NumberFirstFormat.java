@@ -101,6 +101,10 @@ record NumberFirstFormat(TokenClass countries, TokenClass regions, PostalCodeFor
                     hasPostalCode && tokens.getCharacter(postalStart, 1) != '0')))) {
       return true;
     }
+    if (tokens.declinesLocality(
+        new Locality(countries, line.getCityStart(), cityEnd, regionEnd, postalStart, postalEnd, countryStart, countryEnd))) {
+      return true;
+    }
     line.addFields(tokens, fields);
     tokens.addFieldWithoutFinalPeriod(line.getCityStart(), cityEnd, fields);
     tokens.addField(cityEnd, regionEnd, fields);

@@ -43,6 +43,14 @@ public sealed class PostalAddressTranslator implements Translator {
     }
   }
 
+  /** The translator of release 0.3.0, which also splits a text with a doubtful {@link Locality}. */
+  public static final class Version4 extends PostalAddressTranslator {
+    @Override
+    public int getVersion() {
+      return 4;
+    }
+  }
+
   @Override
   public String getName() {
     return "postal-address";
@@ -50,7 +58,7 @@ public sealed class PostalAddressTranslator implements Translator {
 
   @Override
   public int getVersion() {
-    return 4;
+    return 5;
   }
 
   @Override

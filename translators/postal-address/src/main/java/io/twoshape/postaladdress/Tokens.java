@@ -35,12 +35,12 @@ final class Tokens {
 
   private int count;
   private boolean version2;
-  private boolean declinesAmbiguities;
+  private int version;
 
   /** Removes the tokens, and returns the text for the next ones. */
   DecodedText clear(int translatorVersion) {
     version2 = translatorVersion == 2;
-    declinesAmbiguities = translatorVersion >= 4;
+    version = translatorVersion;
     Arrays.fill(masks, 0);
     Arrays.fill(lengths, 0);
     count = 0;
@@ -81,7 +81,12 @@ final class Tokens {
 
   /** Returns whether the translator's version applies {@link Ambiguities}. */
   boolean declinesAmbiguities() {
-    return declinesAmbiguities;
+    return version >= 4;
+  }
+
+  /** Returns whether the translator's version declines a text with {@code locality}. */
+  boolean declinesLocality(Locality locality) {
+    return version >= 5 && locality.isDoubtful(this);
   }
 
   int getCount() {

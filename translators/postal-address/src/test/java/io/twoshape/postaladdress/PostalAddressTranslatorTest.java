@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
 import io.twoshape.core.codec.ByteSlice;
-import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.plan.spi.TextFields;
 import io.twoshape.plan.spi.Translator;
 import java.io.IOException;
@@ -189,7 +188,6 @@ class PostalAddressTranslatorTest {
   }
 
   @Test
-  @ExpectedFailure("12 Elm St.*Gate")
   void declinesARemarkThatIsAlsoACity() {
     assertThat(TRANSLATOR.split("12 Elm St, Gate, OK, USA")).isNull();
   }
@@ -211,7 +209,7 @@ class PostalAddressTranslatorTest {
   @Test
   void resultsChangeOnlyWithTheVersion() {
     assertThat(Map.entry(TRANSLATOR.getVersion(), computeDigest(TRANSLATOR)))
-        .isEqualTo(Map.entry(4, 3_639_500_473L));
+        .isEqualTo(Map.entry(5, 1_316_591_987L));
   }
 
   /**
@@ -231,6 +229,23 @@ class PostalAddressTranslatorTest {
     Translator released = new PostalAddressTranslator.Version3();
     assertThat(Map.entry(released.getVersion(), computeDigest(released)))
         .isEqualTo(Map.entry(3, 3_693_151_465L));
+  }
+
+  @Test
+  void version4HasTheResultsOfTheRelease() {
+    Translator released = new PostalAddressTranslator.Version4();
+    assertThat(Map.entry(released.getVersion(), computeDigest(released)))
+        .isEqualTo(Map.entry(4, 3_639_500_473L));
+  }
+
+  @Test
+  void declinesADoubtfulLocalityAndSplitsAConfirmedOne() {
+    assertThat(loadExamples("localities.txt"))
+        .allSatisfy(
+            example -> {
+              assertThat(new PostalAddressTranslator.Version4().split(example.text())).isNotNull();
+              assertThat(splitText(example.text())).isEqualTo(example.expected());
+            });
   }
 
   @Test
