@@ -15,3 +15,5 @@ PostgreSQL marks one written shape for each operation. Its trigger restores the 
 **Rejected.** Refusing independent sets on the row store too would leave running plans, and connected transforms such as `x = f(a), y = g(a, b)`. Deriving only the outputs that read a changed column refuses a correct plan in which two lengths share a unit, so the set is closed over the reverse expressions, and a constant depends on the columns that read it.
 
 **Remains.** Below dual-shape a conflicting old-shape write derives every output, because a rolled-back plan must not stop the old application. No fix can exist: with the independent value kept, the shapes would disagree (`WrittenValuesTest.conflictingWriteAfterARollbackKeepsAnIndependentValue`).
+
+That conclusion was wrong: the row store now [lets such a row disagree](conflicting-write-after-rollback.md).

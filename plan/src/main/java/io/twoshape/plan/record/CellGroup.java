@@ -125,6 +125,10 @@ sealed class CellGroup permits PartialCellGroup {
         && Arrays.stream(sourceSlots).filter(cells::hasValue).anyMatch(cells::hasTombstone);
   }
 
+  boolean hasSourceValue(Cells cells) {
+    return Arrays.stream(sourceSlots).anyMatch(cells::hasValue);
+  }
+
   /** Removes the targets that depend on a source write whose translation failed. */
   void removeAffectedTargets(Cells cells, BitSet changed, BitSet written) {
     removeOutputs(cells, Direction.UP);
@@ -157,6 +161,11 @@ sealed class CellGroup permits PartialCellGroup {
     }
   }
 
+  /** Derives the other cells from values written in both shapes, even if those disagree. */
+  boolean tryConvertConflict(Cells cells) {
+    return false;
+  }
+
   RefusalException createDisagreement() {
     return operation.createFailure(
         Direction.UP, "clients wrote values in both shapes, which disagree under this plan");
@@ -181,9 +190,10 @@ sealed class CellGroup permits PartialCellGroup {
    *
    * @param written the result of {@link #findWrittenSlots} before the write
    * @param isDetermined whether the write determines the column of that name
-   * @param mayRefuse whether to refuse the write rather than replace an independent value
+   * @param mayRefuse whether to refuse the write rather than let the shapes disagree
+   * @return whether the shapes agree; if not, each has kept the values that clients wrote
    */
-  void applyChange(
+  boolean applyChange(
       Cells cells,
       Direction direction,
       BitSet changed,
@@ -196,13 +206,14 @@ sealed class CellGroup permits PartialCellGroup {
             : null;
     if (edited == null) {
       replaceOutputs(cells, direction);
-      return;
+      return true;
     }
     for (int i = 0; i < edited.length; i++) {
       if (edited[i] != null) {
         cells.set(targetSlots[i], edited[i], false);
       }
     }
+    return true;
   }
 
   /** Derives all outputs of {@code direction} from inputs that count as written. */

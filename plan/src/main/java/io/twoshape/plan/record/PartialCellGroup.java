@@ -33,7 +33,7 @@ final class PartialCellGroup extends CellGroup {
   }
 
   @Override
-  void applyChange(
+  boolean applyChange(
       Cells cells,
       Direction direction,
       BitSet changed,
@@ -43,39 +43,40 @@ final class PartialCellGroup extends CellGroup {
     Change change = describeChange(direction, changed, written);
     int[] outputSlots = getOutputSlots(direction);
     // Outputs that are all null hold nothing to keep, and no expression has run on them.
-    if (Arrays.stream(outputSlots).anyMatch(change.writtenSlots()::get)
-        && Arrays.stream(outputSlots).anyMatch(cells::hasValue)) {
-      Values values = deriveAgreeingValues(cells, change);
-      String replacedName =
-          values == null ? null : findReplacedInput(cells, direction, values, isDetermined);
-      if (values != null && replacedName == null) {
-        storeCells(cells, values, change);
-        return;
-      }
+    if (Arrays.stream(outputSlots).noneMatch(change.writtenSlots()::get)
+        || Arrays.stream(outputSlots).noneMatch(cells::hasValue)) {
+      replaceOutputs(cells, direction);
+      return true;
+    }
+    Values values = deriveUnwrittenValues(cells, change);
+    BitSet replaced = findReplacedInputs(cells, direction, values, isDetermined);
+    if (mayRefuse && !agreesInBothShapes(values)) {
+      throw new RefusalException(ErrorCode.BAD_REQUEST, dependencies.describeConflict(direction));
+    }
+    if (!replaced.isEmpty()) {
       if (mayRefuse) {
         throw new RefusalException(
             ErrorCode.BAD_REQUEST,
-            replacedName == null
-                ? dependencies.describeConflict(direction)
-                : "the amended plan derives another value for column '%s' of this failed row; patch only the column that fails, or change this one too"
-                    .formatted(replacedName));
+            "the amended plan derives another value for column '%s' of this failed row; patch only the column that fails, or change this one too"
+                .formatted(getInputNames(direction).get(replaced.nextSetBit(0))));
       }
+      replaced.stream().forEach(i -> change.writtenSlots().set(getInputSlots(direction)[i]));
+      values = deriveUnwrittenValues(cells, change);
     }
-    replaceOutputs(cells, direction);
+    storeCells(cells, values, change);
+    return agreesInBothShapes(values);
   }
 
-  /** Returns a column that an earlier attempt derived, and that would not read back as saved. */
-  private @Nullable String findReplacedInput(
+  /** Returns the inputs that an earlier attempt derived, and that would not read back as saved. */
+  private BitSet findReplacedInputs(
       Cells cells, Direction direction, Values values, Predicate<String> isDetermined) {
     int[] slots = getInputSlots(direction);
     @Nullable Object[] inputs = direction == Direction.UP ? values.sources() : values.targets();
-    for (int i = 0; i < slots.length; i++) {
-      if (!Objects.equals(cells.get(slots[i]), inputs[i])
-          && isDetermined.test(getInputNames(direction).get(i))) {
-        return getInputNames(direction).get(i);
-      }
-    }
-    return null;
+    return selectIndexes(
+        slots.length,
+        i ->
+            !Objects.equals(cells.get(slots[i]), inputs[i])
+                && isDetermined.test(getInputNames(direction).get(i)));
   }
 
   @Override
@@ -93,11 +94,27 @@ final class PartialCellGroup extends CellGroup {
   @Override
   void convertBothShapes(Cells cells) {
     Change change = new Change(findWrittenSlots(cells), new BitSet());
-    Values values = deriveAgreeingValues(cells, change);
-    if (values == null) {
+    Values values = deriveUnwrittenValues(cells, change);
+    if (!agreesInBothShapes(values)) {
       throw createDisagreement();
     }
     storeCells(cells, values, change);
+  }
+
+  @Override
+  boolean tryConvertConflict(Cells cells) {
+    if (!isWrittenInBothShapes(cells)) {
+      return false;
+    }
+    Change change = new Change(findWrittenSlots(cells), new BitSet());
+    try {
+      Values values = deriveUnwrittenValues(cells, change);
+      storeValues(cells, sourceSlots, values.sources(), change);
+      storeValues(cells, targetSlots, values.targets(), change);
+      return true;
+    } catch (RefusalException e) {
+      return false;
+    }
   }
 
   @Override
@@ -121,16 +138,17 @@ final class PartialCellGroup extends CellGroup {
   }
 
   /**
-   * Derives every cell that is not written, unless the shapes would disagree. An unaffected one
-   * changes only if an earlier attempt derived it.
+   * Derives every cell that is not written. An unaffected one changes only if an earlier attempt
+   * derived it.
    */
-  private @Nullable Values deriveAgreeingValues(Cells cells, Change change) {
+  private Values deriveUnwrittenValues(Cells cells, Change change) {
     @Nullable Object[] sources =
         deriveValues(cells, Direction.DOWN, readValues(cells, targetSlots), change);
-    @Nullable Object[] targets = deriveValues(cells, Direction.UP, sources, change);
-    return dependencies.checkAgreement(Direction.UP, sources, targets)
-        ? new Values(sources, targets)
-        : null;
+    return new Values(sources, deriveValues(cells, Direction.UP, sources, change));
+  }
+
+  private boolean agreesInBothShapes(Values values) {
+    return dependencies.checkAgreement(Direction.UP, values.sources(), values.targets());
   }
 
   private void storeCells(Cells cells, Values values, Change change) {

@@ -25,7 +25,7 @@ final class RecordConverter {
   /**
    * Why the current plan cannot convert a group.
    *
-   * @param readable whether an earlier plan has converted it instead
+   * @param readable whether an earlier plan, or a conflicting write, gives its values instead
    * @param untranslated whether a source value failed when it was written
    */
   record Failure(RefusalException cause, boolean readable, boolean untranslated) {}
@@ -93,9 +93,23 @@ final class RecordConverter {
       return new Failure(
           e,
           !group.operation.lacksTimeZoneDatabase()
-              && tryEarlierPlans(cells, group, untranslated ? cells.getFailedAttempt() : 0),
+              && (tryEarlierPlans(cells, group, untranslated ? cells.getFailedAttempt() : 0)
+                  || tryConvertConflict(cells, group)),
           untranslated);
     }
+  }
+
+  /** Repeats the result of a write after which the shapes disagreed, with that write's plan. */
+  private boolean tryConvertConflict(Cells cells, CellGroup group) {
+    // Only a source cell with a value can hold the mark.
+    return (group.isMarkedUntranslated(cells) || !group.hasSourceValue(cells))
+        && earlierAttempts.stream()
+            .filter(attempt -> attempt.number() == cells.getFailedAttempt())
+            .findFirst()
+            .map(attempt -> attempt.findCounterpart(group))
+            .orElse(Optional.of(group))
+            .filter(writer -> writer.tryConvertConflict(cells))
+            .isPresent();
   }
 
   /** Stops at a plan that this node cannot compile, since other nodes may use that one. */

@@ -292,9 +292,13 @@ public final class TableMapper implements RecordMapper {
       try {
         if (write.insert() || sourceUnreadable) {
           group.replaceOutputs(cells, Direction.UP);
-        } else {
-          group.applyChange(
-              cells, Direction.UP, changed, written[i], write::determinesColumn, targetWritable);
+          continue;
+        }
+        // The old application must outlive a rollback, and the failed rows that it left.
+        boolean mayRefuse = targetWritable && !write.wasUntranslated(group);
+        if (group.applyChange(
+            cells, Direction.UP, changed, written[i], write::determinesColumn, mayRefuse)) {
+          continue;
         }
       } catch (RefusalException e) {
         // A defective plan must not stop the old application, so the row stays unconverted for
@@ -310,10 +314,10 @@ public final class TableMapper implements RecordMapper {
         } else {
           group.removeAffectedTargets(cells, changed, written[i]);
         }
-        group.markUntranslated(cells);
-        cells.setFailedAttempt(attempt);
-        converted = false;
       }
+      group.markUntranslated(cells);
+      cells.setFailedAttempt(attempt);
+      converted = false;
     }
     return converted;
   }

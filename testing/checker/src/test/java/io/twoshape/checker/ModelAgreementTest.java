@@ -58,11 +58,19 @@ class ModelAgreementTest {
   @Test
   void modelGivesTheStoresRowsAfterRandomPatchesAndAmendments() {
     for (int run = 0; run < 60; run++) {
-      runHistory();
+      runHistory(Migration.Stage.DUAL, PLANS.size());
     }
   }
 
-  private void runHistory() {
+  @Test
+  void modelGivesTheStoresRowsAfterConflictingPatchesBelowDualShape() {
+    for (int run = 0; run < 60; run++) {
+      // Under the last plan, such a patch can make the new shape unreadable.
+      runHistory(Migration.Stage.EXPANDED, PLANS.size() - 1);
+    }
+  }
+
+  private void runHistory(Migration.Stage sourceWriteStage, int planCount) {
     TableModel tableModel = shapes.getFirst().getTable();
     PlanModel plan = model.findPlan(1);
     Table table = PLANS.getFirst().attach(SCHEMA.getFirst(), 1).withStage(Migration.Stage.DUAL);
@@ -80,7 +88,7 @@ class ModelAgreementTest {
     StringBuilder steps = new StringBuilder();
     for (int step = 2; step < 30; step++) {
       if (random.nextInt(10) == 0) {
-        int index = random.nextInt(PLANS.size());
+        int index = random.nextInt(planCount);
         steps.append("\namend ").append(index);
         table = PLANS.get(index).amend(table, step);
         mapper = RecordMappers.create(table);
@@ -89,9 +97,12 @@ class ModelAgreementTest {
         plan = amended;
       } else {
         ShapeModel shape = shapes.get(random.nextInt(2));
-        Row patch = generatePatch(shape);
+        Row patch = generatePatch(shape, sourceWriteStage == Migration.Stage.DUAL);
         try {
-          record = mapper.patch(record, shape.toString(), patch, step);
+          record =
+              RecordMappers.create(
+                      shape.equals(shapes.getFirst()) ? table.withStage(sourceWriteStage) : table)
+                  .patch(record, shape.toString(), patch, step);
         } catch (RefusalException e) {
           continue;
         }
@@ -110,7 +121,10 @@ class ModelAgreementTest {
     }
   }
 
-  private Row generatePatch(ShapeModel shape) {
+  /**
+   * A failed row does not keep a null that a write adds to a derived column, but the model does.
+   */
+  private Row generatePatch(ShapeModel shape, boolean includesNulls) {
     Row.Builder patch = Row.builder();
     shape.getShape().columns().stream()
         .filter(_ -> random.nextInt(3) == 0)
@@ -118,7 +132,7 @@ class ModelAgreementTest {
             column -> {
               List<Object> values =
                   column.type() == ColumnType.TEXT
-                      ? Arrays.asList("A-7", "12", "A-7-13", null)
+                      ? Arrays.asList("A-7", "12", "A-7-13", includesNulls ? null : "B")
                       : Arrays.asList(2L, 10L, 13L, 200L, -4L);
               patch.set(column.name(), values.get(random.nextInt(values.size())));
             });

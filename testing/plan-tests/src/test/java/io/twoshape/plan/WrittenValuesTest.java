@@ -110,7 +110,8 @@ class WrittenValuesTest {
         .enterStage(Stage.RETAINED)
         .assertRow("v1", "{'kg':50,'cm':'0'}")
         .putRow("v1", "{'kg':50,'cm':'30'}")
-        .assertRow("v1", "{'kg':50,'cm':'30'}");
+        .assertRow("v1", "{'kg':50,'cm':'30'}")
+        .assertRow("v2", "{'g':5000,'mm':300}");
   }
 
   @Test
@@ -125,7 +126,6 @@ class WrittenValuesTest {
   }
 
   @Test
-  @ExpectedFailure("1750.*1000")
   void conflictingWriteAfterARollbackKeepsAnIndependentValue() {
     StoredRow row =
         new StoredRow(parseTable("net integer, tare integer"))
@@ -135,6 +135,41 @@ class WrittenValuesTest {
             .patchRow("v1", "{'tare':2}");
 
     assertThat(row.readRow("v2").get("net_g")).isEqualTo(1750L);
+    assertThat(row.findProblem(RowProblem.FAILED)).contains("disagree");
+    row.finishMigration(Stage.DISCARDED).assertRow("v1", "{'net':1,'tare':2}");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "v2 | {'gross_g':4750} | {'net':1,'tare':3,'note':'a'} | 1750",
+        "v2 | {'net_g':1000}   | {'net':1,'tare':3,'note':'a'} | 1000",
+        "v1 | {'net':2}        | {'net':2,'tare':3,'note':'a'} | 2000"
+      })
+  void conflictOutlastsOtherWritesAndAttemptsUntilItIsCorrected(
+      String shape, String correction, String expectedSource, long expectedNet) {
+    StoredRow row =
+        new StoredRow(parseTable("net integer, tare integer, note text"))
+            .runPlan(GROSS_WEIGHT)
+            .putRow("v2", "{'net_g':1750,'gross_g':2750}")
+            .enterStage(Stage.EXPANDED)
+            .putRow("v1", "{'net':1,'tare':2}")
+            .enterStage(Stage.RETAINED)
+            .runPlan(GROSS_WEIGHT.replace("(net + tare)", "(net + 4 / (tare - 2))"))
+            .assertRow("v2", "{'net_g':1750,'gross_g':3000}")
+            .runPlan(GROSS_WEIGHT)
+            .putRow("v2", "{'net_g':1750,'gross_g':3000,'note':'a'}")
+            .assertRow("v1", "{'net':1,'tare':2,'note':'a'}")
+            .patchRow("v1", "{'tare':3}")
+            .assertRow("v2", "{'net_g':1750,'gross_g':4000,'note':'a'}");
+    assertThat(row.findProblem(RowProblem.FAILED)).contains("disagree");
+
+    row.patchRow(shape, correction).assertRow("v1", expectedSource);
+
+    assertThat(row.findProblem(RowProblem.FAILED)).isNull();
+    assertThat(row.readRow("v2").get("net_g")).isEqualTo(expectedNet);
   }
 
   @Test

@@ -72,7 +72,16 @@ final class ContinentalFormat {
         || (tokens.declinesAmbiguities()
             && (Ambiguities.isAmbiguousContinental(tokens, streetEnd, postalStart, countryStart)
                 || !Gazetteer.confirmsCity(tokens, cityStart, cityEnd, CONTINENTAL_COUNTRY)))
-        || tokens.declinesLocality(new Locality(CONTINENTAL_COUNTRY, cityStart, cityEnd, countryStart, postalStart, cityStart, countryStart, tokens.getCount()))) {
+        || tokens.declinesLocality(
+            new Locality(
+                CONTINENTAL_COUNTRY,
+                cityStart,
+                cityEnd,
+                countryStart,
+                postalStart,
+                cityStart,
+                countryStart,
+                tokens.getCount()))) {
       return;
     }
     tokens.addField(0, streetEnd, fields);

@@ -59,10 +59,13 @@ record Locality(
             ? DIGIT_COUNTS_BY_COUNTRY.get(tokens.hashPhrase(countryStart, countryEnd))
             : null;
     return digitCount != null
-        && digitCount != CharMatcher.inRange('0', '9').countIn(tokens.getText(postalStart, postalEnd));
+        && digitCount
+            != CharMatcher.inRange('0', '9').countIn(tokens.getText(postalStart, postalEnd));
   }
 
-  /** Oklahoma has a town named Gate. Only its own ZIP code, or a city's size, rules out a remark. */
+  /**
+   * Oklahoma has a town named Gate. Only its own ZIP code, or a city's size, rules out a remark.
+   */
   private boolean mayBeRemark(Tokens tokens) {
     for (int i = cityStart; i < cityEnd; i++) {
       if (REMARK_WORDS.findEntry(tokens.hashPhrase(i, i + 1)) == 0) {

@@ -102,7 +102,15 @@ record NumberFirstFormat(TokenClass countries, TokenClass regions, PostalCodeFor
       return true;
     }
     if (tokens.declinesLocality(
-        new Locality(countries, line.getCityStart(), cityEnd, regionEnd, postalStart, postalEnd, countryStart, countryEnd))) {
+        new Locality(
+            countries,
+            line.getCityStart(),
+            cityEnd,
+            regionEnd,
+            postalStart,
+            postalEnd,
+            countryStart,
+            countryEnd))) {
       return true;
     }
     line.addFields(tokens, fields);

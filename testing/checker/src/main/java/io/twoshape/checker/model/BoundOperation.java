@@ -113,7 +113,10 @@ record BoundOperation(
     return true;
   }
 
-  /** Derives only the outputs that depend on the changed inputs, if the shapes then agree. */
+  /**
+   * Derives only the outputs that depend on the changed inputs. A write after which the shapes
+   * disagree keeps the other written outputs too, if the store accepts it.
+   */
   private boolean tryChangePart(Cell[] previousInput, Cell[] input, Cell[] output) {
     if (dependencies == null
         || Arrays.stream(readValues(output, outputIndexes)).allMatch(Objects::isNull)) {
@@ -128,8 +131,11 @@ record BoundOperation(
     affected.inputs().stream()
         .map(i -> inputIndexes[i])
         .forEach(index -> input[index] = input[index].withWritten(direction, true));
-    return reverseDirection().hasWrittenInput(output)
-        && (tryDeriveUnwritten(input, output) || hasFailedOutput(output));
+    if (!reverseDirection().hasWrittenInput(output)) {
+      return false;
+    }
+    var _ = tryDeriveUnwritten(input, output);
+    return true;
   }
 
   private boolean tryDeriveUnwritten(Cell[] input, Cell[] output) {
