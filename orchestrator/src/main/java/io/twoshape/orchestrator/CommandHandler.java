@@ -183,7 +183,8 @@ final class CommandHandler {
       String cause = "replaced by '" + command.formatCommandLine() + "' from " + request.operator();
       // A rollback may supersede a committed epoch, which then never becomes active.
       changes.addAll(
-          command instanceof Command.Rollback && state.isEpochSupersedable()
+          (command instanceof Command.Rollback || command instanceof Command.EnableOldShape)
+                  && state.isEpochSupersedable()
               ? previous.finishWith(
                   new CommandResult.Refused(cause + " " + context.describePhaseAndSite(), false))
               : goals.stopGoal(previous, cause));

@@ -67,9 +67,11 @@ final class Gates {
     }
     gates.addAll(
         switch (command) {
-          case Command.Start _ -> List.of(createPurgeGate());
+          case Command.Start _, Command.Cleanup _ -> List.of(createPurgeGate());
           case Command.Advance advance when phase == Phase.CONTRACT ->
               List.of(createQuietGate(step, step.getTable().shape(), advance.force()));
+          case Command.DisableOldShape disable ->
+              List.of(createQuietGate(step, step.getTable().shape(), disable.force()));
           case Command.Rollback rollback when phase == Phase.EXPAND ->
               List.of(createQuietGate(step, step.getMigration().target(), rollback.force()));
           case Command.Discard discard ->
@@ -88,6 +90,7 @@ final class Gates {
   /** Returns why the gates of {@code step} cannot open without a repair by the operator. */
   Optional<String> findFault(Step step) {
     if (step.transition() instanceof Transition.Expand
+        || (step.transition() instanceof Transition.Cleanup && !createPurgeGate().open())
         || (step.transition() instanceof Transition.Detach && !createStandbyPurgeGate().open())) {
       return work.findPausedPurge();
     }
@@ -138,13 +141,13 @@ final class Gates {
 
   private Gate createActiveGate(Step step) {
     Gate active = epochs.createActiveGate();
-    if (!active.open()
-        && step.transition() instanceof Transition.Rollback
-        && context.state().isEpochSupersedable()) {
+    if (!active.open() && step.isUndo() && context.state().isEpochSupersedable()) {
       return new Gate(
           active.name(),
           true,
-          "the rollback supersedes the pending epoch " + context.getEpoch().number());
+          (step.transition() instanceof Transition.Rollback ? "the rollback" : "this step")
+              + " supersedes the pending epoch "
+              + context.getEpoch().number());
     }
     return active;
   }

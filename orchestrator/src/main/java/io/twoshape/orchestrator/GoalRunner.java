@@ -4,7 +4,6 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.Gate;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.epoch.Epoch;
-import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
 import io.twoshape.core.epoch.Transitions;
 import io.twoshape.orchestrator.api.Command;
@@ -255,15 +254,10 @@ final class GoalRunner {
   }
 
   private List<Change> takeStep(Goal goal, Step step) {
-    boolean forward =
-        step.transition() instanceof Transition.Advance
-            || step.transition() instanceof Transition.CreateTables
-            || step.startsAttempt();
-    boolean supersedable = forward && !step.to().sealed() && step.to().phase() != Phase.CONTRACT;
     List<Change> changes =
         new ArrayList<>(
             List.of(
-                new Change.EpochChange(step.to(), supersedable),
+                new Change.EpochChange(step.to(), step.isSupersedable()),
                 new Change.GoalChange(goal.markStepTaken()),
                 WorkScheduler.planWork(state.getWork(), step),
                 context.createEvent(goal.operator(), step.getDescription(), step.to())));

@@ -23,6 +23,7 @@ final class RequestValidator {
     return switch (command) {
       case Command.Cancel cancel -> checkText("request_id", cancel.requestId(), NAME_LENGTH_MAX);
       case Command.Discard discard -> checkText("table", discard.table(), NAME_LENGTH_MAX);
+      case Command.Cleanup cleanup -> checkText("table", cleanup.table(), NAME_LENGTH_MAX);
       case Command.PlanChange change ->
           checkText("file_name", change.fileName(), FILE_NAME_LENGTH_MAX);
       case Command.CreateTables create ->

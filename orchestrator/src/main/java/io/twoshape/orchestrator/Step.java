@@ -35,8 +35,25 @@ record Step(Transition transition, Epoch from, Epoch to) {
   /** Returns whether no rollback can undo this step. */
   boolean isIrreversible() {
     return transition instanceof Transition.Discard
+        || transition instanceof Transition.Cleanup
         || transition instanceof Transition.Detach
         || (transition instanceof Transition.Advance && to.phase() == Phase.CONTRACT);
+  }
+
+  /** Returns whether this step may follow a supersedable epoch that is not active yet. */
+  boolean isUndo() {
+    return transition instanceof Transition.Rollback
+        || transition instanceof Transition.EnableOldShape;
+  }
+
+  /** Returns whether an undo may follow this step before its epoch is active. */
+  boolean isSupersedable() {
+    boolean forward =
+        transition instanceof Transition.Advance
+            || transition instanceof Transition.CreateTables
+            || transition instanceof Transition.DisableOldShape
+            || startsAttempt();
+    return forward && !to.sealed() && to.phase() != Phase.CONTRACT;
   }
 
   String getDescription() {
@@ -54,8 +71,16 @@ record Step(Transition transition, Epoch from, Epoch to) {
       case Transition.Abort _ -> "abort the cutover and reopen site " + to.primarySite();
       case Transition.Discard _ ->
           "discard shape " + getMigration().target().name() + " of table " + getTable().name();
+      case Transition.DisableOldShape _ -> "disable " + describeOldShape();
+      case Transition.EnableOldShape _ -> "enable " + describeOldShape();
+      case Transition.Cleanup cleanup ->
+          "clean up table " + Transitions.selectCleanupTable(from, cleanup.table()).name();
       case Transition.FinishPurge _ -> "finish the purge";
       case Transition.Detach _ -> "detach site " + to.primarySite().getOther();
     };
+  }
+
+  private String describeOldShape() {
+    return "shape " + getTable().shape().name() + " of table " + getTable().name();
   }
 }

@@ -107,6 +107,10 @@ final class StepPlanner {
       case Command.Detach _ -> List.of(new Step(new Transition.Detach(), epoch));
       case Command.Discard discard ->
           List.of(new Step(new Transition.Discard(discard.table()), epoch));
+      case Command.DisableOldShape _ -> List.of(new Step(new Transition.DisableOldShape(), epoch));
+      case Command.EnableOldShape _ -> List.of(new Step(new Transition.EnableOldShape(), epoch));
+      case Command.Cleanup cleanup ->
+          List.of(new Step(new Transition.Cleanup(cleanup.table()), getEpochAfterPurge()));
       case Command.CreateTables create -> {
         List<Table> tables = SchemaFile.parse(create.fileName(), create.schemaText());
         yield List.of(checkSize(new Step(new Transition.CreateTables(tables), epoch)));
@@ -114,13 +118,16 @@ final class StepPlanner {
     };
   }
 
-  private Step planExpand(Plan plan) {
-    Epoch from = state.getEpoch();
+  /** A step that follows this epoch has the gate "purge", which waits for it. */
+  private Epoch getEpochAfterPurge() {
+    Epoch epoch = state.getEpoch();
+    return Transitions.isPurging(epoch)
+        ? Transitions.applyTransition(epoch, new Transition.FinishPurge())
+        : epoch;
+  }
 
-    if (Transitions.isPurging(from)) {
-      // The step's gate waits for this epoch.
-      from = Transitions.applyTransition(from, new Transition.FinishPurge());
-    }
+  private Step planExpand(Plan plan) {
+    Epoch from = getEpochAfterPurge();
     Transitions.requireIdle(from);
     boolean movesSite = plan.targetSite() == from.primarySite().getOther();
     if (!movesSite && plan.operations().isEmpty()) {
@@ -155,7 +162,8 @@ final class StepPlanner {
     }
     List<Step> steps = new ArrayList<>();
     while (epoch.phase() != target) {
-      steps.add(new Step(transition, epoch));
+      boolean enables = !forward && Transitions.isOldShapeDisabled(epoch);
+      steps.add(new Step(enables ? new Transition.EnableOldShape() : transition, epoch));
       epoch = steps.getLast().getOutcome();
     }
     return steps;

@@ -68,7 +68,7 @@ public final class ExportCommand implements Callable<Integer> {
       Shape shape =
           shapeName == null
               ? table.getDefaultReadShape()
-              : TableOption.selectShape("readable", shapeName, table.getReadableShapes());
+              : TableOption.selectShape("readable", shapeName, table.getServedShapes());
       if (unparsedOnly && table.getReadableShapes().getLast().constraints().isEmpty()) {
         throw CommandException.forBadInput(
             "--unparsed: table "

@@ -44,6 +44,19 @@ public sealed interface Transition {
   /** Drops the migration whose purge is complete. */
   record FinishPurge() implements Transition {}
 
+  /** Refuses the old shape as contract would, while rows keep both shapes. */
+  record DisableOldShape() implements Transition {}
+
+  /** Undoes {@link DisableOldShape}. */
+  record EnableOldShape() implements Transition {}
+
+  /**
+   * Removes what a contract has left in the database.
+   *
+   * @param table null for the table that was contracted last, of those that need a cleanup
+   */
+  record Cleanup(@Nullable String table) implements Transition {}
+
   /** Ends replication to the standby site. */
   record Detach() implements Transition {}
 }

@@ -46,29 +46,50 @@ public final class Transitions {
         decision ? "no site is sealed" : "a cutover is undecided");
     if (transition instanceof Transition.CreateTables create) {
       return createTables(current, create.tables());
-    } else if (transition instanceof Transition.Expand expand) {
+    }
+    if (transition instanceof Transition.Expand expand) {
       return enterExpand(current, expand);
-    } else if (transition instanceof Transition.Amend amend) {
+    }
+    if (transition instanceof Transition.Amend amend) {
       requireMigrating(current);
-      return replaceTables(current, substituteTable(current, amend.table()));
-    } else if (transition instanceof Transition.Advance advance) {
+      requireOldShapeEnabled(current);
+      return replaceTables(current, attachAttempt(current, amend.table()));
+    }
+    if (transition instanceof Transition.Advance advance) {
       return enterPhase(current, getNextPhase(current), advance.movesSite(), current.replicating());
-    } else if (transition instanceof Transition.Rollback rollback) {
+    }
+    if (transition instanceof Transition.Rollback rollback) {
       Phase previous = getPreviousPhase(current);
+      requireOldShapeEnabled(current);
       boolean replicating =
           previous == BASELINE ? rollback.replicatedBefore() : current.replicating();
       return enterPhase(current, previous, rollback.movesSite(), replicating);
-    } else if (transition instanceof Transition.HandOver) {
+    }
+    if (transition instanceof Transition.HandOver) {
       return current.handOver();
-    } else if (transition instanceof Transition.Abort) {
+    }
+    if (transition instanceof Transition.Abort) {
       return replaceTables(current, current.tables());
-    } else if (transition instanceof Transition.Discard discard) {
+    }
+    if (transition instanceof Transition.Discard discard) {
       return discardRetainedShape(current, discard.table());
-    } else if (transition instanceof Transition.FinishPurge) {
+    }
+    if (transition instanceof Transition.FinishPurge) {
       requireState(current, isPurging(current), "no purge is running");
       return replaceTables(current, current.tables().stream().map(Table::finishMigration).toList());
-    } else if (transition instanceof Transition.Detach) {
-
+    }
+    if (transition instanceof Transition.DisableOldShape) {
+      return disableOldShape(current);
+    }
+    if (transition instanceof Transition.EnableOldShape) {
+      return enableOldShape(current);
+    }
+    if (transition instanceof Transition.Cleanup cleanup) {
+      requireIdle(current);
+      Table cleaned = selectCleanupTable(current, cleanup.table()).withCleanedUp(true);
+      return replaceTables(current, substituteTable(current, cleaned));
+    }
+    if (transition instanceof Transition.Detach) {
       requireState(current, current.replicating(), "no standby site is attached");
       return createSuccessor(current, current.phase(), false, current.tables());
     }
@@ -79,6 +100,7 @@ public final class Transitions {
   public static Optional<Epoch> findNextSeal(Epoch current) {
     return current.replicating()
             && !current.sealed()
+            && !isOldShapeDisabled(current)
             && EnumSet.of(READ_FLIP, SITE_CUTOVER).contains(current.phase())
         ? Optional.of(
             enterPhase(
@@ -107,6 +129,10 @@ public final class Transitions {
   /** Returns whether a contracted or discarded shape is still stored. */
   public static boolean isPurging(Epoch epoch) {
     return !isMigrating(epoch) && findChangingTable(epoch).isPresent();
+  }
+
+  public static boolean isOldShapeDisabled(Epoch epoch) {
+    return epoch.tables().stream().anyMatch(Table::isOldShapeDisabled);
   }
 
   /** Returns the one table that is being migrated or purged. */
@@ -141,7 +167,7 @@ public final class Transitions {
         current,
         EXPAND,
         current.replicating() || expand.movesSite(),
-        substituteTable(current, expand.table()));
+        attachAttempt(current, expand.table()));
   }
 
   private static Epoch enterPhase(
@@ -182,6 +208,54 @@ public final class Transitions {
     Table discarded =
         selectRetainedTable(current, tableName).withStage(Stage.DISCARDED, current.number() + 1);
     return replaceTables(current, substituteTable(current, discarded));
+  }
+
+  private static Epoch disableOldShape(Epoch current) {
+    requireMigrating(current);
+    Table table = findChangingTable(current).orElseThrow();
+    requireState(current, table.hasTwoReadableShapes(), "the plan retires no shape");
+    requireState(
+        current,
+        current.phase() == SITE_CUTOVER,
+        "the old shape can be disabled only in phase site-cutover; advance to it first");
+    requireState(current, !table.isOldShapeDisabled(), "the old shape is already disabled");
+    return replaceTables(current, substituteTable(current, table.withStage(Stage.SOURCE_DISABLED)));
+  }
+
+  private static Epoch enableOldShape(Epoch current) {
+    requireState(current, current.phase() != CONTRACT, "contract has retired the old shape");
+    requireState(current, isOldShapeDisabled(current), "the old shape is not disabled");
+    Table table = findChangingTable(current).orElseThrow();
+    return replaceTables(current, substituteTable(current, table.withStage(Stage.FLIPPED)));
+  }
+
+  /** Returns the table that a cleanup of {@code tableName} applies to. */
+  public static Table selectCleanupTable(Epoch current, @Nullable String tableName) {
+    return current.tables().stream()
+        .filter(Table::needsCleanup)
+        .filter(table -> tableName == null || table.name().equals(tableName))
+        .max(Comparator.comparingLong(Table::shapeAttempt))
+        .orElseThrow(
+            () -> new IllegalTransitionException(current, describeNoCleanup(current, tableName)));
+  }
+
+  private static String describeNoCleanup(Epoch current, @Nullable String tableName) {
+    if (tableName == null) {
+      return "no contracted table needs a cleanup";
+    }
+    Table table = current.findTable(tableName);
+    if (table == null || table.retiredShapes().isEmpty()) {
+      return "table " + tableName + " has not been contracted";
+    }
+    return table.cleanedUp()
+        ? "table " + tableName + " is already cleaned up"
+        : "table " + tableName + " keeps a rolled-back shape; run 'migrate discard' first";
+  }
+
+  /** A plan or a catalog describes {@code attempt}, and neither knows of earlier cleanups. */
+  private static List<Table> attachAttempt(Epoch current, Table attempt) {
+    Table known = current.findTable(attempt.name());
+    return substituteTable(current, attempt.withCleanedUp(known != null && known.cleanedUp()));
   }
 
   private static List<Table> substituteTable(Epoch current, Table changed) {
@@ -226,6 +300,13 @@ public final class Transitions {
   /** Throws {@link IllegalTransitionException} at baseline and after contract. */
   public static void requireMigrating(Epoch current) {
     requireState(current, isMigrating(current), "no migration is in progress");
+  }
+
+  private static void requireOldShapeEnabled(Epoch current) {
+    requireState(
+        current,
+        !isOldShapeDisabled(current),
+        "the old shape is disabled; run 'migrate enable-old-shape' first");
   }
 
   private static void requireState(Epoch current, boolean condition, String reason) {

@@ -53,7 +53,9 @@ public record Migration(
     /** Expand was rolled back. Rows behave as in EXPANDED. */
     RETAINED,
     /** Only the source is served. Target columns are being purged. */
-    DISCARDED
+    DISCARDED,
+    /** Rows behave as in FLIPPED, but requests in the source shape are refused. */
+    SOURCE_DISABLED
   }
 
   Migration withStage(Stage newStage, long newFloorEpoch) {

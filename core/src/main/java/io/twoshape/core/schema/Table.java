@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param nextColumnId the lowest column id that no shape of this table has used
  * @param shapeAttempt the {@link Migration#attempt} whose contract left {@code shape}; 0 for a
  *     table's first shape, and after a contract by a release before 0.3.0
+ * @param cleanedUp whether a cleanup has followed the last contract
  */
 public record Table(
     int id,
@@ -26,7 +27,20 @@ public record Table(
     @Nullable Migration migration,
     List<String> retiredShapes,
     int nextColumnId,
-    @Since(3) long shapeAttempt) {
+    @Since(3) long shapeAttempt,
+    @Since(4) boolean cleanedUp) {
+
+  public Table(
+      int id,
+      String name,
+      Column key,
+      Shape shape,
+      @Nullable Migration migration,
+      List<String> retiredShapes,
+      int nextColumnId,
+      long shapeAttempt) {
+    this(id, name, key, shape, migration, retiredShapes, nextColumnId, shapeAttempt, false);
+  }
 
   public Table(
       int id,
@@ -39,15 +53,35 @@ public record Table(
     this(id, name, key, shape, migration, retiredShapes, nextColumnId, 0);
   }
 
+  /** Returns the shapes in which a stored row can be read, including a disabled one. */
   public List<Shape> getReadableShapes() {
     if (migration == null) {
       return List.of(shape);
     }
     return switch (migration.stage()) {
-      case EXPANDED, DUAL, FLIPPED, RETAINED -> List.of(shape, migration.target());
+      case EXPANDED, DUAL, FLIPPED, SOURCE_DISABLED, RETAINED -> List.of(shape, migration.target());
       case CONTRACTED -> List.of(migration.target());
       case DISCARDED -> List.of(shape);
     };
+  }
+
+  /** Returns the shapes in which a client may read. */
+  public List<Shape> getServedShapes() {
+    return isOldShapeDisabled() ? List.of(getDefaultReadShape()) : getReadableShapes();
+  }
+
+  public boolean isOldShapeDisabled() {
+    return migration != null && migration.stage() == Migration.Stage.SOURCE_DISABLED;
+  }
+
+  /** Returns whether the table has been contracted and purged, and not cleaned up since. */
+  public boolean needsCleanup() {
+    return migration == null && !retiredShapes.isEmpty() && !cleanedUp;
+  }
+
+  public Table withCleanedUp(boolean newCleanedUp) {
+    return new Table(
+        id, name, key, shape, migration, retiredShapes, nextColumnId, shapeAttempt, newCleanedUp);
   }
 
   /** False during a site-only migration, whose target is the source shape. */
@@ -66,7 +100,7 @@ public record Table(
     }
     return switch (migration.stage()) {
       case DUAL, FLIPPED -> List.of(shape, migration.target());
-      case CONTRACTED -> List.of(migration.target());
+      case SOURCE_DISABLED, CONTRACTED -> List.of(migration.target());
       case EXPANDED, RETAINED, DISCARDED -> List.of(shape);
     };
   }
@@ -76,7 +110,7 @@ public record Table(
       return shape;
     }
     return switch (migration.stage()) {
-      case FLIPPED, CONTRACTED -> migration.target();
+      case FLIPPED, SOURCE_DISABLED, CONTRACTED -> migration.target();
       case EXPANDED, DUAL, RETAINED, DISCARDED -> shape;
     };
   }
@@ -113,7 +147,8 @@ public record Table(
   /** As {@link #withStage(Migration.Stage)}, and sets {@link Migration#floorEpoch}. */
   public Table withStage(Migration.Stage stage, long floorEpoch) {
     Migration changed = Objects.requireNonNull(migration, "migration").withStage(stage, floorEpoch);
-    return new Table(id, name, key, shape, changed, retiredShapes, nextColumnId, shapeAttempt);
+    return new Table(
+        id, name, key, shape, changed, retiredShapes, nextColumnId, shapeAttempt, cleanedUp);
   }
 
   /**
@@ -138,6 +173,7 @@ public record Table(
         null,
         List.copyOf(retired),
         nextColumnId,
-        replaced ? migration.attempt() : shapeAttempt);
+        replaced ? migration.attempt() : shapeAttempt,
+        cleanedUp && !replaced);
   }
 }

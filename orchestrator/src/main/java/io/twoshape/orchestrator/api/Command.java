@@ -30,6 +30,11 @@ public sealed interface Command {
           "migrate discard"
               + (discard.table() == null ? "" : " --table " + discard.table())
               + (discard.force() ? " --force" : "");
+      case DisableOldShape disable ->
+          "migrate disable-old-shape" + (disable.force() ? " --force" : "");
+      case EnableOldShape _ -> "migrate enable-old-shape";
+      case Cleanup cleanup ->
+          "migrate cleanup" + (cleanup.table() == null ? "" : " --table " + cleanup.table());
       case CreateTables create -> "table create " + create.fileName();
       case Cancel cancel ->
           "migrate cancel" + (cancel.requestId() == null ? "" : " --request " + cancel.requestId());
@@ -180,6 +185,26 @@ public sealed interface Command {
       this(force, null);
     }
   }
+
+  /**
+   * Refuses the old shape as contract would, but reversibly.
+   *
+   * @param force whether to skip the wait for the old shape's traffic to end
+   */
+  @Tag(40)
+  record DisableOldShape(boolean force) implements Goal {}
+
+  /** Undoes {@link DisableOldShape}. */
+  @Tag(41)
+  record EnableOldShape() implements Goal {}
+
+  /**
+   * Removes what a contract has left in the database.
+   *
+   * @param table null for the table that was contracted last, of those that need a cleanup
+   */
+  @Tag(42)
+  record Cleanup(@Nullable String table) implements Goal {}
 
   /** Adds the tables of a schema file. The control log assigns their ids. */
   @Tag(7)

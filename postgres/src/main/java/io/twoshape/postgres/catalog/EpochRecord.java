@@ -10,7 +10,7 @@ import java.util.Base64;
  * The last epoch that a database has installed as the primary, for a recovery of the control log.
  */
 public final class EpochRecord {
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
   private static final Codec<Epoch> CODEC =
       Codec.addEscapedVersion(Codecs.derive(Epoch.class), FORMAT_VERSION);
 

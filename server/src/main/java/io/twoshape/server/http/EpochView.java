@@ -38,7 +38,7 @@ public record EpochView(
         table.name(),
         table.key().name(),
         table.getDefaultReadShape().name(),
-        listNames(table.getReadableShapes()),
+        listNames(table.getServedShapes()),
         listNames(table.getWritableShapes()));
   }
 

@@ -41,7 +41,7 @@ record Target(
       }
       shape = table.getDefaultReadShape().name();
     }
-    List<Shape> allowed = call.isWrite() ? table.getWritableShapes() : table.getReadableShapes();
+    List<Shape> allowed = call.isWrite() ? table.getWritableShapes() : table.getServedShapes();
     for (Shape candidate : allowed) {
       if (candidate.name().equals(shape)) {
         long definitionId = catalog.getDefinitionId(table, candidate);
@@ -56,6 +56,12 @@ record Target(
     }
     String alternatives =
         allowed.stream().map(Shape::name).distinct().collect(Collectors.joining(" or "));
+    if (table.isOldShapeDisabled() && table.shape().name().equals(shape)) {
+      throw new RefusalException(
+          ErrorCode.SHAPE_RETIRED,
+          "shape '%s' of table '%s' is disabled; use %s, or run 'migrate enable-old-shape'"
+              .formatted(shape, table.name(), alternatives));
+    }
     if (isKnownShape(table, shape)) {
       throw new RefusalException(
           ErrorCode.SHAPE_RETIRED,

@@ -83,7 +83,9 @@ public record ShardContext(
 
   /** Returns whether the rows of {@code own} have the values of {@code later}'s source shape. */
   private static boolean hasValuesOf(Table own, Table later) {
-    boolean flipped = own.migration() != null && own.migration().stage() == Stage.FLIPPED;
+    boolean flipped =
+        own.isOldShapeDisabled()
+            || (own.migration() != null && own.migration().stage() == Stage.FLIPPED);
     Table finished = own.finishMigration();
     if (later.retiredShapes().size() <= finished.retiredShapes().size()) {
       return true;

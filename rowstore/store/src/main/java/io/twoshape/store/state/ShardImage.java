@@ -27,7 +27,7 @@ public record ShardImage(
    * Also the version of {@link ShardCommand} and {@link ShardChange}. Each stored value carries its
    * version, because replicas exchange log entries that an earlier release wrote.
    */
-  public static final int FORMAT_VERSION = 3;
+  public static final int FORMAT_VERSION = 4;
 
   public static final ShardImage EMPTY =
       new ShardImage(
