@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,10 @@ public record Plan(
     List<PlanOperation> operations,
     String text,
     YamlNode document) {
+  /** The {@code table} of a site-only plan that names none. No real table can have this name. */
+  public static final String WHOLE_DATABASE = "(all)";
+
+  private static final String WHOLE_DATABASE_SHAPE = "current";
   private static final int HASH_LENGTH = 16;
 
   public static Plan load(Path file) {
@@ -75,8 +80,11 @@ public record Plan(
                 "waive");
     var _ = Waiver.parseList(root);
     String name = Names.parse(root.get("name"));
-    String table = Names.parse(root.get("table"));
-    String from = Names.parse(root.get("from"));
+    boolean namesTable =
+        !root.getList("operations").isEmpty()
+            || Stream.of("table", "from", "to").anyMatch(key -> root.find(key).isPresent());
+    String table = namesTable ? Names.parse(root.get("table")) : WHOLE_DATABASE;
+    String from = namesTable ? Names.parse(root.get("from")) : WHOLE_DATABASE_SHAPE;
     Site targetSite = root.find("target_site").map(site -> site.asEnum(Site.class)).orElse(null);
     Optional<YamlNode> pinnedVersions = root.find("translator_versions");
     Function<YamlNode, Translator> translatorResolver =

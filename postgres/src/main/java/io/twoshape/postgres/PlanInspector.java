@@ -12,7 +12,6 @@ import io.twoshape.core.schema.Table;
 import io.twoshape.plan.Plan;
 import io.twoshape.plan.input.InvalidInputException;
 import io.twoshape.plan.operation.AddColumn;
-import io.twoshape.postgres.catalog.CatalogColumn;
 import io.twoshape.postgres.catalog.CatalogTable;
 import io.twoshape.postgres.catalog.DriverSchema;
 import io.twoshape.postgres.check.Check;
@@ -121,17 +120,20 @@ final class PlanInspector {
                 + " yet; 'migrate status' shows why");
       }
       Table table = describeTable(session);
-      PlanTrial trial = new PlanTrial(session, ShapeLayout.read(session, attachPlan(table)));
-      boolean changesShape = !plan.operations().isEmpty();
+      Table attached = attachPlan(table);
+      PlanTrial trial =
+          plan.operations().isEmpty()
+              ? null
+              : new PlanTrial(session, ShapeLayout.read(session, attached));
       List<Finding> findings = new ArrayList<>();
-      if (changesShape) {
+      if (trial != null) {
         trial.listFindings().forEach(finding -> findings.add(finding.addLocation(shard, site)));
       }
       PlanTrial.Sample sample =
-          changesShape && waivers.listBlockers(findings).isEmpty()
+          trial != null && waivers.listBlockers(findings).isEmpty()
               ? trial.translateSample(sampleRowCount)
               : PlanTrial.Sample.NONE;
-      if (changesShape
+      if (trial != null
           && waivers.listBlockers(findings).isEmpty()
           && !Transitions.isMigrating(epoch)) {
         TableLock.findStartBlocker(session, trial.layout().stored())
@@ -151,7 +153,7 @@ final class PlanInspector {
                   getSession.apply(site.getOther()), shard, site.getOther(), shards, movesSite));
           MoveChecks checks = new MoveChecks(shard, site, getSession);
           findings.addAll(checks.listCopyBlockers(shards, waivers));
-          if (!trial.layout().listTranslations().isEmpty()) {
+          if (trial != null && !trial.layout().listTranslations().isEmpty()) {
             findings.addAll(checks.listConversionBlockers(trial.layout().stored().quoteName()));
           }
         } catch (DatabaseException e) {
@@ -162,7 +164,10 @@ final class PlanInspector {
       }
       return new Inspection(table, findings, waivers, sample);
     } catch (DatabaseException e) {
-      throw plan.document().get("table").createError(shard.locateMessage(site, e.getMessage()));
+      throw plan.document()
+          .find("table")
+          .orElse(plan.document())
+          .createError(shard.locateMessage(site, e.getMessage()));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new CancellationException();
@@ -214,12 +219,14 @@ final class PlanInspector {
       return SourceColumns.refreshTable(known, ShapeLayout.read(session, known).stored());
     }
     String shapeName = known == null ? plan.from() : known.shape().name();
-    CatalogTable stored =
-        CatalogTable.resolveTable(
-            session, plan.table(), ShapeLayout.formatShapeSchema(plan.table(), shapeName));
     List<Column> columns = new ArrayList<>();
-    for (CatalogColumn column : stored.columns()) {
-      columns.add(SourceColumns.createColumn(columns.size() + 1, column));
+    if (!plan.table().equals(Plan.WHOLE_DATABASE)) {
+      CatalogTable stored =
+          CatalogTable.resolveTable(
+              session, plan.table(), ShapeLayout.formatShapeSchema(plan.table(), shapeName));
+      stored
+          .columns()
+          .forEach(column -> columns.add(SourceColumns.createColumn(columns.size() + 1, column)));
     }
     // The catalog protects the real key, which may have several columns.
     Column key = new Column(0, ShapeLayout.COLUMN_PREFIX + "key", ColumnType.TEXT, false);

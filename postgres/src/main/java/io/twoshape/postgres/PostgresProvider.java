@@ -3,6 +3,7 @@ package io.twoshape.postgres;
 import com.google.common.collect.Iterables;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.DatabaseDriver;
+import io.twoshape.core.epoch.Epoch;
 import io.twoshape.plan.input.YamlNode;
 import io.twoshape.postgres.catalog.DriverSchema;
 import io.twoshape.postgres.catalog.EpochRecord;
@@ -12,6 +13,7 @@ import io.twoshape.postgres.sql.DatabaseUrl;
 import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.postgres.term.Shard;
+import io.twoshape.server.Json;
 import io.twoshape.server.config.ClusterConfig;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.ConfigurationException;
@@ -19,6 +21,7 @@ import io.twoshape.server.config.DatabaseConfig;
 import io.twoshape.server.config.NodeSettings;
 import io.twoshape.server.config.TopologyFile;
 import io.twoshape.server.driver.DriverProvider;
+import io.twoshape.server.driver.DriverProvider.DatabaseEpoch;
 import io.twoshape.server.driver.RowSource;
 import io.twoshape.server.node.NodeRuntime;
 import io.twoshape.server.operator.OperatorClient;
@@ -48,13 +51,16 @@ public final class PostgresProvider implements DriverProvider {
       throw new ConfigurationException(
           "this cluster's database is " + config.database() + "; expected " + NAME);
     }
-    Databases databases = config.readDriverConfig(Databases.class);
+    return listShards(config.clusterId(), config.readDriverConfig(Databases.class));
+  }
+
+  private static List<Shard> listShards(String clusterId, Databases databases) {
     List<Shard> shards = new ArrayList<>();
     for (int index = 0; index < databases.a().size(); index++) {
       DatabaseUrl source = DatabaseUrl.parse(databases.a().get(index));
       shards.add(
           new Shard(
-              config.clusterId(),
+              clusterId,
               index,
               databases.b().isEmpty()
                   ? Map.of(Site.A, source)
@@ -83,7 +89,7 @@ public final class PostgresProvider implements DriverProvider {
 
   @Override
   public Optional<DatabaseConfig> configureUrls(List<String> urls, List<String> targetUrls) {
-    return urls.getFirst().startsWith(NAME)
+    return urls.getFirst().matches("(?s)postgres.*|\\s*\\w+\\s*=.*")
         ? Optional.of(createConfig(urls, targetUrls))
         : Optional.empty();
   }
@@ -105,6 +111,13 @@ public final class PostgresProvider implements DriverProvider {
   public RowSource openRowSource(ClusterDirectory directory) {
     return new PostgresRowSource(
         listShards(directory.getConfig()), new OperatorClient(directory).getEpochRecord());
+  }
+
+  @Override
+  public RowSource openRowSource(DatabaseConfig database) {
+    return new PostgresRowSource(
+        listShards("(new)", Json.MAPPER.convertValue(database.driverConfig(), Databases.class)),
+        Epoch.INITIAL);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.twoshape.cli.operator;
 
 import io.twoshape.cli.CommandException;
+import io.twoshape.cli.DatabaseOptions;
 import io.twoshape.cli.DirectoryOption;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
@@ -19,12 +20,10 @@ import io.twoshape.server.launcher.LocalClusterOptions;
 import io.twoshape.server.monitoring.DashboardUrl;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.ServiceLoader;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -39,18 +38,7 @@ import picocli.CommandLine.Option;
 final class ClusterStartCommand implements Runnable {
   @Mixin DirectoryOption directory;
 
-  @Option(
-      names = "--database",
-      paramLabel = "URL",
-      description =
-          "Migrate this PostgreSQL database, not the built-in store. Repeat it for each shard.")
-  List<String> databaseUrls = new ArrayList<>();
-
-  @Option(
-      names = "--target-database",
-      paramLabel = "URL",
-      description = "The empty database at site b, for each --database.")
-  List<String> targetUrls = new ArrayList<>();
+  @Mixin DatabaseOptions databaseOptions = new DatabaseOptions();
 
   @Option(
       names = "--shards",
@@ -110,7 +98,7 @@ final class ClusterStartCommand implements Runnable {
   private LocalCluster createCluster(Path path) {
     int replicaCount = Objects.requireNonNullElse(replicationFactor, 3);
     LocalClusterOptions options =
-        !(databaseUrls.isEmpty() && targetUrls.isEmpty())
+        databaseOptions.isSpecified()
             ? createExternalOptions()
             : new LocalClusterOptions(
                 Objects.requireNonNullElse(shardCount, Topology.DEFAULT_SHARD_COUNT),
@@ -130,16 +118,13 @@ final class ClusterStartCommand implements Runnable {
     DatabaseConfig database = configureDatabase();
     NodeSettings chosen =
         applySettings(DriverProvider.loadProvider(database.name()).getDefaultSettings());
-    return targetUrls.isEmpty()
+    return !databaseOptions.hasTarget()
         ? LocalClusterOptions.createSingleNode(database, chosen, false)
         : new LocalClusterOptions(
             database, List.of(Site.values()), 0, 3, LinkConditions.NONE, chosen, false);
   }
 
   private DatabaseConfig configureDatabase() {
-    if (databaseUrls.isEmpty()) {
-      throw CommandException.forBadInput("--target-database requires --database");
-    }
     if (shardCount != null
         || nodesPerSite != null
         || replicationFactor != null
@@ -148,13 +133,7 @@ final class ClusterStartCommand implements Runnable {
       throw CommandException.forBadInput(
           "--database can be combined only with --target-database and --set");
     }
-    return ServiceLoader.load(DriverProvider.class).stream()
-        .flatMap(provider -> provider.get().configureUrls(databaseUrls, targetUrls).stream())
-        .findFirst()
-        .orElseThrow(
-            () ->
-                CommandException.forBadInput(
-                    "--database must have the form postgresql://USER@HOST[:PORT]/DATABASE"));
+    return databaseOptions.createConfig();
   }
 
   private LocalCluster restartCluster(Path path) {
@@ -164,7 +143,7 @@ final class ClusterStartCommand implements Runnable {
       throw CommandException.forFailure(
           path + " was created by 'cluster init'; start its nodes with 'node run' or 'node start'");
     }
-    if (!(databaseUrls.isEmpty() && targetUrls.isEmpty())) {
+    if (databaseOptions.isSpecified()) {
       requireUnchanged(
           "--database or --target-database", configureDatabase().driverConfig(), config.driver());
     }

@@ -1,10 +1,13 @@
 package io.twoshape.cli.plan;
 
 import io.twoshape.cli.CommandException;
+import io.twoshape.cli.DatabaseOptions;
 import io.twoshape.cli.DirectoryOption;
 import io.twoshape.cli.ExitStatus;
 import io.twoshape.plan.Plan;
 import io.twoshape.plan.SchemaFile;
+import io.twoshape.server.config.DatabaseConfig;
+import io.twoshape.server.driver.DriverProvider;
 import io.twoshape.server.driver.PlanCheck;
 import io.twoshape.server.driver.RowSource;
 import java.nio.file.Path;
@@ -26,6 +29,7 @@ final class PlanCheckCommand implements Callable<Integer> {
 
   @Spec CommandSpec command;
   @Mixin DirectoryOption directory;
+  @Mixin DatabaseOptions databaseOptions;
 
   @Option(
       names = "--node-rate",
@@ -64,17 +68,28 @@ final class PlanCheckCommand implements Callable<Integer> {
     if (nodeRowsPerSecond < 1 || linkMegabitsPerSecond < 1) {
       throw CommandException.forBadInput("--node-rate and --link-mbit must be at least 1");
     }
+    if (schemaFile != null && databaseOptions.isSpecified()) {
+      throw CommandException.forBadInput("--schema cannot be combined with --database");
+    }
     Plan plan = Plan.load(planFile);
     PlanCheckReporter reporter = new PlanCheckReporter(command.commandLine().getOut(), plan);
     if (schemaFile != null) {
       reporter.printShapes(plan.attach(plan.selectTable(SchemaFile.load(schemaFile)), 1));
       return ExitStatus.DONE;
     }
-    try (RowSource source = directory.openRowSource()) {
+    try (RowSource source = openRowSource()) {
       reporter.reportCheck(
           source.checkPlan(
               plan, new PlanCheck.Options(sampleSize, nodeRowsPerSecond, linkMegabitsPerSecond)));
     }
     return ExitStatus.DONE;
+  }
+
+  private RowSource openRowSource() {
+    if (!databaseOptions.isSpecified()) {
+      return directory.openRowSource();
+    }
+    DatabaseConfig database = databaseOptions.createConfig();
+    return DriverProvider.loadProvider(database.name()).openRowSource(database);
   }
 }

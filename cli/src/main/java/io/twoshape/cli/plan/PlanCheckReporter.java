@@ -16,7 +16,7 @@ record PlanCheckReporter(PrintWriter output, Plan plan) {
     if (!check.hasBlockers()) {
       printShapes(check.table());
     } else {
-      output.printf("Plan %s cannot start on table %s:%n", plan.name(), check.table().name());
+      output.printf("Plan %s cannot start on %s:%n", plan.name(), describeSubject());
     }
     check.findings().forEach(this::printFinding);
     if (check.countSampledRows() > 0) {
@@ -42,16 +42,21 @@ record PlanCheckReporter(PrintWriter output, Plan plan) {
 
   void printShapes(Table table) {
     output.printf(
-        "Plan %s is valid for table %s%s.%n",
+        "Plan %s is valid for %s%s.%n",
         plan.name(),
-        table.name(),
+        describeSubject(),
         plan.targetSite() == null ? "" : ", with target site " + plan.targetSite());
     table.getReadableShapes().stream()
+        .filter(shape -> !shape.columns().isEmpty())
         .distinct()
         .forEach(
             shape ->
                 output.printf(
                     "  %s: %s%n", shape.name(), String.join(", ", shape.getColumnNames())));
+  }
+
+  private String describeSubject() {
+    return plan.table().equals(Plan.WHOLE_DATABASE) ? "the database" : "table " + plan.table();
   }
 
   private void printFinding(PlanCheck.Finding finding) {

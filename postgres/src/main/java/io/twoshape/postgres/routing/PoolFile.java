@@ -34,7 +34,7 @@ final class PoolFile {
     linesByPool.put(
         pool,
         "%s = host=%s port=%s dbname='%s'"
-            .formatted(pool, url.getBareHost(), url.port(), url.database().replace("'", "''")));
+            .formatted(pool, url.host(), url.port(), url.database().replace("'", "''")));
     try {
       Path temporary =
           Files.write(path.resolveSibling(path.getFileName() + ".tmp"), linesByPool.values());

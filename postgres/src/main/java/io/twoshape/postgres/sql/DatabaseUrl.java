@@ -1,87 +1,149 @@
 package io.twoshape.postgres.sql;
 
-import com.google.common.base.CharMatcher;
+import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
-import com.google.common.base.Strings;
+import com.google.common.primitives.Ints;
 import io.twoshape.server.config.ConfigurationException;
-import java.net.URI;
-import java.net.URISyntaxException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.postgresql.jdbcurlresolver.PgPassParser;
+import org.postgresql.ssl.DefaultJavaSSLFactory;
 
-/** The address of one database. It never holds a password. */
+/**
+ * The address of one database. It never holds a password.
+ *
+ * @param addresses the servers of which one is the primary
+ * @param parameters the other settings, under libpq's names
+ */
 public record DatabaseUrl(
-    String host, int port, String database, String user, Map<String, String> parameters) {
-  /** libpq and pgJDBC give these the same meaning. */
-  private static final List<String> PARAMETER_NAMES = List.of("sslmode", "sslrootcert");
+    List<Address> addresses, String database, String user, Map<String, String> parameters) {
+  /** {@code host} is a name, an IP address without brackets, or the directory of a Unix socket. */
+  public record Address(String host, int port) {
+    boolean isUnixSocket() {
+      return host.startsWith("/");
+    }
 
-  private static final String EXPECTED_FORM = "postgresql://USER@HOST[:PORT]/DATABASE";
+    /** pgJDBC's password lookup and its TLS check take a socket's host to be localhost. */
+    String getJdbcHost() {
+      return isUnixSocket() ? "localhost" : formatHost();
+    }
 
-  /** Parses {@code text}, or throws a {@link ConfigurationException} that does not quote it. */
+    @Override
+    public String toString() {
+      return formatHost() + ":" + port;
+    }
+
+    private String formatHost() {
+      return host.contains(":") ? "[" + host + "]" : host;
+    }
+  }
+
+  private static final int DEFAULT_PORT = 5432;
+  private static final String DEFAULT_SOCKET_DIRECTORY = "/var/run/postgresql";
+
+  /** pgJDBC's name for each libpq parameter that the driver passes on. */
+  private static final Map<String, String> JDBC_NAMES =
+      Map.of(
+          "sslmode", "sslmode",
+          "sslrootcert", "sslrootcert",
+          "sslcert", "sslcert",
+          "sslkey", "sslkey",
+          "sslnegotiation", "sslNegotiation",
+          "channel_binding", "channelBinding",
+          "gssencmode", "gssEncMode",
+          "options", "options");
+
+  /** An application's URL often has these. The driver chooses its own values. */
+  private static final Set<String> IGNORED_NAMES =
+      Set.of(
+          "application_name",
+          "fallback_application_name",
+          "client_encoding",
+          "connect_timeout",
+          "keepalives",
+          "keepalives_idle",
+          "keepalives_interval",
+          "keepalives_count",
+          "tcp_user_timeout",
+          "target_session_attrs",
+          "load_balance_hosts");
+
+  public DatabaseUrl(
+      String host, int port, String database, String user, Map<String, String> parameters) {
+    this(List.of(new Address(host, port)), database, user, parameters);
+  }
+
+  /**
+   * Parses a libpq connection string, with libpq's defaults for the host, port, user and database.
+   * Throws a {@link ConfigurationException} that does not quote {@code text}.
+   */
   public static DatabaseUrl parse(String text) {
-    URI uri;
-    try {
-      uri = new URI(text);
-    } catch (URISyntaxException e) {
-      throw new ConfigurationException(
-          "a database URL must have the form " + EXPECTED_FORM + ": " + e.getReason());
-    }
-    if (!text.matches("postgres(ql)?://.*")
-        || uri.getHost() == null
-        || uri.getUserInfo() == null
-        || uri.getPath().length() < 2) {
-      throw new ConfigurationException("a database URL must have the form " + EXPECTED_FORM);
-    }
-    Map<String, String> parameters = new TreeMap<>();
-    for (String pair :
-        Splitter.on('&').omitEmptyStrings().split(Strings.nullToEmpty(uri.getQuery()))) {
-      List<String> parts = Splitter.on('=').limit(2).splitToList(pair);
-      parameters.put(parts.getFirst(), parts.getLast());
-    }
-    if (uri.getRawUserInfo().contains(":") || parameters.containsKey("password")) {
+    return parse(text, System.getenv());
+  }
+
+  static DatabaseUrl parse(String text, Map<String, String> environment) {
+    Map<String, String> settings = ConnectionStrings.parseSettings(text);
+    if (settings.containsKey("password") || settings.containsKey("sslpassword")) {
       throw new ConfigurationException(
           "a database URL must not contain a password; use ~/.pgpass, PGPASSFILE or PGPASSWORD");
     }
-    if (!PARAMETER_NAMES.containsAll(parameters.keySet())) {
+    BinaryOperator<String> removeSetting =
+        (name, variable) ->
+            Objects.requireNonNullElse(
+                settings.remove(name), environment.getOrDefault(variable, ""));
+    List<Address> addresses =
+        parseAddresses(
+            removeSetting.apply("host", "PGHOST"), removeSetting.apply("port", "PGPORT"));
+    String user =
+        applyDefault(removeSetting.apply("user", "PGUSER"), System.getProperty("user.name"));
+    String database = applyDefault(removeSetting.apply("dbname", "PGDATABASE"), user);
+    settings.keySet().removeAll(IGNORED_NAMES);
+    if (!JDBC_NAMES.keySet().containsAll(settings.keySet())) {
       throw new ConfigurationException(
-          "a database URL can have only the parameters " + PARAMETER_NAMES);
+          "a database URL has an unsupported parameter; expected host, port, user, dbname or one of "
+              + new TreeSet<>(JDBC_NAMES.keySet()));
     }
-    return new DatabaseUrl(
-        uri.getHost(),
-        uri.getPort() < 0 ? 5432 : uri.getPort(),
-        uri.getPath().substring(1),
-        uri.getUserInfo(),
-        parameters);
+    return new DatabaseUrl(addresses, database, user, settings);
   }
 
   /** Returns the password from PGPASSWORD or the password file. */
   public Optional<String> findPassword() {
-    return Optional.ofNullable(System.getenv("PGPASSWORD"))
-        .or(
-            () ->
-                Optional.ofNullable(
-                    PgPassParser.getPassword(host, Integer.toString(port), database, user)));
+    return Stream.concat(
+            Stream.of(System.getenv("PGPASSWORD")),
+            addresses.stream()
+                .map(
+                    address ->
+                        PgPassParser.getPassword(
+                            address.getJdbcHost(),
+                            Integer.toString(address.port()),
+                            database,
+                            user)))
+        .filter(Objects::nonNull)
+        .findFirst();
   }
 
   /** Returns a libpq connection string without the password. */
   public String formatConnectionString() {
     Map<String, String> values = new TreeMap<>(parameters);
-    values.putAll(
-        Map.of(
-            "host",
-            getBareHost(),
-            "port",
-            Integer.toString(port),
-            "dbname",
-            database,
-            "user",
-            user,
-            "connect_timeout",
-            "5"));
+    values.put("host", addresses.stream().map(Address::host).collect(Collectors.joining(",")));
+    values.put(
+        "port",
+        addresses.stream()
+            .map(address -> Integer.toString(address.port()))
+            .collect(Collectors.joining(",")));
+    values.putAll(Map.of("dbname", database, "user", user, "connect_timeout", "5"));
+    if (addresses.size() > 1) {
+      values.put("target_session_attrs", "primary");
+    }
     return values.entrySet().stream()
         .map(entry -> formatSetting(entry.getKey(), entry.getValue()))
         .collect(Collectors.joining(" "));
@@ -92,13 +154,83 @@ public record DatabaseUrl(
     return name + "='" + value.replace("\\", "\\\\").replace("'", "\\'") + "'";
   }
 
-  /** Returns the host without the brackets of an IPv6 address. */
-  public String getBareHost() {
-    return CharMatcher.anyOf("[]").trimFrom(host);
+  /** Returns the only address, for PgBouncer, which cannot choose the primary among several. */
+  public Address getSingleAddress() {
+    if (addresses.size() > 1) {
+      throw new ConfigurationException(
+          "database "
+              + this
+              + " has several hosts, but PgBouncer needs one name that leads to the primary");
+    }
+    return addresses.getFirst();
+  }
+
+  /** See {@link #getSingleAddress}. */
+  public String host() {
+    return getSingleAddress().host();
+  }
+
+  /** See {@link #getSingleAddress}. */
+  public int port() {
+    return getSingleAddress().port();
+  }
+
+  /** Returns the parameters under pgJDBC's names. */
+  Map<String, String> getJdbcProperties() {
+    Map<String, String> properties = new TreeMap<>();
+    parameters.forEach(
+        (name, value) -> properties.put(Objects.requireNonNull(JDBC_NAMES.get(name)), value));
+    if (properties.remove("sslrootcert", "system")) {
+      properties.put("sslfactory", DefaultJavaSSLFactory.class.getName());
+      properties.put("sslmode", "verify-full");
+    }
+    Address first = addresses.getFirst();
+    if (addresses.size() > 1) {
+      properties.put("targetServerType", "primary");
+    } else if (first.isUnixSocket()) {
+      properties.put("socketFactory", UnixSocketFactory.class.getName());
+      properties.put("socketFactoryArg", first.host() + "/.s.PGSQL." + first.port());
+      // As in libpq, a local socket is never encrypted.
+      properties.put("sslmode", "disable");
+    }
+    return properties;
   }
 
   @Override
   public String toString() {
-    return host + ":" + port + "/" + database;
+    return Joiner.on(',').join(addresses) + "/" + database;
+  }
+
+  private static List<Address> parseAddresses(String hostList, String portList) {
+    List<String> hosts = Splitter.on(',').splitToList(hostList);
+    List<String> ports = Splitter.on(',').splitToList(portList);
+    if (ports.size() != 1 && ports.size() != hosts.size()) {
+      throw new ConfigurationException(
+          "a database URL has %s hosts and %s ports".formatted(hosts.size(), ports.size()));
+    }
+    List<Address> addresses = new ArrayList<>();
+    for (int index = 0; index < hosts.size(); index++) {
+      String portText = ports.get(index % ports.size());
+      Integer port = Ints.tryParse(applyDefault(portText, Integer.toString(DEFAULT_PORT)));
+      if (port == null || port < 1 || port > 65_535) {
+        throw new ConfigurationException(
+            "the port in a database URL must be a number from 1 to 65535");
+      }
+      String host = applyDefault(hosts.get(index), DEFAULT_SOCKET_DIRECTORY);
+      // A host is also written to PgBouncer's configuration.
+      if (!host.matches("[\\w./:%-]+")) {
+        throw new ConfigurationException(
+            "the host in a database URL must be a name, an IP address or a directory without spaces");
+      }
+      addresses.add(new Address(host, port));
+    }
+    if (addresses.size() > 1 && addresses.stream().anyMatch(Address::isUnixSocket)) {
+      throw new ConfigurationException("a database URL with a Unix socket can have no other host");
+    }
+    return List.copyOf(addresses);
+  }
+
+  private static String applyDefault(String value, String defaultValue) {
+    return value.isEmpty() ? defaultValue : value;
   }
 }

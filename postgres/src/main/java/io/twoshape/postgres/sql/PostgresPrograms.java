@@ -58,7 +58,8 @@ public final class PostgresPrograms {
             "--dbname="
                 + url.formatConnectionString()
                 + " "
-                + DatabaseUrl.formatSetting("options", serverOptions));
+                + DatabaseUrl.formatSetting(
+                    "options", url.parameters().getOrDefault("options", "") + " " + serverOptions));
     builder.command().addAll(List.of(options));
     url.findPassword().ifPresent(password -> builder.environment().put("PGPASSWORD", password));
     return runProgram(builder, timeout);

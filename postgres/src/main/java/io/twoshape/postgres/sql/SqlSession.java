@@ -60,8 +60,9 @@ public final class SqlSession implements AutoCloseable {
   private SqlSession(DatabaseUrl url, String applicationName, Duration timeout, String settings) {
     this.url = url;
     this.settings = settings;
-    source.setServerNames(new String[] {url.host()});
-    source.setPortNumbers(new int[] {url.port()});
+    source.setServerNames(
+        url.addresses().stream().map(DatabaseUrl.Address::getJdbcHost).toArray(String[]::new));
+    source.setPortNumbers(url.addresses().stream().mapToInt(DatabaseUrl.Address::port).toArray());
     source.setDatabaseName(url.database());
     source.setApplicationName(applicationName);
     source.setAssumeMinServerVersion("15");
@@ -198,7 +199,7 @@ public final class SqlSession implements AutoCloseable {
   }
 
   private Connection openConnection() throws SQLException {
-    for (Map.Entry<String, String> parameter : url.parameters().entrySet()) {
+    for (Map.Entry<String, String> parameter : url.getJdbcProperties().entrySet()) {
       source.setProperty(parameter.getKey(), parameter.getValue());
     }
     Connection opened = source.getConnection(url.user(), url.findPassword().orElse(null));

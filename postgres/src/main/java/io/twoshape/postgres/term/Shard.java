@@ -31,7 +31,7 @@ public record Shard(String clusterId, int index, Map<Site, DatabaseUrl> urls) {
     DatabaseUrl url = getUrl(site);
     return shards.stream()
         .map(each -> each.getUrl(site))
-        .filter(each -> each.host().equals(url.host()) && each.port() == url.port())
+        .filter(each -> each.addresses().equals(url.addresses()))
         .count();
   }
 

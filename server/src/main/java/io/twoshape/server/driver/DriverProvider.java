@@ -88,6 +88,11 @@ public interface DriverProvider {
   /** Connects a command to the database of the cluster in {@code directory}. It may block. */
   RowSource openRowSource(ClusterDirectory directory);
 
+  /** Connects a command to a result of {@link #configureUrls}, as a new cluster would find it. */
+  default RowSource openRowSource(DatabaseConfig database) {
+    throw new ConfigurationException("database '" + getName() + "' needs a running cluster");
+  }
+
   /**
    * Returns what the operator must do later, once contract has given {@code table} the shape {@code
    * shape}.

@@ -1,0 +1,110 @@
+package io.twoshape.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twoshape.postgres.sql.DatabaseUrl;
+import io.twoshape.postgres.sql.PostgresPrograms;
+import io.twoshape.postgres.sql.SqlSession;
+import java.nio.file.Files;
+import java.time.Duration;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** pgJDBC and libpq reach the same server through each form of a URL. */
+final class ConnectionFormsIT {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  @AutoClose private final TestServer server = TestServer.create();
+
+  ConnectionFormsIT() throws Exception {}
+
+  @Test
+  void unixSocketCarriesLargeValuesAndTimesOut() throws Exception {
+    Files.writeString(server.directory.resolve("data/pg_hba.conf"), "local all app trust\n");
+    restartServer("unix_socket_directories = '" + server.directory + "'");
+    String url =
+        "postgresql:///postgres?user=app&host=%s&port=%s".formatted(server.directory, server.port);
+    try (SqlSession session = new SqlSession(DatabaseUrl.parse(url), "test", TIMEOUT)) {
+      assertThat(session.queryBoolean("SELECT inet_server_addr() IS NULL")).isTrue();
+      String text = "é".repeat(2_000_000);
+      assertThat(session.queryTexts("SELECT ?", text).getFirst().equals(text)).isTrue();
+      // This ends by the socket's timeout.
+      session.awaitNotification(Duration.ofMillis(20));
+      assertThat(session.queryLong("SELECT 7")).isEqualTo(7);
+    }
+  }
+
+  @Test
+  void severalHostsLeadToThePrimary() throws Exception {
+    try (TestReplica replica = new TestReplica(server)) {
+      int replicaPort = TestServer.findFreePort();
+      replica.startServer(replicaPort);
+      assertBothClientsRead(
+          "postgresql://app@127.0.0.1:%s,127.0.0.1:%s,127.0.0.1:%s/postgres"
+              .formatted(TestServer.findFreePort(), replicaPort, server.port),
+          "SELECT inet_server_port()",
+          Integer.toString(server.port));
+    }
+  }
+
+  @Test
+  void optionsReachTheServer() throws Exception {
+    assertBothClientsRead(
+        "host=127.0.0.1 port=%s user=app dbname=postgres options='-c work_mem=7MB'"
+            .formatted(server.port),
+        "SHOW work_mem",
+        "7MB");
+  }
+
+  @Test
+  void clientCertificateAuthenticates() throws Exception {
+    server.runProgram(
+        "openssl",
+        "req",
+        "-x509",
+        "-newkey",
+        "rsa:2048",
+        "-nodes",
+        "-keyout",
+        "app.key",
+        "-out",
+        "app.crt",
+        "-subj",
+        "/CN=app",
+        "-addext",
+        "subjectAltName=IP:127.0.0.1");
+    Files.writeString(
+        server.directory.resolve("data/pg_hba.conf"), "hostssl all app 127.0.0.1/32 cert\n");
+    restartServer(
+        "ssl = on\nssl_cert_file = '../app.crt'\nssl_key_file = '../app.key'\nssl_ca_file = '../app.crt'");
+    String url =
+        "postgresql://app@127.0.0.1:%s/postgres?sslmode=verify-full&sslrootcert=%s/app.crt"
+            .formatted(server.port, server.directory);
+    String query = "SELECT client_dn FROM pg_stat_ssl WHERE pid = pg_backend_pid()";
+    String certificate = "&sslcert=%1$s/app.crt&sslkey=%1$s/app.key".formatted(server.directory);
+    assertBothClientsRead(url + certificate, query, "/CN=app");
+    assertThatThrownBy(() -> assertBothClientsRead(url, query, "/CN=app"))
+        .hasMessageContaining("certificate");
+    assertThatThrownBy(
+            () ->
+                assertBothClientsRead(url + certificate + "&sslrootcert=system", query, "/CN=app"))
+        .hasMessageContaining("certification path");
+  }
+
+  private void restartServer(String settings) throws Exception {
+    server.crash();
+    server.appendSettings(settings);
+    server.start();
+  }
+
+  private static void assertBothClientsRead(String text, String query, String expected)
+      throws InterruptedException {
+    DatabaseUrl url = DatabaseUrl.parse(text);
+    try (SqlSession session = new SqlSession(url, "test", TIMEOUT)) {
+      assertThat(session.queryTexts(query)).containsExactly(expected);
+    }
+    assertThat(PostgresPrograms.runClient(url, "", TIMEOUT, "psql", "-XAtc", query).strip())
+        .isEqualTo(expected);
+  }
+}

@@ -1,0 +1,73 @@
+package io.twoshape.postgres.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twoshape.server.config.ConfigurationException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.CharRange;
+import net.jqwik.api.constraints.StringLength;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class DatabaseUrlTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          postgresql://app@db_1.example.com/shop | app@db_1.example.com:5432/shop
+          postgres://db:6000 | me@db:6000/me
+          postgresql:///shop | me@/var/run/postgresql:5432/shop
+          postgresql://%2Ftmp%2Fpg:6000/shop | me@/tmp/pg:6000/shop
+          postgresql:///shop?host=/tmp&port=6000&user=app | app@/tmp:6000/shop
+          postgresql://app%40server@[::1]:6000/my%20shop+1 | app@server@[::1]:6000/my shop+1
+          postgresql://a:1,b/shop?target_session_attrs=any&application_name=x | me@a:1,b:5432/shop
+          host=a,b port=6000 dbname = 'my shop' user=app | app@a:6000,b:6000/my shop
+          """)
+  void libpqFormIsAccepted(String text, String expected) {
+    DatabaseUrl url = DatabaseUrl.parse(text, Map.of("PGUSER", "me"));
+    assertThat(url.user() + "@" + url).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "postgresql://app:secret@db/shop",
+        "postgresql://db/shop?password=secret",
+        "host=db password=secret",
+        "postgresql://app:sec/secret@db/shop",
+        "postgresql://app:x@secret@db/shop",
+        "postgresql://db/secret%2",
+        "postgresql://db/shop?secret=1",
+        "postgresql://db:70000/secret",
+        "host=a,b,c port=1,2 user=secret",
+        "host='db secret",
+        "host='db user=secret'",
+        "host=/tmp,secret",
+        "mysql://secret@db/shop",
+        ""
+      })
+  void invalidFormIsRefusedWithoutQuotingIt(String text) {
+    assertThatThrownBy(() -> DatabaseUrl.parse(text, Map.of()))
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageNotContaining("secret");
+  }
+
+  @Property(seed = "1", tries = 300)
+  void anyDatabaseNameSurvivesBothForms(
+      @ForAll @CharRange(from = ' ', to = 'ÿ') @StringLength(min = 1, max = 20) String name) {
+    DatabaseUrl url =
+        new DatabaseUrl(
+            "db", 6000, name.replace('\u0085', ' '), "app", Map.of("sslmode", "require"));
+    String encoded = URLEncoder.encode(url.database(), StandardCharsets.UTF_8).replace("+", "%20");
+    assertThat(DatabaseUrl.parse(url.formatConnectionString())).isEqualTo(url);
+    assertThat(DatabaseUrl.parse("postgresql://app@db:6000/" + encoded + "?sslmode=require"))
+        .isEqualTo(url);
+  }
+}
