@@ -1,13 +1,10 @@
 package io.twoshape.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
-import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.postgres.sql.SqlSession;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
@@ -39,6 +36,7 @@ final class ReplicaReadsIT {
         (shard, report) -> {
           report.execute("SAVEPOINT before_read");
           ShapeFixture.assertRefused(report, "TABLE t_v2.t", "older than the new shape");
+          endBackup(shard);
           shard.waitUntil(() -> shard.describeBlockers().contains("a transaction on the replica"));
           report.execute("ROLLBACK");
           assertThat(report.queryLong("SELECT grams FROM t_v2.t")).isEqualTo(5000);
@@ -47,18 +45,23 @@ final class ReplicaReadsIT {
   }
 
   @Test
-  @ExpectedFailure("the value in the replica's snapshot")
   void snapshotFromBeforeTheConversionReadsNoNullAfterContract() throws Exception {
     runWithOldSnapshot(
         "off",
         (shard, report) -> {
+          shard.waitUntil(() -> shard.describeBlockers().contains("replicas cannot be ended"));
+          endBackup(shard);
           shard.advanceTo(Phase.CONTRACT);
           awaitReplay(shard);
-          List<String> values = new ArrayList<>();
-          var _ =
-              catchThrowable(() -> values.addAll(report.queryTexts("SELECT grams FROM t_v2.t")));
-          assertThat(values).as("the value in the replica's snapshot").doesNotContainNull();
+          ShapeFixture.assertRefused(report, "SELECT grams FROM t_v2.t", "conflict with recovery");
         });
+  }
+
+  private static void endBackup(DrivenShard shard) {
+    var _ =
+        shard.queryAsAdmin(
+            Site.A,
+            "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'pg_dump'");
   }
 
   /** Runs {@code action} just before contract, with a replica's transaction from before expand. */
@@ -82,6 +85,7 @@ final class ReplicaReadsIT {
               List.of(
                   "hot_standby_feedback = " + feedback,
                   "wal_receiver_status_interval = 1",
+                  "max_standby_streaming_delay = " + (feedback.equals("on") ? -1 : 0),
                   "primary_conninfo = $$host=127.0.0.1 user=admin password='%s' port=%s$$"
                       .formatted(
                           TestServer.PASSWORD.replaceAll("['\\\\]", "\\\\$0"), server.port))) {

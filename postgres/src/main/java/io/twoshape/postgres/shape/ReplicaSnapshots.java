@@ -10,23 +10,59 @@ import java.util.List;
  * snapshot that sees it is later than the conversion.
  */
 public record ReplicaSnapshots(ShapeLayout layout) {
+  private static final String IS_FROZEN =
+      """
+      SELECT NOT EXISTS (
+        SELECT FROM pg_namespace, pg_class AS control
+        WHERE nspname = ?::name AND control.oid = 'twoshape.control'::regclass
+          AND age(pg_namespace.xmin) BETWEEN 0 AND age(control.relfrozenxid))
+      """;
+
+  /** A replica that replays archived WAL has neither a sender nor a slot. */
+  private static final String OLD_SNAPSHOTS =
+      """
+      WITH senders AS (
+        SELECT pid, backend_xmin FROM pg_stat_activity WHERE datname IS NULL
+          AND pid IN (SELECT pid FROM pg_stat_replication)),
+      slots AS (SELECT * FROM pg_replication_slots WHERE slot_type = 'physical'),
+      holders (message, horizon) AS (
+        SELECT format('a transaction on the replica of process %s has a snapshot from before the new shape; '
+                      'end it, or turn off hot_standby_feedback there', pid), backend_xmin
+        FROM senders
+        UNION ALL
+        SELECT format('a transaction on the replica of slot %I has a snapshot from before the new shape; '
+                      'end it, or drop the slot if that replica is gone', slot_name), xmin
+        FROM slots
+        UNION ALL
+        SELECT format('process %s has a snapshot from before the new shape, so such snapshots on replicas '
+                      'cannot be ended; wait for it, or end it', pid), backend_xmin
+        FROM pg_stat_activity WHERE datname = current_database())
+      SELECT coalesce(
+        (SELECT message FROM holders, pg_namespace
+         WHERE nspname = ?::name AND age(pg_namespace.xmin) <= age(horizon) ORDER BY age(horizon) DESC LIMIT 1),
+        'a transaction from before the new shape is open, so such snapshots on replicas cannot be ended; wait for it')
+      WHERE EXISTS (TABLE senders) OR EXISTS (TABLE slots) OR current_setting('archive_mode') <> 'off'
+      """;
+
   /** Returns the writable view's condition, which runs once per execution. */
   String formatViewCondition() {
     return "twoshape.require_later_snapshot(%s)"
         .formatted(Sql.quoteText(ShapeLayout.formatFunctionSchema(layout.table())));
   }
 
-  /** No view remains after contract. Only a replica with hot_standby_feedback reports snapshots. */
+  /**
+   * After contract, a query can read the new columns without the view. So contract waits until the
+   * control row, which each epoch writes, is frozen. A replica with hot_standby_feedback keeps that
+   * from happening. Any other ends its older snapshots before it replays the freeze.
+   */
   public List<String> listContractBlockers(SqlSession session) {
-    return layout.listTranslations().isEmpty()
+    String schema = ShapeLayout.formatFunctionSchema(layout.table());
+    if (layout.listTranslations().isEmpty() || session.queryBoolean(IS_FROZEN, schema)) {
+      return List.of();
+    }
+    session.execute("VACUUM (FREEZE, SKIP_LOCKED, TRUNCATE false) twoshape.control");
+    return session.queryBoolean(IS_FROZEN, schema)
         ? List.of()
-        : session.queryTexts(
-            """
-            SELECT format('a transaction on the replica of process %s has a snapshot from before the new shape; end it, or turn off hot_standby_feedback there', pid)
-            FROM (SELECT pid, backend_xmin FROM pg_stat_activity WHERE datname IS NULL
-                  UNION SELECT active_pid, xmin FROM pg_replication_slots WHERE active AND slot_type = 'physical') AS senders,
-              pg_namespace WHERE nspname = ?::name AND age(pg_namespace.xmin) BETWEEN 0 AND age(backend_xmin)
-            """,
-            ShapeLayout.formatFunctionSchema(layout.table()));
+        : session.queryTexts(OLD_SNAPSHOTS, schema);
   }
 }
