@@ -108,6 +108,11 @@ public enum Check {
       "function %1$s seems to use column %2$s of table %3$s, and would get the shape of its "
           + "caller",
       "give it a search_path with ALTER FUNCTION, or the new column another name"),
+  IMPLICIT_FUNCTION_USES_COLUMN(
+      WARNING,
+      "function %1$s, which %2$s runs, seems to use column %3$s of table %4$s, and would fail in "
+          + "the new version's sessions",
+      "run ALTER FUNCTION %1$s SET search_path = %5$s, with any other schemas that it needs"),
   FUNCTION_RETURNS_FIXED_COLUMNS(
       WARNING,
       "function %1$s returns rows of table %2$s from a fixed list of columns, which the plan "

@@ -55,6 +55,12 @@ public record PlanTrial(SqlSession session, ShapeLayout layout) {
   /** Returns each property of the table that stops the plan, including those that it waives. */
   public List<Finding> listFindings() {
     List<Finding> findings = new ArrayList<>(listDependentFindings());
+    findings.addAll(
+        Finding.queryFindings(
+            session,
+            Sql.loadScript("implicit-function-blockers"),
+            layout.stored().quoteName(),
+            listRemovedNames()));
     if (layout.stored().key().isEmpty()) {
       findings.add(Check.PRIMARY_KEY.createFinding(layout.stored().quoteName()));
     }
@@ -177,13 +183,18 @@ public record PlanTrial(SqlSession session, ShapeLayout layout) {
                 Sql.loadScript("bound-functions"),
                 layout.stored().quoteName(),
                 layout.getViewSchema(),
-                layout.listColumnNames(Direction.UP).stream()
-                    .filter(name -> !layout.migration().target().getColumnNames().contains(name))
-                    .toList()));
+                listRemovedNames()));
     messages.addAll(
         new WholeRowTriggers(session, layout.stored().quoteName())
             .listTriggersOfReusedNames(listReusedNames()));
     return messages;
+  }
+
+  /** Returns the names that only the old shape has. */
+  private List<String> listRemovedNames() {
+    return layout.listColumnNames(Direction.UP).stream()
+        .filter(name -> !layout.migration().target().getColumnNames().contains(name))
+        .toList();
   }
 
   /** Returns the names that mean another column in the new shape. */
