@@ -27,6 +27,7 @@
     <module>testing/checker</module>
     <module>testing/plan-tests</module>
     <module>testing/driver-contract</module>
+    <module>testing/postgres-server</module>
     <module>postgres</module>
     <module>testing/testkit</module>
     <module>testing/simulator</module>

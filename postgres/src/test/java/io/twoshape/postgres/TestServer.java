@@ -3,6 +3,8 @@ package io.twoshape.postgres;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.twoshape.core.cluster.Site;
+import io.twoshape.pgserver.LocalServer;
+import io.twoshape.pgserver.ServerDirectory;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.DatabaseUrl;
 import io.twoshape.postgres.sql.PostgresPrograms;
@@ -13,17 +15,13 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Assumptions;
 
 /** A temporary PostgreSQL server on loopback, with the roles admin, twoshape, owner and app. */
 public final class TestServer implements AutoCloseable {
@@ -36,6 +34,7 @@ public final class TestServer implements AutoCloseable {
 
   final Path directory;
   final int port;
+  private final LocalServer local;
 
   /**
    * Returns a server that lasts until the JVM ends. Each thread has its own, because roles and
@@ -54,22 +53,9 @@ public final class TestServer implements AutoCloseable {
   public static TestServer create() throws Exception {
     requireProgram("initdb");
     TestServer server = new TestServer();
-    server.runProgram(
-        "initdb",
-        "-D",
-        "data",
-        "-U",
-        "admin",
-        "--no-sync",
-        "-E",
-        "UTF8",
-        "--locale=C",
-        "--auth=scram-sha-256",
-        "--pwfile=password");
+    server.local.initialize(PASSWORD);
     server.appendSettings(
         """
-        listen_addresses = '127.0.0.1'
-        unix_socket_directories = ''
         wal_level = logical
         max_slot_wal_keep_size = 1GB
         max_connections = 300
@@ -93,25 +79,15 @@ public final class TestServer implements AutoCloseable {
     return server;
   }
 
-  /**
-   * Skips the test without {@code name} and PostgreSQL 17, unless TWOSHAPE_REQUIRE_POSTGRES is set.
-   */
+  /** Fails without {@code name} and PostgreSQL 17. */
   static void requireProgram(String name) throws InterruptedException {
-    try {
-      var _ = PostgresPrograms.findProgram(name);
-      String version =
-          PostgresPrograms.runProgram(
-              new ProcessBuilder(PostgresPrograms.findProgram("initdb").toString(), "--version"),
-              Duration.ofMinutes(1));
-      if (version.matches("(?s).*\\) 1[0-6]\\..*")) {
-        throw new DatabaseException("these tests need PostgreSQL 17 or later on PATH");
-      }
-    } catch (DatabaseException e) {
-      if (System.getenv("TWOSHAPE_REQUIRE_POSTGRES") != null) {
-        throw e;
-      }
-      System.err.println("Skipping a PostgreSQL test: " + e.getMessage());
-      Assumptions.abort(e.getMessage());
+    var _ = PostgresPrograms.findProgram(name);
+    String version =
+        PostgresPrograms.runProgram(
+            new ProcessBuilder(PostgresPrograms.findProgram("initdb").toString(), "--version"),
+            Duration.ofMinutes(1));
+    if (version.matches("(?s).*\\) 1[0-6]\\..*")) {
+      throw new DatabaseException("these tests need PostgreSQL 17 or later on PATH");
     }
   }
 
@@ -136,16 +112,20 @@ public final class TestServer implements AutoCloseable {
   private TestServer() throws IOException {
     directory = Files.createTempDirectory("twoshape-postgres-");
     port = findFreePort();
-    Files.writeString(directory.resolve("password"), PASSWORD);
     createPasswordFile();
-    if (isRoot()) {
-      Files.setOwner(
-          directory,
-          directory
-              .getFileSystem()
-              .getUserPrincipalLookupService()
-              .lookupPrincipalByName("nobody"));
-    }
+    local =
+        new LocalServer(
+            new ServerDirectory(
+                directory,
+                PostgresPrograms::findProgram,
+                Map.of(
+                    "PGPASSWORD",
+                    PASSWORD,
+                    "PGHOST",
+                    "127.0.0.1",
+                    "PGPORT",
+                    Integer.toString(port))),
+            port);
   }
 
   /** Returns the name of a new, empty database. */
@@ -166,66 +146,35 @@ public final class TestServer implements AutoCloseable {
   }
 
   void appendSettings(String settings) throws IOException {
-    Files.writeString(
-        directory.resolve("data/postgresql.conf"), settings + "\n", StandardOpenOption.APPEND);
+    local.appendSettings(settings);
   }
 
   public void start() throws InterruptedException {
-    runProgram("pg_ctl", "start", "-D", "data", "-l", "log", "-o", "-p " + port);
+    local.start();
   }
 
   /** Loses whatever the server has not written to its WAL. */
   public void crash() throws InterruptedException {
-    runProgram("pg_ctl", "stop", "-D", "data", "-m", "immediate");
+    local.crash();
   }
 
   /** Returns the postmaster, and then its children. */
   public List<ProcessHandle> listProcesses() throws IOException {
-    long pid =
-        Long.parseLong(Files.readAllLines(directory.resolve("data/postmaster.pid")).getFirst());
-    ProcessHandle postmaster = ProcessHandle.of(pid).orElseThrow();
-    return Stream.concat(Stream.of(postmaster), postmaster.children()).toList();
+    return local.listProcesses();
   }
 
-  /** PostgreSQL's servers refuse to run as root. */
   ProcessBuilder buildCommand(String name, String... arguments) {
-    List<String> command =
-        new ArrayList<>(
-            isRoot()
-                ? List.of("setpriv", "--reuid=nobody", "--regid=65534", "--clear-groups")
-                : List.of());
-    command.add(PostgresPrograms.findProgram(name).toString());
-    command.addAll(List.of(arguments));
-    ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
-    builder
-        .environment()
-        .putAll(
-            Map.of(
-                "PGPASSWORD",
-                PASSWORD,
-                "PGHOST",
-                "127.0.0.1",
-                "PGPORT",
-                Integer.toString(port),
-                "HOME",
-                directory.toString()));
-    return builder;
-  }
-
-  private static boolean isRoot() {
-    return System.getProperty("user.name").equals("root");
+    return local.directory().buildCommand(name, arguments);
   }
 
   void runProgram(String name, String... arguments) throws InterruptedException {
-    var _ = PostgresPrograms.runProgram(buildCommand(name, arguments), Duration.ofMinutes(3));
+    local.directory().runProgram(name, arguments);
   }
 
   @Override
   public void close() {
     try {
-      if (Files.exists(directory.resolve("data/postmaster.pid"))) {
-        crash();
-      }
+      crash();
       MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     } catch (IOException | InterruptedException e) {
       throw new IllegalStateException(e);

@@ -16,9 +16,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,11 +33,16 @@ public final class LocalCluster implements AutoCloseable {
   private final NodeProcesses processes;
   private final Set<Integer> deferredNodeIds = ConcurrentHashMap.newKeySet();
 
-  private LocalCluster(ClusterDirectory directory, boolean exitWithParent) {
+  private LocalCluster(
+      ClusterDirectory directory,
+      boolean exitWithParent,
+      Function<Site, Map<String, String>> environments) {
     this.directory = directory;
     processes =
         new NodeProcesses(
-            directory, exitWithParent ? NodeMain.Lifetime.CHILD : NodeMain.Lifetime.DAEMON);
+            directory,
+            exitWithParent ? NodeMain.Lifetime.CHILD : NodeMain.Lifetime.DAEMON,
+            environments);
   }
 
   /**
@@ -44,11 +51,17 @@ public final class LocalCluster implements AutoCloseable {
    * exitWithParent} applies.
    */
   public static LocalCluster start(Path path, LocalClusterOptions options) {
+    return start(path, options, _ -> Map.of());
+  }
+
+  /** As above, with further environment variables for the nodes of each site. */
+  public static LocalCluster start(
+      Path path, LocalClusterOptions options, Function<Site, Map<String, String>> environments) {
     ClusterDirectory directory =
         ClusterDirectory.containsCluster(path)
             ? ClusterDirectory.open(path)
             : createDirectory(path, options);
-    LocalCluster cluster = new LocalCluster(directory, options.exitWithParent());
+    LocalCluster cluster = new LocalCluster(directory, options.exitWithParent(), environments);
     cluster.startStoppedNodes();
     return cluster;
   }
@@ -57,7 +70,7 @@ public final class LocalCluster implements AutoCloseable {
    * Returns the cluster in {@code path} as it is. Nodes started through it outlive this process.
    */
   public static LocalCluster attach(Path path) {
-    return new LocalCluster(ClusterDirectory.open(path), false);
+    return new LocalCluster(ClusterDirectory.open(path), false, _ -> Map.of());
   }
 
   public ClusterDirectory getDirectory() {

@@ -1,5 +1,6 @@
 package io.twoshape.server.launcher;
 
+import io.twoshape.core.cluster.Site;
 import io.twoshape.server.ClusterException;
 import io.twoshape.server.Deadline;
 import io.twoshape.server.Posix;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
 /** The processes of one cluster's nodes on this machine. It is thread-safe. */
 public final class NodeProcesses {
@@ -30,18 +32,23 @@ public final class NodeProcesses {
 
   private final ClusterDirectory directory;
   private final NodeMain.Lifetime lifetime;
+  private final Function<Site, Map<String, String>> environments;
 
   // Holding a Process keeps its standard input open, which a CHILD node watches.
   private final Map<Integer, Process> children = new ConcurrentHashMap<>();
 
-  NodeProcesses(ClusterDirectory directory, NodeMain.Lifetime lifetime) {
+  NodeProcesses(
+      ClusterDirectory directory,
+      NodeMain.Lifetime lifetime,
+      Function<Site, Map<String, String>> environments) {
+    this.environments = environments;
     this.directory = directory;
     this.lifetime = lifetime;
   }
 
   /** Replaces this process with the node, so that a supervisor's signals reach the node itself. */
   public static void runInForeground(ClusterDirectory directory, int nodeId) {
-    new NodeProcesses(directory, NodeMain.Lifetime.FOREGROUND)
+    new NodeProcesses(directory, NodeMain.Lifetime.FOREGROUND, _ -> Map.of())
         .findProcess(nodeId)
         .ifPresent(
             process -> {
@@ -113,6 +120,7 @@ public final class NodeProcesses {
                 NodeCommandLine.build(directory, directory.getConfig(), nodeId, lifetime))
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
+    builder.environment().putAll(environments.apply(directory.getConfig().getNode(nodeId).site()));
     Process process = UncheckedIo.call(builder::start);
     children.put(nodeId, process);
     directory.recordProcess(nodeId, process.pid());

@@ -10,6 +10,7 @@ import io.twoshape.checker.report.CheckReport;
 import io.twoshape.checker.report.Counter;
 import io.twoshape.checker.report.Findings;
 import io.twoshape.checker.timeline.FenceChecker;
+import io.twoshape.checker.timeline.SiteChecker;
 import io.twoshape.checker.timeline.Timeline;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -90,9 +91,12 @@ public final class HistoryChecker {
     if (history.getPartitions().first() == 0) {
       new FenceChecker(timeline, findings).checkSites(history.getEpochWrites());
     }
-    List<FutureTask<Evidence>> passes = createPasses(history, timeline, findings, options);
+    SiteChecker siteChecker = new SiteChecker(timeline, history.getSteps(), findings);
+    List<FutureTask<Evidence>> passes =
+        createPasses(history, timeline, siteChecker, findings, options);
     passes.forEach(executor::execute);
     Evidence evidence = awaitPasses(passes);
+    siteChecker.checkCutovers();
     evidence.addValue(
         Counter.EPOCHS_WITH_WRITES,
         history.getEpochWrites().stream().mapToLong(EpochWrites::epoch).distinct().count());
@@ -103,7 +107,11 @@ public final class HistoryChecker {
   }
 
   private static List<FutureTask<Evidence>> createPasses(
-      History history, Timeline timeline, Findings findings, CheckOptions options) {
+      History history,
+      Timeline timeline,
+      SiteChecker siteChecker,
+      Findings findings,
+      CheckOptions options) {
     // The largest partition holds the hottest key, which no other thread can help with.
     List<Integer> partitions =
         history
@@ -120,7 +128,7 @@ public final class HistoryChecker {
         passes.add(
             new FutureTask<>(
                 () ->
-                    new PartitionPass(history, timeline, findings, options)
+                    new PartitionPass(history, timeline, siteChecker, findings, options)
                         .checkKeys(partition, passIndex, passCount)));
       }
     }

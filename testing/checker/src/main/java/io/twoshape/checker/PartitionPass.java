@@ -13,6 +13,7 @@ import io.twoshape.checker.report.Violation;
 import io.twoshape.checker.row.RowChecker;
 import io.twoshape.checker.row.RowHistory;
 import io.twoshape.checker.timeline.FenceChecker;
+import io.twoshape.checker.timeline.SiteChecker;
 import io.twoshape.checker.timeline.Timeline;
 import io.twoshape.core.row.Mutation;
 import java.io.IOException;
@@ -32,10 +33,17 @@ final class PartitionPass {
   private final Findings findings;
   private final long pauseLimitMicros;
   private final FenceChecker fenceChecker;
+  private final SiteChecker siteChecker;
   private final RowChecker rowChecker;
   private final Evidence evidence = new Evidence();
 
-  PartitionPass(History history, Timeline timeline, Findings findings, CheckOptions options) {
+  PartitionPass(
+      History history,
+      Timeline timeline,
+      SiteChecker siteChecker,
+      Findings findings,
+      CheckOptions options) {
+    this.siteChecker = siteChecker;
     this.history = history;
     this.timeline = timeline;
     this.findings = findings;
@@ -157,7 +165,11 @@ final class PartitionPass {
         if (timeline.getBackfills().overlapsInterval(write.sentMicros(), write.completedMicros())) {
           evidence.countEvent(Counter.BACKFILL_WRITES);
         }
-        fenceChecker.checkWrite(key, write, reply);
+        if (reply.hasEpoch()) {
+          fenceChecker.checkWrite(key, write, reply);
+        } else {
+          siteChecker.checkWrite(key, write, reply.site());
+        }
       }
       case Outcome.Refused refusal ->
           evidence.addValue(

@@ -144,7 +144,7 @@ public final class HistoryRecorder implements Closeable {
 
   private static void recordWrite(Stripe stripe, Event.Write write) {
     stripe.encoder.encodeWrite(write);
-    if (write.outcome() instanceof Outcome.Acknowledged reply) {
+    if (write.outcome() instanceof Outcome.Acknowledged reply && reply.hasEpoch()) {
       addEpochWrites(
           stripe.epochWrites,
           new EpochWrites(

@@ -131,7 +131,7 @@ final class JsonEventParser {
       case ACKNOWLEDGED ->
           new Outcome.Acknowledged(
               fields.getLong("version"),
-              fields.getLong("epoch"),
+              fields.getLong("epoch", Outcome.Acknowledged.UNKNOWN_EPOCH),
               fields.getEnum("site", Site.class));
       case REFUSED ->
           new Outcome.Refused(

@@ -8,7 +8,14 @@ import io.twoshape.core.row.ErrorCode;
 public sealed interface Outcome {
   /** The write applied, at this version, epoch and site. */
   @Tag(1)
-  record Acknowledged(long version, long epoch, Site site) implements Outcome {}
+  record Acknowledged(long version, long epoch, Site site) implements Outcome {
+    /** The epoch in a reply of a database that does not name it, such as PostgreSQL. */
+    public static final long UNKNOWN_EPOCH = 0;
+
+    public boolean hasEpoch() {
+      return epoch != UNKNOWN_EPOCH;
+    }
+  }
 
   /**
    * No attempt applied or will apply.

@@ -24,6 +24,7 @@ public final class HistoryModel {
         SchemaFile.parse("schema", header.schemaText()),
         IntStream.range(0, header.planTexts().size())
             .mapToObj(i -> Plan.parse("plan " + (i + 1), header.planTexts().get(i)))
+            .map(SqlJoinTranslator::applyToPlan)
             .toList());
   }
 

@@ -2,6 +2,7 @@ package io.twoshape.checker.row;
 
 import io.twoshape.checker.format.EncodedEvent;
 import io.twoshape.checker.history.Event;
+import io.twoshape.checker.history.Outcome;
 import io.twoshape.checker.model.PlanChain;
 import io.twoshape.checker.model.RowState;
 import io.twoshape.core.row.Mutation;
@@ -136,7 +137,11 @@ final class Replay {
       return enterObservedVersion(prefix, group);
     }
     EncodedEvent.Write write = group.writes().getFirst();
-    int count = revisions.countThroughEpoch(VersionGroup.getReply(write).epoch());
+    Outcome.Acknowledged reply = VersionGroup.getReply(write);
+    int count =
+        reply.hasEpoch()
+            ? revisions.countThroughEpoch(reply.epoch())
+            : revisions.countCompletedBefore(prefix, write.sentMicros());
     Prefix before = revisions.applyRevisions(prefix, count);
     if (count < prefix.revisionCount()
         || !isPreconditionMet(before, write)
