@@ -13,3 +13,24 @@ The failed row kept its dropped column, which failed the verification of another
 is the replaced plan's until an amendment has been verified. So it would also stop shards that lose nothing unaccepted, until every node is restored.
 
 **Tests.** `ProblemRowsTest.restoredShardPurgesARowThatOnlyAnEarlierPlanTranslates`. `restoredShardKeepsALossyValueThatNoContractHasAccepted` is the expected failure.
+
+## The old values are now kept
+
+The contract's epoch records `--accept-loss` in `Table.acceptedLoss`. A contract of an earlier release counts as not accepted, since keeping is the safe guess.
+
+A shard knows whether the gates saw its present rows: it then holds the loss fence, with no lossy and no failed row. Any other shard that meets a contract without `--accept-loss` logs a purge that inspects each row.
+That purge moves the old values of a lossy or failed operation into the record's header (`KeptValues`), where every later write, backfill and purge copies them. An ordinary contract still purges by deleting files.
+The leader decides, and logs the decision with the epoch, so replicas agree on log entries of earlier releases.
+
+| Option | Why not |
+| --- | --- |
+| Refuse to serve | One row would stop a whole shard, and the shard's count is unreliable after an amendment |
+| Leave the old cells in the record | They belong to no shape once the migration has ended. The next write drops them, and they fail each later verification |
+| Inspect every row in every purge | An ordinary purge would become a scan of the table |
+| Drop the kept values on any write | An application's save of the whole row would lose them silently |
+| **Keep them in the header until a patch names their new columns** | Chosen; the others were rejected by reasoning |
+
+`migrate rows --lossy` prints the values, and each replica logs their count. `migrate status` does not show them: an exact count would need a replicated scan result and a difference in each later write.
+
+**Tests.** `restoredShardKeepsALossyValueThatNoContractHasAccepted` now passes. `restoredShardListsAKeptValueUntilAPatchReplacesIt` covers both flags, with a finished and a running purge.
+`checkedContractNeedsNoScanForLossyRows` and `KeptValuesTest` cover the ordinary contract and later migrations.

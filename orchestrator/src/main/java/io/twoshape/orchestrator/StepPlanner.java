@@ -94,7 +94,9 @@ final class StepPlanner {
       case Command.Amend amend ->
           List.of(checkSize(planAmendment(Plan.parse(amend.fileName(), amend.planText()), epoch)));
       case Command.Advance advance ->
-          planPath(new Transition.Advance(movesSite), Objects.requireNonNull(advance.to()));
+          planPath(
+              new Transition.Advance(movesSite, advance.acceptLoss()),
+              Objects.requireNonNull(advance.to()));
       case Command.Rollback rollback ->
           planPath(
               new Transition.Rollback(movesSite, scope != null && scope.replicatedBefore()),

@@ -57,7 +57,11 @@ public final class ProblemRowLister {
               .findFirst()
               .filter(_ -> tableOption.name == null)
               .orElseGet(() -> tableOption.selectTable(tables));
-      if (problem != RowProblem.UNPARSED && table.migration() == null) {
+      // The purge of a restored shard can have kept the old values of lossy rows.
+      boolean outlastsContract =
+          problem == RowProblem.UNPARSED
+              || (problem == RowProblem.LOSSY && !table.retiredShapes().isEmpty());
+      if (!outlastsContract && table.migration() == null) {
         throw CommandException.forFailure(
             "table "
                 + table.name()

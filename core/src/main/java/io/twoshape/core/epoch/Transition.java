@@ -18,8 +18,16 @@ public sealed interface Transition {
   /** Replaces the running plan, in the same phase; {@code table} has the new attempt attached. */
   record Amend(Table table) implements Transition {}
 
-  /** Enters the next phase, or seals if that changes the primary site. */
-  record Advance(boolean movesSite) implements Transition {}
+  /**
+   * Enters the next phase, or seals if that changes the primary site.
+   *
+   * @param acceptsLoss what a contract records as {@link Table#acceptedLoss}
+   */
+  record Advance(boolean movesSite, boolean acceptsLoss) implements Transition {
+    public Advance(boolean movesSite) {
+      this(movesSite, false);
+    }
+  }
 
   /**
    * Enters the previous phase, or seals if that changes the primary site.

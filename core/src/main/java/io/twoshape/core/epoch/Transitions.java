@@ -56,7 +56,7 @@ public final class Transitions {
       return replaceTables(current, attachAttempt(current, amend.table()));
     }
     if (transition instanceof Transition.Advance advance) {
-      return enterPhase(current, getNextPhase(current), advance.movesSite(), current.replicating());
+      return advancePhase(current, advance);
     }
     if (transition instanceof Transition.Rollback rollback) {
       Phase previous = getPreviousPhase(current);
@@ -170,6 +170,18 @@ public final class Transitions {
         attachAttempt(current, expand.table()));
   }
 
+  private static Epoch advancePhase(Epoch current, Transition.Advance advance) {
+    Epoch next =
+        enterPhase(current, getNextPhase(current), advance.movesSite(), current.replicating());
+    if (next.phase() != CONTRACT
+        || !findChangingTable(current).orElseThrow().hasTwoReadableShapes()) {
+      return next;
+    }
+    Table contracted = findChangingTable(next).orElseThrow();
+    return next.withTables(
+        substituteTable(next, contracted.withAcceptedLoss(advance.acceptsLoss())));
+  }
+
   private static Epoch enterPhase(
       Epoch current, Phase phase, boolean movesSite, boolean replicating) {
     if (movesSite
@@ -252,10 +264,14 @@ public final class Transitions {
         : "table " + tableName + " keeps a rolled-back shape; run 'migrate discard' first";
   }
 
-  /** A plan or a catalog describes {@code attempt}, and neither knows of earlier cleanups. */
+  /** A plan or a catalog describes {@code attempt}, and neither knows of earlier contracts. */
   private static List<Table> attachAttempt(Epoch current, Table attempt) {
     Table known = current.findTable(attempt.name());
-    return substituteTable(current, attempt.withCleanedUp(known != null && known.cleanedUp()));
+    return substituteTable(
+        current,
+        known == null
+            ? attempt
+            : attempt.withCleanedUp(known.cleanedUp()).withAcceptedLoss(known.acceptedLoss()));
   }
 
   private static List<Table> substituteTable(Epoch current, Table changed) {

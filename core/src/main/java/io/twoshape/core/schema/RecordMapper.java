@@ -74,8 +74,8 @@ public interface RecordMapper {
   /** Returns the record after a PUT. */
   byte[] put(byte @Nullable [] previous, String shape, Row columns, long version);
 
-  /** Returns whether a PUT that replaces a row has the same outcome as one that inserts it. */
-  boolean ignoresReplacedRecord();
+  /** Returns whether a PUT that replaces {@code record} has the same outcome as an insert. */
+  boolean ignoresReplacedRecord(byte[] record);
 
   /** Returns the record after a PATCH. */
   byte[] patch(byte[] previous, String shape, Row columns, long version);
@@ -94,6 +94,15 @@ public interface RecordMapper {
    * {@code result} at bytes that are valid until this thread next uses a mapper.
    */
   boolean rewrite(ByteSlice record, ByteSlice result);
+
+  /**
+   * As {@link #rewrite(ByteSlice, ByteSlice)} after a contract whose gates have not checked {@code
+   * record}. The result keeps the source values of a lossy or failed row, outside any shape.
+   */
+  void purgeKeepingLoss(ByteSlice record, ByteSlice result);
+
+  /** Describes the values that {@link #purgeKeepingLoss} has kept, or returns null if none. */
+  @Nullable String findKeptValues(ByteSlice record);
 
   default Finding inspect(byte[] record) {
     return inspect(ByteSlice.of(record));
@@ -114,6 +123,10 @@ public interface RecordMapper {
 
   /** Returns why {@code record} has {@code problem} once it is converted, or null if it has not. */
   default @Nullable String findProblem(byte[] record, RowProblem problem) {
+    String keptValues = problem == RowProblem.LOSSY ? findKeptValues(ByteSlice.of(record)) : null;
+    if (keptValues != null) {
+      return keptValues;
+    }
     ByteSlice converted;
     try {
       converted = ByteSlice.of(Objects.requireNonNullElse(rewrite(record), record));

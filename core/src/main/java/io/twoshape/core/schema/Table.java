@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param shapeAttempt the {@link Migration#attempt} whose contract left {@code shape}; 0 for a
  *     table's first shape, and after a contract by a release before 0.3.0
  * @param cleanedUp whether a cleanup has followed the last contract
+ * @param acceptedLoss whether the last contract that retired a shape had {@code --accept-loss};
+ *     false for one by a release before 0.4.0
  */
 public record Table(
     int id,
@@ -28,7 +30,8 @@ public record Table(
     List<String> retiredShapes,
     int nextColumnId,
     @Since(3) long shapeAttempt,
-    @Since(4) boolean cleanedUp) {
+    @Since(4) boolean cleanedUp,
+    @Since(4) boolean acceptedLoss) {
 
   public Table(
       int id,
@@ -39,7 +42,7 @@ public record Table(
       List<String> retiredShapes,
       int nextColumnId,
       long shapeAttempt) {
-    this(id, name, key, shape, migration, retiredShapes, nextColumnId, shapeAttempt, false);
+    this(id, name, key, shape, migration, retiredShapes, nextColumnId, shapeAttempt, false, false);
   }
 
   public Table(
@@ -81,7 +84,35 @@ public record Table(
 
   public Table withCleanedUp(boolean newCleanedUp) {
     return new Table(
-        id, name, key, shape, migration, retiredShapes, nextColumnId, shapeAttempt, newCleanedUp);
+        id,
+        name,
+        key,
+        shape,
+        migration,
+        retiredShapes,
+        nextColumnId,
+        shapeAttempt,
+        newCleanedUp,
+        acceptedLoss);
+  }
+
+  public Table withAcceptedLoss(boolean newAcceptedLoss) {
+    return new Table(
+        id,
+        name,
+        key,
+        shape,
+        migration,
+        retiredShapes,
+        nextColumnId,
+        shapeAttempt,
+        cleanedUp,
+        newAcceptedLoss);
+  }
+
+  /** Returns whether the table's source shape is being purged. */
+  public boolean isContracted() {
+    return migration != null && migration.stage() == Migration.Stage.CONTRACTED;
   }
 
   /** False during a site-only migration, whose target is the source shape. */
@@ -148,7 +179,16 @@ public record Table(
   public Table withStage(Migration.Stage stage, long floorEpoch) {
     Migration changed = Objects.requireNonNull(migration, "migration").withStage(stage, floorEpoch);
     return new Table(
-        id, name, key, shape, changed, retiredShapes, nextColumnId, shapeAttempt, cleanedUp);
+        id,
+        name,
+        key,
+        shape,
+        changed,
+        retiredShapes,
+        nextColumnId,
+        shapeAttempt,
+        cleanedUp,
+        acceptedLoss);
   }
 
   /**
@@ -174,6 +214,7 @@ public record Table(
         List.copyOf(retired),
         nextColumnId,
         replaced ? migration.attempt() : shapeAttempt,
-        cleanedUp && !replaced);
+        cleanedUp && !replaced,
+        acceptedLoss);
   }
 }

@@ -1,6 +1,7 @@
 package io.twoshape.plan.record;
 
 import io.twoshape.core.row.RefusalException;
+import io.twoshape.core.row.Row;
 import io.twoshape.core.schema.Column;
 import io.twoshape.plan.format.ColumnValues;
 import io.twoshape.plan.operation.AddColumn;
@@ -278,6 +279,15 @@ sealed class CellGroup permits PartialCellGroup {
     return isTargetWritten(cells) && !isWrittenInBothShapes(cells)
         ? null
         : roundTrip.findLoss(cells);
+  }
+
+  KeptValues copySourceValues(Cells cells) {
+    Row.Builder values = Row.builder();
+    Arrays.stream(sourceSlots)
+        .forEach(slot -> values.set(index.getColumn(slot).name(), cells.get(slot)));
+    return new KeptValues(
+        Arrays.stream(targetSlots).mapToObj(slot -> index.getColumn(slot).id()).toList(),
+        values.build());
   }
 
   boolean hasInput(Cells cells, Direction direction) {

@@ -17,14 +17,15 @@ import org.jspecify.annotations.Nullable;
  * cell is copied as bytes. Each thread reuses one instance, so a record costs no allocation.
  *
  * <pre>
- * record = version:varint format:byte attempt:varint cell*     (cells in order of column id)
+ * record = version:varint format:byte attempt:varint kept? cell*     (cells in order of column id)
  * cell   = (columnId &lt;&lt; 1 | derived):varint value           (see {@link CellCodec})
  * </pre>
  *
  * An absent column has no cell. {@code attempt} names the migration attempt that converted the
  * record, or is 0. {@code derived} marks a value that a translation produced. The cell with id 0,
  * if any, holds the varint ids of columns without a value that count as written by a client. If it
- * lists a column with a value, whose translation failed, 0 and that write's attempt follow.
+ * lists a column with a value, whose translation failed, 0 and that write's attempt follow. Only
+ * format 2 has {@code kept}, the length and bytes of a list of {@link KeptValues}.
  */
 final class Cells {
   /** The id of the key column, which has no cell of its own. */
@@ -32,6 +33,7 @@ final class Cells {
 
   private static final ThreadLocal<Cells> INSTANCE = ThreadLocal.withInitial(Cells::new);
   private static final int FORMAT_VERSION = 1;
+  private static final int KEPT_VALUES_FORMAT_VERSION = 2;
   private static final byte[] EMPTY_RECORD = {0, FORMAT_VERSION, 0};
 
   // Each slot has three offsets into the buffer. All are 0 if absent; CONTENT is 0 if null.
@@ -53,6 +55,7 @@ final class Cells {
   private long attempt;
   private long failedAttempt;
   private boolean hasRetiredCells;
+  private List<KeptValues> keptValues = List.of();
 
   private Cells() {}
 
@@ -86,18 +89,32 @@ final class Cells {
 
     ByteReader input = new ByteReader(buffer.getBuffer(), 0, length);
     version = input.readVarLong();
-    attempt = readFormatAndAttempt(input);
+    boolean hasKeptValues = readHasKeptValues(input);
+    attempt = input.readVarLong();
+    // A decoded row may refer to its input, and this buffer is reused.
+    keptValues =
+        hasKeptValues ? KeptValues.LIST_CODEC.read(new ByteReader(input.readBytes())) : List.of();
     indexCells(input.getOffset(), length);
     return this;
   }
 
   /** Reads the header fields that follow the version, and returns the attempt. */
   static long readFormatAndAttempt(ByteReader input) {
+    boolean hasKeptValues = readHasKeptValues(input);
+    long attempt = input.readVarLong();
+    if (hasKeptValues) {
+      input.skip(input.readLength());
+    }
+    return attempt;
+  }
+
+  /** Reads the format, and returns whether it is that of a record with {@link KeptValues}. */
+  static boolean readHasKeptValues(ByteReader input) {
     int format = input.readByte();
-    if (format != FORMAT_VERSION) {
+    if (format != FORMAT_VERSION && format != KEPT_VALUES_FORMAT_VERSION) {
       throw new MalformedDataException("unknown record format " + format);
     }
-    return input.readVarLong();
+    return format == KEPT_VALUES_FORMAT_VERSION;
   }
 
   private void indexCells(int firstStart, int recordEnd) {
@@ -164,6 +181,14 @@ final class Cells {
 
   void setFailedAttempt(long number) {
     failedAttempt = number;
+  }
+
+  List<KeptValues> getKeptValues() {
+    return keptValues;
+  }
+
+  void setKeptValues(List<KeptValues> values) {
+    keptValues = values;
   }
 
   /** Returns whether the record has cells of no readable shape, which {@link #encode} drops. */
@@ -291,8 +316,13 @@ final class Cells {
   ByteWriter encode(long newVersion, long newAttempt) {
     output.clear();
     output.writeVarLong(newVersion);
-    output.writeByte(FORMAT_VERSION);
+    output.writeByte(keptValues.isEmpty() ? FORMAT_VERSION : KEPT_VALUES_FORMAT_VERSION);
     output.writeVarLong(newAttempt);
+    if (!keptValues.isEmpty()) {
+      ByteWriter encoded = new ByteWriter();
+      KeptValues.LIST_CODEC.write(encoded, keptValues);
+      output.writeBytes(encoded.toByteArray());
+    }
     if (hasTombstone()) {
       encodeTombstones();
     }

@@ -45,6 +45,10 @@ final class ShapeView {
             .toArray(UnparsedGuard[]::new);
   }
 
+  Shape getShape() {
+    return shape;
+  }
+
   String getName() {
     return shape.name();
   }

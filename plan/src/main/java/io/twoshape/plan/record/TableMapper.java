@@ -1,6 +1,7 @@
 package io.twoshape.plan.record;
 
 import com.google.common.base.Suppliers;
+import io.twoshape.core.codec.ByteReader;
 import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.codec.ByteWriter;
 import io.twoshape.core.row.ErrorCode;
@@ -23,6 +24,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -174,8 +177,8 @@ public final class TableMapper implements RecordMapper {
   }
 
   @Override
-  public boolean ignoresReplacedRecord() {
-    return ignoresReplacedRecord;
+  public boolean ignoresReplacedRecord(byte[] record) {
+    return ignoresReplacedRecord && !hasKeptValues(ByteSlice.of(record));
   }
 
   @Override
@@ -197,12 +200,45 @@ public final class TableMapper implements RecordMapper {
         throw failure.cause();
       }
     }
+    encodeRewritten(cells, result);
+    return true;
+  }
+
+  @Override
+  public void purgeKeepingLoss(ByteSlice record, ByteSlice result) {
+    Cells cells = Cells.load(index, record);
+    Map<CellGroup, Failure> failures = tryConvertCells(cells);
+    cells.setKeptValues(
+        Stream.concat(
+                cells.getKeptValues().stream(),
+                groups.stream()
+                    .filter(group -> failures.containsKey(group) || group.findLoss(cells) != null)
+                    .map(group -> group.copySourceValues(cells)))
+            .toList());
+    encodeRewritten(cells, result);
+  }
+
+  @Override
+  public @Nullable String findKeptValues(ByteSlice record) {
+    return hasKeptValues(record)
+        ? Cells.load(index, record).getKeptValues().stream()
+            .map(values -> values.describe((contracted ? target : source).getShape()))
+            .collect(Collectors.joining("; "))
+        : null;
+  }
+
+  private static boolean hasKeptValues(ByteSlice record) {
+    ByteReader input = record.createReader();
+    input.readVarLong(); // The version.
+    return Cells.readHasKeptValues(input);
+  }
+
+  private void encodeRewritten(Cells cells, ByteSlice result) {
     if (contracted) {
       removeSource(cells);
     }
     ByteWriter rewritten = requireBoundedSize(cells.encode(cells.getVersion(), attempt));
     result.wrap(rewritten.getBuffer(), 0, rewritten.size());
-    return true;
   }
 
   @Override
@@ -256,6 +292,13 @@ public final class TableMapper implements RecordMapper {
     boolean limitsSource = !source.exceedsRowLimit(cells);
     boolean limitsTarget = targetWritable && !target.exceedsRowLimit(cells);
     boolean converted = inSource ? writeSource(cells, write) : writeTarget(cells, write);
+    if (!replace && !cells.getKeptValues().isEmpty()) {
+      Shape writtenShape = (inSource ? source : target).getShape();
+      cells.setKeptValues(
+          cells.getKeptValues().stream()
+              .filter(values -> !values.isReplacedBy(writtenShape, row))
+              .toList());
+    }
     if (limitsSource) {
       requireRowLimit(cells, source, shape);
     }

@@ -172,7 +172,9 @@ final class ShardLeader {
             || log.getProposedEpoch().number() == shard.state().getCommittedEpoch().number())) {
       log.append(
           new ShardChange.InstallEpoch(
-              node.catalogs().getCatalog(latest).computeDelta(log.getCatalog()), purgedTables));
+              node.catalogs().getCatalog(latest).computeDelta(log.getCatalog()),
+              purgedTables,
+              SkippedPurges.hasUncheckedContract(shard.state(), latest)));
       if (latest.sealed() && stream instanceof StreamSender sender) {
         // The standby commits these changes while the seal commits here.
         sender.sendPendingChanges();

@@ -3,6 +3,7 @@ package io.twoshape.plan;
 import static io.twoshape.plan.Examples.parseRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.row.Row;
 import io.twoshape.core.row.RowProblem;
 import io.twoshape.core.schema.Migration.Stage;
@@ -52,6 +53,17 @@ final class StoredRow {
   StoredRow finishMigration(Stage stage) {
     enterStage(stage).rewriteRecord().setTable(table.finishMigration());
     return this;
+  }
+
+  /** Contracts the migration, and purges the record as a shard that no gate has checked. */
+  StoredRow purgeKeepingLoss() {
+    ByteSlice result = new ByteSlice();
+    enterStage(Stage.CONTRACTED).mapper.purgeKeepingLoss(ByteSlice.of(record), result);
+    return setRecord(result.toByteArray()).finishMigration(Stage.CONTRACTED);
+  }
+
+  byte[] getRecord() {
+    return record;
   }
 
   StoredRow rewriteRecord() {

@@ -8,6 +8,7 @@ import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transitions;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
+import io.twoshape.core.row.Row;
 import io.twoshape.core.row.RowProblem;
 import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.orchestrator.api.Command;
@@ -36,6 +37,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rows that a plan cannot translate, or whose old value it loses. */
@@ -266,6 +268,7 @@ class ProblemRowsTest {
     assertThat(client.scanShards(TABLE, "v2", new Operation.Scan("", 100, false, null)))
         .extracting(row -> row.columns().get("code"))
         .containsExactly(3L);
+    assertThat(listProblems(RowProblem.LOSSY).get("failed").toString()).contains("n/a");
     // This verification includes the table, and reports a record with a retired cell.
     harness.runCommand(
         new Command.Start("plan", Shipments.PLANS.getFirst().replace("site: b", "site: a")));
@@ -273,7 +276,6 @@ class ProblemRowsTest {
   }
 
   @Test
-  @ExpectedFailure("records with the lossy value")
   void restoredShardKeepsALossyValueThatNoContractHasAccepted() {
     startCluster(1, 1);
     writeCode("v1", "lossy", LOSSY_CODE);
@@ -290,6 +292,60 @@ class ProblemRowsTest {
     contractAndRestoreStoreNodes("lossy");
 
     assertThat(readRecord.get()).as("records with the lossy value").contains(LOSSY_CODE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void restoredShardListsAKeptValueUntilAPatchReplacesIt(
+      boolean acceptsLoss, boolean finishesPurge) {
+    startCluster(1, 2);
+    writeCode("v1", "lossy", LOSSY_CODE);
+    writeCode("v1", "exact", "420");
+    advanceTo(Phase.SITE_CUTOVER);
+    Runnable restore = RestoredPurgeScheduleTest.backUpStoreNodes(harness);
+    writeCode("v1", "lossy", "7");
+    if (!finishesPurge) {
+      harness.runCommand(new Command.Pause());
+    }
+    harness.runCommand(new Command.Advance(Phase.CONTRACT, true, false, acceptsLoss));
+    harness.world.runFor(Duration.ofSeconds(5));
+    assertThat(Transitions.isPurging(harness.epochs.getLatest())).isNotEqualTo(finishesPurge);
+
+    restore.run();
+    writeCode("v2", "lossy", 420L);
+    harness.runCommand(new Command.Resume());
+    harness.waitUntil(
+        () -> !Transitions.isPurging(harness.epochs.getLatest()), () -> "the purge never ends");
+    writeCode("v2", "lossy", 420L);
+
+    assertThat(listProblems(RowProblem.LOSSY))
+        .isEqualTo(
+            acceptsLoss
+                ? Map.of()
+                : Map.of(
+                    "lossy",
+                    "the purge kept the old values {\"code\":\"00420\"} until a patch names the columns [code]"));
+    CompletableFuture<Result> patch = new CompletableFuture<>();
+    client.write(
+        TABLE,
+        "v2",
+        List.of(
+            new Mutation(Mutation.Kind.PATCH, "lossy", Row.of("code", 420L), Mutation.ANY_VERSION)),
+        patch::complete);
+    assertThat(awaitResult(patch)).isInstanceOf(Result.Written.class);
+    assertThat(listProblems(RowProblem.LOSSY)).isEmpty();
+  }
+
+  @Test
+  void checkedContractNeedsNoScanForLossyRows() {
+    startCluster(1, 1);
+    writeCode("v1", "exact", "420");
+    advanceTo(Phase.CONTRACT);
+
+    assertThat(harness.changes.getChanges(0))
+        .filteredOn(ShardChange.InstallEpoch.class::isInstance)
+        .isNotEmpty()
+        .noneMatch(change -> ((ShardChange.InstallEpoch) change).keepsLoss());
   }
 
   /** The backup precedes the correction of the row that the contract's gates refuse. */

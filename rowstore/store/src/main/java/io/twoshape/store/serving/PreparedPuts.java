@@ -49,7 +49,7 @@ public final class PreparedPuts {
       Target target, int index, Mutation mutation, byte @Nullable [] previous, long version) {
     RecordMapper current = target.mapper();
     byte[] record = current == mapper ? records[index] : null;
-    return record != null && (previous == null || current.ignoresReplacedRecord())
+    return record != null && (previous == null || current.ignoresReplacedRecord(previous))
         ? RecordMapper.replaceVersion(record, version)
         : current.put(previous, target.shape(), mutation.columns(), version);
   }

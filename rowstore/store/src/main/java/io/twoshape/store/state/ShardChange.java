@@ -58,9 +58,11 @@ public sealed interface ShardChange {
    * schema.
    *
    * @param purgedTables see {@link SkippedPurges}; every replica first rewrites its rows for each
+   * @param keepsLoss the result of {@link SkippedPurges#hasUncheckedContract}
    */
   @Tag(3)
-  record InstallEpoch(Epoch delta, @Since(3) List<Table> purgedTables) implements ShardChange {
+  record InstallEpoch(Epoch delta, @Since(3) List<Table> purgedTables, @Since(4) boolean keepsLoss)
+      implements ShardChange {
     /** Returns the whole epoch. No epoch removes or reorders a table. */
     public Epoch applyTo(Epoch previous) {
       if (delta.tables().isEmpty()) {

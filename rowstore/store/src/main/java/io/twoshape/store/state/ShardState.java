@@ -94,7 +94,9 @@ public final class ShardState {
       case ShardChange.BeginTimeline begin -> timelines = timelines.addStart(position, begin.id());
       case ShardChange.InstallEpoch install -> {
         // Like one that has finished elsewhere, such a rewrite runs without a leader's permit.
-        install.purgedTables().forEach(table -> beginRewrite(table, 0, true));
+        for (Table table : install.purgedTables()) {
+          beginRewrite(table, 0, true, install.keepsLoss() && table.isContracted());
+        }
         installEpoch(install.applyTo(getCommittedEpoch()));
       }
       case ShardChange.BeginRewrite begin -> beginRewrite(begin);
@@ -179,6 +181,13 @@ public final class ShardState {
     return purgeDue;
   }
 
+  /** Returns whether no row is lossy or failed, and the loss fence keeps it so. */
+  boolean isFencedWithoutLoss() {
+    return loss.fenceId() != 0
+        && loss.lossyCount() == 0
+        && verification.untranslatable().count() == 0;
+  }
+
   public VerificationResult getVerification() {
     return verification;
   }
@@ -233,11 +242,11 @@ public final class ShardState {
             .filter(candidate -> candidate.id() == begin.tableId())
             .findFirst()
             .orElseThrow();
-    beginRewrite(table, begin.rewriteId(), false);
+    beginRewrite(table, begin.rewriteId(), false, false);
   }
 
-  private void beginRewrite(Table table, long rewriteId, boolean done) {
-    storage.getTable(table.id()).beginRewrite(position, table);
+  private void beginRewrite(Table table, long rewriteId, boolean done, boolean keepsLoss) {
+    storage.getTable(table.id()).beginRewrite(position, table, keepsLoss);
     rewrite = new RewriteResult(rewriteId, done, 0, 0, 0, "");
     rewritePosition = position;
     readable = storage.isReadable();

@@ -1,6 +1,7 @@
 package io.twoshape.store.state;
 
 import io.twoshape.core.epoch.Epoch;
+import io.twoshape.core.epoch.Transitions;
 import io.twoshape.core.schema.Migration;
 import io.twoshape.core.schema.Migration.Stage;
 import io.twoshape.core.schema.Table;
@@ -15,10 +16,14 @@ import java.util.List;
 public final class SkippedPurges {
   private SkippedPurges() {}
 
-  /** Returns the shard's tables whose migration is gone in {@code later}, at their final stage. */
+  /**
+   * Returns the shard's tables whose migration is gone in {@code later}, or has an unchecked
+   * contract there, at their final stage.
+   */
   public static List<Table> listTables(ShardState state, Epoch later) {
     Epoch committed = state.getCommittedEpoch();
-    if (later.number() <= committed.number() + (state.isPurgeDue() ? 0 : 1)) {
+    boolean unchecked = hasUncheckedContract(state, later);
+    if (!unchecked && later.number() <= committed.number() + (state.isPurgeDue() ? 0 : 1)) {
       return List.of();
     }
     List<Table> purged = new ArrayList<>();
@@ -28,7 +33,8 @@ public final class SkippedPurges {
       if (migration == null || laterTable == null) {
         continue;
       }
-      boolean contracted = laterTable.retiredShapes().size() > own.retiredShapes().size();
+      boolean contracted =
+          hasRetiredShape(own, unchecked ? laterTable.finishMigration() : laterTable);
       if (!contracted && isContinuedBy(own, migration, laterTable)) {
         continue;
       }
@@ -39,6 +45,28 @@ public final class SkippedPurges {
       }
     }
     return purged;
+  }
+
+  /**
+   * Returns whether {@code later} follows a contract that accepted no loss, and whose gates have
+   * not seen the shard's present rows (journal/restored-purge-skips-gates.md).
+   */
+  public static boolean hasUncheckedContract(ShardState state, Epoch later) {
+    Epoch committed = state.getCommittedEpoch();
+    if (later.number() <= committed.number() || state.isFencedWithoutLoss()) {
+      return false;
+    }
+    Table own =
+        Transitions.findChangingTable(committed).filter(Table::hasTwoReadableShapes).orElse(null);
+    Table laterTable = own == null ? null : later.findTable(own.name());
+    return own != null
+        && laterTable != null
+        && !laterTable.acceptedLoss()
+        && hasRetiredShape(own, laterTable.finishMigration());
+  }
+
+  private static boolean hasRetiredShape(Table own, Table later) {
+    return later.retiredShapes().size() > own.retiredShapes().size();
   }
 
   /** In doubt it is true, because a purge deletes values. */

@@ -4,22 +4,25 @@ import io.twoshape.core.codec.ByteSlice;
 import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.schema.RecordMapper;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** Applies one logged rewrite to a record. */
-record RecordRewriter(long position, CompiledPlan plan) {
+record RecordRewriter(long position, CompiledPlan plan, boolean keepsLoss) {
   static RecordRewriter compile(PendingRewrite rewrite) {
-    return new RecordRewriter(rewrite.position(), new CompiledPlan(rewrite.table()));
+    return new RecordRewriter(
+        rewrite.position(), new CompiledPlan(rewrite.table()), rewrite.keepsLoss());
   }
 
   RecordMapper mapper() {
     return plan.getMapper();
   }
 
-  /** Returns the rewritten record, or null if it stays as it is. Throws if translation fails. */
-  private byte @Nullable [] rewrite(byte[] record) {
-    return covers(ByteSlice.of(record)) ? mapper().rewrite(record) : null;
+  /** As {@link RecordMapper#rewrite(ByteSlice, ByteSlice)}. Throws if translation fails. */
+  boolean rewrite(ByteSlice record, ByteSlice result) {
+    if (!keepsLoss) {
+      return mapper().rewrite(record, result);
+    }
+    mapper().purgeKeepingLoss(record, result);
+    return true;
   }
 
   /**
@@ -38,7 +41,11 @@ record RecordRewriter(long position, CompiledPlan plan) {
     byte[] current = record;
     for (RecordRewriter rewriter : rewriters) {
       try {
-        current = Objects.requireNonNullElse(rewriter.rewrite(current), current);
+        ByteSlice input = ByteSlice.of(current);
+        ByteSlice result = new ByteSlice();
+        if (rewriter.covers(input) && rewriter.rewrite(input, result)) {
+          current = result.toByteArray();
+        }
       } catch (RefusalException _) {
         // The rewrite step keeps such a record too, and reports it.
       }

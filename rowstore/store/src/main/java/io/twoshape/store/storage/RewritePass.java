@@ -77,7 +77,7 @@ final class RewritePass {
   }
 
   private boolean translateRecord(ByteSlice key, ByteSlice record) {
-    boolean changed = rewriter.mapper().rewrite(record, rewritten);
+    boolean changed = rewriter.rewrite(record, rewritten);
     if (changed && patchWriter != null) {
       patchWriter.addRecord(key, record, rewritten);
     }

@@ -11,6 +11,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Moves one key range to the next generation as a bulk load. Reads do not reach the loaded rows
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * mask one.
  */
 final class RewriteStep {
+  private static final Logger LOG = LoggerFactory.getLogger(RewriteStep.class);
+
   /** Bounds the duration and the patches of a step that reads or produces large rows. */
   private static final long STEP_BYTES_MAX = 16 << 20;
 
@@ -29,6 +33,7 @@ final class RewriteStep {
   private final SortedStore.Snapshot source;
   private final Generation target;
   private final RewritePass pass;
+  private final @Nullable RecordRewriter keepingRewriter;
   private final @Nullable RecordSplitter splitter;
   private final int rowLimit;
   private final byte @Nullable [] lastPatchedKey;
@@ -42,6 +47,7 @@ final class RewriteStep {
   // Written by loadRange, and read on the event loop after it has returned.
   private final ScanCursor cursor;
   private long loadedBytes;
+  private long keptRowCount;
 
   RewriteStep(
       SortedStore.Snapshot source,
@@ -54,6 +60,7 @@ final class RewriteStep {
     this.source = source;
     this.target = target;
     this.pass = new RewritePass(rewriters);
+    keepingRewriter = rewriters.stream().filter(RecordRewriter::keepsLoss).findAny().orElse(null);
     this.splitter = splitter;
     this.cursor = new ScanCursor(cursor);
     this.rowLimit = rowLimit;
@@ -90,6 +97,11 @@ final class RewriteStep {
       pass.finishPatch(
           cursor.getKey(), reachedEnd ? RewritePatch.Boundary.TABLE : RewritePatch.Boundary.STEP);
       load.commit();
+      if (keptRowCount > 0) {
+        LOG.warn(
+            "a shard was restored from before a contract, and its purge has kept the old values of {} lossy or failed rows; 'migrate rows --lossy' lists them",
+            keptRowCount);
+      }
       return reachedEnd;
     }
   }
@@ -132,6 +144,9 @@ final class RewriteStep {
     load.add(key, rewritten);
     cursor.moveTo(key);
     loadedBytes += Math.max(record.getLength(), rewritten.getLength());
+    if (keepingRewriter != null && keepingRewriter.mapper().findKeptValues(rewritten) != null) {
+      keptRowCount++;
+    }
     return true;
   }
 }

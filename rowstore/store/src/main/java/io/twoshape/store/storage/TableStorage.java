@@ -124,7 +124,12 @@ public final class TableStorage {
 
   /** Starts rewriting, for the stage of {@code table}, every record older than {@code position}. */
   public void beginRewrite(long position, Table table) {
-    PendingRewrite rewrite = new PendingRewrite(position, table);
+    beginRewrite(position, table, false);
+  }
+
+  /** For {@code keepsLoss}, see {@link PendingRewrite}. */
+  public void beginRewrite(long position, Table table, boolean keepsLoss) {
+    PendingRewrite rewrite = new PendingRewrite(position, table, keepsLoss);
     layout = layout.addRewrite(rewrite);
     rewriters =
         Stream.concat(rewriters.stream(), Stream.of(RecordRewriter.compile(rewrite))).toList();

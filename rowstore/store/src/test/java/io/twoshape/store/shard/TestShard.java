@@ -82,7 +82,7 @@ public final class TestShard implements EpochSource {
             true,
             Phase.BASELINE,
             TABLES);
-    log.append(new ShardChange.InstallEpoch(announcedEpoch, List.of()));
+    log.append(new ShardChange.InstallEpoch(announcedEpoch, List.of(), false));
   }
 
   /** Commits and returns every appended change. */

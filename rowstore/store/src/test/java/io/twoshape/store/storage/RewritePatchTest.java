@@ -55,7 +55,8 @@ final class RewritePatchTest {
 
   private static RewritePass createPass(Table table, StepPatches patches) {
     RewritePass pass =
-        new RewritePass(List.of(new RecordRewriter(REWRITE_POSITION, new CompiledPlan(table))));
+        new RewritePass(
+            List.of(new RecordRewriter(REWRITE_POSITION, new CompiledPlan(table), false)));
     pass.usePatches(patches);
     return pass;
   }
