@@ -27,7 +27,10 @@ final class ConstraintRepair {
         standby
             .session()
             .queryLong(
-                "SELECT sum(apply_error_count + sync_error_count) FROM pg_stat_subscription_stats WHERE subid IN (SELECT srsubid FROM pg_subscription_rel)");
+                """
+                SELECT sum(apply_error_count + twoshape.get_copy_error_count(to_jsonb(stats)))
+                FROM pg_stat_subscription_stats AS stats WHERE subid IN (SELECT srsubid FROM pg_subscription_rel)
+                """);
     if (errorCount > lastErrorCount) {
       standby
           .session()

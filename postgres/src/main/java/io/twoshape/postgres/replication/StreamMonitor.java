@@ -108,8 +108,8 @@ public final class StreamMonitor extends Reconciler {
             """
             SELECT concat_ws(' ', oid, ready_count, (SELECT number FROM twoshape.heartbeats WHERE site = ?)), subenabled,
               EXISTS (SELECT FROM pg_stat_subscription WHERE subid = oid AND CASE WHEN copying_table IS NULL THEN received_lsn IS NOT NULL ELSE relid IS NOT NULL END),
-              apply_error_count, sync_error_count, copying_table
-            FROM pg_subscription JOIN pg_stat_subscription_stats ON subid = oid, LATERAL (
+              apply_error_count, twoshape.get_copy_error_count(to_jsonb(stats)), copying_table
+            FROM pg_subscription JOIN pg_stat_subscription_stats AS stats ON subid = oid, LATERAL (
               SELECT count(*) FILTER (WHERE srsubstate = 'r'), (array_agg(srrelid::regclass ORDER BY srsubstate) FILTER (WHERE srsubstate <> 'r'))[1]
               FROM pg_subscription_rel WHERE srsubid = oid HAVING count(*) > 0) AS tables (ready_count, copying_table)
             WHERE pg_subscription.subname = 'twoshape'

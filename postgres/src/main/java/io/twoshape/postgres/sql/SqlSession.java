@@ -68,6 +68,7 @@ public final class SqlSession implements AutoCloseable {
     source.setAssumeMinServerVersion("15");
     source.setConnectTimeout(2);
     source.setTcpKeepAlive(true);
+    source.setSocketFactory(KeepaliveSocketFactory.class.getName());
     source.setSocketTimeout(timeout.isZero() ? 0 : Math.toIntExact(timeout.toSeconds() + 1));
   }
 

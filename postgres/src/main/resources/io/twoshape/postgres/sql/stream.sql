@@ -43,6 +43,10 @@ BEGIN
     WHERE tgname IS NOT NULL OR (SELECT relkind IN ('r', 'p') FROM twoshape.user_relations AS member WHERE member.oid = id)) AS markers (is_marked, marker_version), LATERAL (
     -- Without a control leader there are no heartbeats, so any restart may hide a restore.
     SELECT concat_ws(' ', (SELECT copy_id FROM twoshape.control), extract(epoch FROM pg_postmaster_start_time()),
+      -- A backend's crash keeps the start time, but resets the counts of dropped origins and of conflicts.
+      extract(epoch FROM pg_stat_get_bgwriter_stat_reset_time()),
+      (SELECT extract(epoch FROM max(stats_reset)) FROM pg_stat_subscription_stats
+       WHERE subid IN (SELECT srsubid FROM pg_subscription_rel)),
       name, pg_publication.xmin, pg_publication_rel.oid, coalesce(invalidation_count, 0), marker_version, pg_relation_filenode('twoshape.commit_markers'),
       -- The stream skips what another origin or subscription writes, a trigger can be made to fire at both sites, and the fence can be disabled.
       (SELECT sum(hashtext(xmin::text)) FROM pg_replication_origin WHERE roname !~ '^pg_'), (SELECT last_value FROM twoshape.origin_version),
@@ -221,6 +225,10 @@ CREATE OR REPLACE FUNCTION twoshape.select_publication(publication text) RETURNS
   SELECT twoshape.run_script(format('ALTER SUBSCRIPTION twoshape SET PUBLICATION %I WITH (refresh = false)', publication))
   FROM pg_subscription WHERE subname = 'twoshape' AND oid IN (SELECT srsubid FROM pg_subscription_rel) AND subpublications <> ARRAY[publication]
 $$;
+
+-- Takes a row of pg_stat_subscription_stats. Version 19 has renamed this column.
+CREATE OR REPLACE FUNCTION twoshape.get_copy_error_count(stats jsonb) RETURNS bigint IMMUTABLE
+RETURN coalesce(stats ->> 'sync_table_error_count', stats ->> 'sync_error_count')::bigint;
 
 CREATE OR REPLACE FUNCTION twoshape.find_apply_worker() RETURNS int LANGUAGE sql AS $$
   SELECT pid FROM pg_stat_subscription WHERE subname = 'twoshape' AND subid IN (SELECT srsubid FROM pg_subscription_rel) AND relid IS NULL
