@@ -1,5 +1,6 @@
 package io.twoshape.postgres.sql;
 
+import com.google.common.base.Stopwatch;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -51,6 +52,10 @@ public final class SqlSession implements AutoCloseable {
   private final String settings;
   private final Set<String> knownFacts = new HashSet<>();
   private @Nullable Connection connection;
+  private final Duration initialTimeout;
+  private Duration timeout;
+  private Duration connectionTimeout;
+  private volatile @Nullable Stopwatch callStopwatch;
 
   /** A {@code timeout} of zero lets a statement take any time. */
   public SqlSession(DatabaseUrl url, String applicationName, Duration timeout) {
@@ -63,13 +68,21 @@ public final class SqlSession implements AutoCloseable {
     source.setServerNames(
         url.addresses().stream().map(DatabaseUrl.Address::getJdbcHost).toArray(String[]::new));
     source.setPortNumbers(url.addresses().stream().mapToInt(DatabaseUrl.Address::port).toArray());
+    this.timeout = timeout;
+    initialTimeout = timeout;
+    connectionTimeout = timeout;
     source.setDatabaseName(url.database());
     source.setApplicationName(applicationName);
     source.setAssumeMinServerVersion("15");
     source.setConnectTimeout(2);
     source.setTcpKeepAlive(true);
     source.setSocketFactory(KeepaliveSocketFactory.class.getName());
-    source.setSocketTimeout(timeout.isZero() ? 0 : Math.toIntExact(timeout.toSeconds() + 1));
+    source.setSocketTimeout(computeSocketTimeoutSeconds(timeout));
+  }
+
+  /** The server's own timeout comes first, because its error keeps the connection. */
+  private static int computeSocketTimeoutSeconds(Duration timeout) {
+    return timeout.isZero() ? 0 : Math.toIntExact(timeout.toSeconds() + 1);
   }
 
   /** Returns a session for PgBouncer's admin console. */
@@ -92,6 +105,17 @@ public final class SqlSession implements AutoCloseable {
 
   public DatabaseUrl getUrl() {
     return url;
+  }
+
+  /** Sets the timeout of later statements. A change costs the next one a round trip. */
+  public void setTimeout(Duration timeout) {
+    this.timeout = timeout;
+  }
+
+  /** Returns for how long the current call has waited; zero between calls. It is thread-safe. */
+  public Duration getWaitTime() {
+    Stopwatch stopwatch = callStopwatch;
+    return stopwatch == null ? Duration.ZERO : stopwatch.elapsed();
   }
 
   public void execute(String sql, @Nullable Object... parameters) {
@@ -188,15 +212,30 @@ public final class SqlSession implements AutoCloseable {
   }
 
   private <T> T callConnection(ConnectionCall<T> action) {
+    callStopwatch = Stopwatch.createStarted();
     try {
       if (connection == null || connection.isClosed()) {
         connection = openConnection();
+        connectionTimeout = initialTimeout;
+      }
+      if (!connectionTimeout.equals(timeout)) {
+        applyTimeout(connection);
       }
       return action.call(connection);
     } catch (SQLException e) {
       knownFacts.clear();
       throw new DatabaseException(e);
+    } finally {
+      callStopwatch = null;
     }
+  }
+
+  private void applyTimeout(Connection open) throws SQLException {
+    try (Statement statement = open.createStatement()) {
+      statement.execute("SET statement_timeout = " + timeout.toMillis());
+    }
+    open.setNetworkTimeout(Runnable::run, 1000 * computeSocketTimeoutSeconds(timeout));
+    connectionTimeout = timeout;
   }
 
   private Connection openConnection() throws SQLException {
