@@ -15,7 +15,8 @@ final class ShapeNamesIT extends ShapeFixture {
   void viewIsCreatedAgainAfterItIsDroppedForATypeChange() {
     migrateTo(Phase.DUAL_SHAPE, WEIGHT_TABLE, GRAMS_PLAN);
     String hasView = "to_regclass('t_v2.t') IS NOT NULL";
-    owner.execute("DROP VIEW t_v2.t; ALTER TABLE t ALTER note TYPE int USING 7");
+    owner.execute(
+        "DROP VIEW t_v2.twoshape_stamped_rows CASCADE; ALTER TABLE t ALTER note TYPE int USING 7");
     awaitCondition(hasView);
     assertThat(newApp.queryLong("SELECT grams + note FROM t")).isEqualTo(5007);
 

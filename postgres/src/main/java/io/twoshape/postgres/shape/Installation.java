@@ -13,19 +13,20 @@ import java.util.Optional;
 /**
  * Describes a table's triggers and view. It is stored as the comment of their functions' schema.
  *
- * @param tableHash of the definitions that they were generated from; empty in format 1, and
- *     "fenced" or "fenced-1" behind a {@link ViewFence}
+ * @param tableHash of the definitions that they were generated from, or "fenced" behind a {@link
+ *     ViewFence}. It ends with "-3" in format 3, and is empty or "fenced-1" in format 1.
  */
 record Installation(long attempt, TriggerFunction.Mode mode, String viewSchema, String tableHash) {
   private static final String FENCED = "fenced";
   private static final String FENCED_FORMAT_1 = "fenced-1";
+  private static final String FORMAT_3_SUFFIX = "-3";
 
   static Installation createExpected(ShapeLayout layout) {
     return new Installation(
         layout.migration().attempt(),
         TriggerFunction.selectMode(layout, 0),
         layout.getViewSchema(),
-        computeTableHash(layout));
+        computeTableHash(layout) + FORMAT_3_SUFFIX);
   }
 
   /** to_regnamespace ignores the snapshot, and would find no comment while a repair commits. */
@@ -40,7 +41,7 @@ record Installation(long attempt, TriggerFunction.Mode mode, String viewSchema, 
   }
 
   boolean isCompatibleWith(Installation installed) {
-    return attempt == installed.attempt && mode == installed.mode && !installed.hasFormat1();
+    return attempt == installed.attempt && mode == installed.mode && installed.hasStamp();
   }
 
   boolean isTargetWritable() {
@@ -55,8 +56,14 @@ record Installation(long attempt, TriggerFunction.Mode mode, String viewSchema, 
     return tableHash.isEmpty() || tableHash.equals(FENCED_FORMAT_1);
   }
 
+  /** Returns false for the triggers of releases 0.2.0 and 0.3.0. */
+  boolean hasStamp() {
+    return tableHash.endsWith(FORMAT_3_SUFFIX);
+  }
+
   Installation withFence() {
-    return new Installation(attempt, mode, viewSchema, hasFormat1() ? FENCED_FORMAT_1 : FENCED);
+    String fence = hasFormat1() ? FENCED_FORMAT_1 : FENCED + (hasStamp() ? FORMAT_3_SUFFIX : "");
+    return new Installation(attempt, mode, viewSchema, fence);
   }
 
   String formatComment() {
@@ -67,6 +74,12 @@ record Installation(long attempt, TriggerFunction.Mode mode, String viewSchema, 
     CatalogTable stored = layout.stored();
     List<CatalogColumn> columns = new ArrayList<>(stored.columns());
     columns.removeAll(layout.listAddedColumns());
+    // The view has a copy of each default that the owner gives a stored target.
+    layout.listTranslations().stream()
+        .flatMap(translation -> translation.targets().stream())
+        .flatMap(target -> stored.findColumn(target.name()).stream())
+        .filter(CatalogColumn::hasDefault)
+        .forEach(columns::add);
     List<Object> definitions =
         List.of(
             stored.quoteName(),

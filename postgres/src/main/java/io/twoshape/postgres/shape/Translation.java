@@ -24,9 +24,7 @@ public record Translation(
     List<CatalogColumn> sources,
     List<CatalogColumn> targets,
     CatalogColumn origin) {
-  // These origins tell the trigger who wrote a row. The first attempt is 2.
-  static final int VIEW_INSERT_ORIGIN = -1;
-  static final int TABLE_INSERT_ORIGIN = 1;
+  // The trigger stores none of these origins. The first attempt is 2.
 
   /** In an update: a client assigns null to a field of unparsed text. */
   static final int CLEARED_FIELD_ORIGIN = -1;

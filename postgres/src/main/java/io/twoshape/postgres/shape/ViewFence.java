@@ -57,8 +57,8 @@ public final class ViewFence {
 
   /** Returns the epoch's script for a fenced view. It repeats the fence, for the standby. */
   static String formatClosing(ShapeLayout layout, Installation installed) {
-    if (installed.hasFormat1()) {
-      // That view would show a failed row's outdated values, so its trigger goes on refusing one.
+    if (!installed.hasStamp()) {
+      // This release's trigger needs the stamp, so the earlier one goes on refusing a failed row.
       return formatFence(layout, installed);
     }
     Installation expected = Installation.createExpected(layout);

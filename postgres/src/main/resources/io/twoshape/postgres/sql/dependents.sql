@@ -10,6 +10,7 @@ dependencies AS (
 SELECT 'migration-dependent', ARRAY[pg_describe_object(classid, objid, 0), min(subject)]::text[]
 FROM dependencies WHERE NOT EXISTS (SELECT FROM pg_trigger WHERE classid = tableoid AND objid = oid AND tgname ~ '^[!~]twoshape_')
   AND NOT EXISTS (SELECT FROM plan JOIN pg_rewrite ON ev_class = view_id OR EXISTS (
-                    SELECT FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace WHERE pg_class.oid = ev_class AND starts_with(nspname, 'twoshape_table_'))
+                    SELECT FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
+                    WHERE pg_class.oid = ev_class AND (starts_with(nspname, 'twoshape_table_') OR relname = 'twoshape_stamped_rows'))
                   WHERE classid = pg_rewrite.tableoid AND objid = oid)
 GROUP BY classid, objid HAVING bool_and(deptype = 'n') ORDER BY 1

@@ -15,6 +15,10 @@ ${functions}
 
 ${shapes}
 
+${row-stamp}
+
+${stamp-upgrade}
+
 ${contract}
 
 ${read-hook}

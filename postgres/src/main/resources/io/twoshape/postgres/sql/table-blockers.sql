@@ -33,7 +33,7 @@ FROM columns JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = 
 WHERE NOT EXISTS (SELECT FROM pg_attrdef WHERE classid = tableoid AND objid = oid AND adnum = attnum)
   AND NOT EXISTS (SELECT FROM pg_constraint WHERE classid = tableoid AND objid = oid AND contype = 'n')
   AND NOT EXISTS (SELECT FROM plan, pg_rewrite JOIN pg_class ON pg_class.oid = ev_class WHERE classid = pg_rewrite.tableoid AND objid = pg_rewrite.oid
-                    AND (starts_with((SELECT nspname FROM pg_namespace WHERE pg_namespace.oid = relnamespace), 'twoshape_table_') OR relname = view_name AND relnamespace = to_regnamespace(quote_ident(installed_schema))))
+                    AND (starts_with((SELECT nspname FROM pg_namespace WHERE pg_namespace.oid = relnamespace), 'twoshape_table_') OR relname IN (view_name, 'twoshape_stamped_rows') AND relnamespace = to_regnamespace(quote_ident(installed_schema))))
   AND NOT EXISTS (SELECT FROM pg_trigger WHERE classid = tableoid AND objid = oid AND tgname ~ '^[!~]twoshape_')
 UNION
 SELECT 'generated-column', ARRAY[quote_ident(attname)]::text[] FROM columns WHERE attgenerated <> ''

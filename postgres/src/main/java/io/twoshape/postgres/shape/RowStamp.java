@@ -1,0 +1,106 @@
+package io.twoshape.postgres.shape;
+
+import io.twoshape.postgres.catalog.CatalogColumn;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * The column that tells which shape a statement wrote. The row trigger stores the attempt in it,
+ * and 64-bit hashes of each translation's sources, of its targets, and of the added columns.
+ *
+ * <p>The view hides the stamp. A client that saves back what it read from the table assigns it,
+ * even one that saves only the differing columns, because the stamp differs whenever they do.
+ */
+public record RowStamp(ShapeLayout layout) {
+  /** It is empty in a row that no trigger has stamped, and null in one from a staging table. */
+  public static final CatalogColumn COLUMN =
+      new CatalogColumn(ShapeLayout.COLUMN_PREFIX + "stamp", "text", true, "''");
+
+  /** The inner view's default, which only an insert in the target shape gets. */
+  static final String VIEW_INSERT = "'view'";
+
+  /** No setting of the client's session changes how these types print. */
+  private static final Pattern PLAIN_TYPES =
+      Pattern.compile(
+          "(text|character|character varying|varchar|smallint|integer|int|bigint|numeric|boolean|uuid|jsonb?)"
+              + "(\\([\\d, ]+\\))?");
+
+  /** Returns the columns that the stamp has a hash of. */
+  List<CatalogColumn> listColumns() {
+    return listGroups().stream().flatMap(List::stream).toList();
+  }
+
+  /** Returns an expression for the stamp of the values in row {@code alias}. */
+  String formatValue(String alias) {
+    return listGroups().stream()
+        .map(group -> " || ':' || " + formatHash(alias, group))
+        .collect(Collectors.joining("", "('" + layout.migration().attempt() + "'", ")"));
+  }
+
+  /** Returns the condition that both sides of row {@code alias} are as the trigger left them. */
+  String formatMatch(Translation translation, String alias) {
+    return formatComparison(translation, alias, "=", "=");
+  }
+
+  /** Returns the condition that only the sources have changed while no trigger ran. */
+  String formatUntranslatedSources(Translation translation, String alias) {
+    return formatUntranslatedSide(translation, alias, "<>", "=");
+  }
+
+  /** Returns the condition that only the targets have changed while no trigger ran. */
+  public String formatUntranslatedTargets(Translation translation, String alias) {
+    return formatUntranslatedSide(translation, alias, "=", "<>");
+  }
+
+  /** Sides that agree need no translation. Only Java can check a refined row. */
+  private String formatUntranslatedSide(
+      Translation translation, String alias, String sourceOperator, String targetOperator) {
+    return "(CASE WHEN %s THEN %s%s = 'invalid' ELSE false END)"
+        .formatted(
+            formatComparison(translation, alias, sourceOperator, targetOperator),
+            translation.isDeferred()
+                ? alias + "." + translation.origin().quoteName() + " > 0 IS TRUE OR "
+                : "",
+            layout.createFunctions(translation).formatInspection(alias));
+  }
+
+  /** Another attempt may have hashed other columns, so its stamp matches in no way. */
+  private String formatComparison(
+      Translation translation, String alias, String sourceOperator, String targetOperator) {
+    int sourcePart = 2 * translation.index() + 2;
+    return "(%s = '%s' AND %s %s %s AND %s %s %s)"
+        .formatted(
+            formatPart(alias, 1),
+            layout.migration().attempt(),
+            formatPart(alias, sourcePart),
+            sourceOperator,
+            formatHash(alias, translation.sources()),
+            formatPart(alias, sourcePart + 1),
+            targetOperator,
+            formatHash(alias, translation.targets()));
+  }
+
+  private List<List<CatalogColumn>> listGroups() {
+    List<List<CatalogColumn>> groups = new ArrayList<>();
+    for (Translation translation : layout.listTranslations()) {
+      groups.add(translation.sources());
+      groups.add(translation.targets());
+    }
+    groups.add(layout.listAdditions());
+    groups.removeIf(List::isEmpty);
+    return groups;
+  }
+
+  private static String formatPart(String alias, int number) {
+    return "split_part(%s.%s, ':', %s)".formatted(alias, COLUMN.quoteName(), number);
+  }
+
+  private static String formatHash(String alias, List<CatalogColumn> columns) {
+    return (columns.stream().allMatch(column -> PLAIN_TYPES.matcher(column.type()).matches())
+            ? "to_hex(hashtextextended(ROW(%s)::text COLLATE \"C\", 0))"
+            : "to_hex(twoshape.hash_row(ROW(%s)))")
+        .formatted(CatalogColumn.formatReferences(alias, columns));
+  }
+}
