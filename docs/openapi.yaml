@@ -205,7 +205,7 @@ paths:
     post:
       operationId: previewCommand
       tags: [operator]
-      summary: List the gates of start, amend, advance, rollback, detach or discard
+      summary: List the gates of a command that has them, such as advance
       requestBody:
         required: true
         content:
@@ -322,7 +322,7 @@ components:
       properties:
         epoch: {type: integer}
         active: {type: boolean, description: Every primary shard has the epoch.}
-        migration: {type: [object, "null"], description: Its field finished is true once the purge is complete.}
+        migration: {type: [object, "null"], description: "Its field finished is true once the purge is complete. It also has old_shape_disabled and cleanup_due."}
         goal: {type: string, description: The command in progress.}
         next_step: {$ref: "#/components/schemas/Step"}
         blocker: {type: string}
@@ -338,18 +338,18 @@ components:
       required: [type]
       properties:
         type:
-          enum: [start, amend, advance, rollback, verify, detach, discard, cancel, pause, resume, throttle,
-            prioritize, create_tables, add_node, drain_node, undo_drain, remove_node]
+          enum: [start, amend, advance, rollback, verify, detach, discard, disable_old_shape, enable_old_shape, cleanup,
+            cancel, pause, resume, throttle, prioritize, create_tables, add_node, drain_node, undo_drain, remove_node]
         file_name: {type: string, description: "start, amend, create_tables"}
         plan_text: {type: string, description: "start, amend"}
         allow_low_disk: {type: boolean, description: start}
         to: {$ref: "#/components/schemas/Phase", description: "advance, rollback"}
-        force: {type: boolean, description: "advance, rollback, discard"}
+        force: {type: boolean, description: "advance, rollback, discard, disable_old_shape"}
         allow_saturated: {type: boolean, description: "advance, rollback"}
         accept_loss: {type: boolean, description: advance}
         decide_at: {enum: [source, target], description: "advance, rollback"}
         abandon_move: {type: boolean, description: detach}
-        table: {type: string, description: discard}
+        table: {type: string, description: "discard, cleanup"}
         request_id: {type: string, description: cancel}
         rows_per_second_max: {type: integer, description: throttle}
         priority: {enum: [latency, speed], description: prioritize}

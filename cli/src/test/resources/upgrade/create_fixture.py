@@ -9,6 +9,7 @@ as in a copy of a running node.
 0.2.0-mixed: as 0.1.0-mixed, with LAUNCHER of 0.1.0. LATER_LAUNCHER, of 0.2.0, has then checkpointed
 every replica.
 0.2.0: rolled back, after an amendment that fails on one row.
+0.3.0: one migration is contracted, and the next is in phase site-cutover.
 """
 
 import json
@@ -147,10 +148,19 @@ def roll_back_failing_amendment():
     run_command("migrate", "rollback", "--to", "baseline", "--force")
 
 
+def contract_one_of_two_migrations():
+    run_command("import", "-", stdin='{"id": "k", "weight": 750}')
+    for number, old_name, new_name in ((1, "weight", "mass"), (2, "mass", "grams")):
+        run_command("migrate", "start", write_file("plan.yaml", {
+            "name": new_name, "table": "shipments", "from": f"v{number}", "to": f"v{number + 1}",
+            "operations": [{"rename_column": {"from": old_name, "to": new_name}}]}))
+        run_command("migrate", "advance", "--force", "--to", "contract" if number == 1 else "site-cutover")
+
+
 with tempfile.TemporaryDirectory() as parent, zipfile.ZipFile(
         ARCHIVE, "w", zipfile.ZIP_DEFLATED) as archive:
     directory = pathlib.Path(parent, "cluster")
-    schema = () if RELEASE != "0.2.0" else ("--schema", write_file("schema.yaml", {
+    schema = () if RELEASE not in ("0.2.0", "0.3.0") else ("--schema", write_file("schema.yaml", {
         "table": "shipments", "shape": "v1", "key": {"name": "id", "type": "text"},
         "columns": [{"name": "weight", "type": "integer"}]}))
     run_command("cluster", "start", *schema, "--shards", "2", "--set", "memory_mib=1024",
@@ -158,7 +168,8 @@ with tempfile.TemporaryDirectory() as parent, zipfile.ZipFile(
     try:
         {"0.1.0": run_half_of_backfill, "0.1.0-mixed": mix_files,
          "0.2.0-mixed": run_later_release_on_mixed_files,
-         "0.2.0": roll_back_failing_amendment}[RELEASE]()
+         "0.2.0": roll_back_failing_amendment,
+         "0.3.0": contract_one_of_two_migrations}[RELEASE]()
     finally:
         run_command("cluster", "stop")
     config = json.loads((directory / "cluster.json").read_text())

@@ -49,6 +49,9 @@ final class Gates {
   GatedStep evaluateGates(Step step, Command.Goal command) {
     List<Gate> gates = new ArrayList<>();
     gates.add(createActiveGate(step));
+    if (step.endsReplication()) {
+      gates.add(PrimaryCheck.createGate(context, epochs));
+    }
     Phase phase = step.to().phase();
     if (step.transition() instanceof Transition.Advance
         && phase == Phase.READ_FLIP

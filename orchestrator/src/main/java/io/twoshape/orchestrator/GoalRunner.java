@@ -37,6 +37,7 @@ final class GoalRunner {
   private final ControlQuorums quorums;
   private final CutoverTracer tracer;
   private final Preflight preflight;
+  private final PrimaryCheck primaryCheck;
   private final Consumer<String> requestPoll;
   private final CommandAttachment attachment;
 
@@ -64,6 +65,7 @@ final class GoalRunner {
     this.quorums = quorums;
     this.tracer = tracer;
     preflight = new Preflight(context.shards(), this::confirmQuorums, tracer, onProgress);
+    primaryCheck = new PrimaryCheck(context, epochs, onProgress);
     this.requestPoll = requestPoll;
     state = context.state();
     attachment = new CommandAttachment(context.loop());
@@ -76,6 +78,7 @@ final class GoalRunner {
     planningRefusal = null;
     if (goal != null && !state.getEpoch().sealed()) {
       attachment.trackRequest(goal.requestId());
+      primaryCheck.trackRequest(goal.requestId());
       planNextStep(goal);
     }
     int previousAbortCount = abortCount;
@@ -90,6 +93,7 @@ final class GoalRunner {
   /** A probe can complete after the term has ended. */
   void close() {
     preflight.cancelRequest();
+    primaryCheck.cancelProbe();
   }
 
   void recordPoll(String requestId) {
@@ -168,11 +172,17 @@ final class GoalRunner {
     if (step == null || nextStep == null) {
       return epochs.isActive() ? "" : epochs.createActiveGate().formatReason();
     }
-    return step.findBlocker()
-        .orElse(
-            nextStep.isIrreversible()
-                ? "confirmation: this step is irreversible, and runs only while its command is attached"
-                : "preflight: the store nodes have not all answered");
+    Step planned = nextStep;
+    return step.findBlocker().orElseGet(() -> describeLastCheck(planned));
+  }
+
+  private String describeLastCheck(Step step) {
+    if (step.endsReplication() && !primaryCheck.isAnswered()) {
+      return "preflight: the shards of the primary site have not all answered";
+    }
+    return step.isIrreversible()
+        ? "confirmation: this step is irreversible, and runs only while its command is attached"
+        : "preflight: the store nodes have not all answered";
   }
 
   List<Change> findChanges() {
@@ -197,6 +207,9 @@ final class GoalRunner {
       return abandonGoal(goal, "stopped polling before an irreversible step");
     }
     Optional<String> fault = gates.findFault(step);
+    if (step.transition() instanceof Transition.Detach) {
+      fault = fault.or(primaryCheck::findFault);
+    }
     if (fault.isPresent()) {
       return goal.finishWith(new CommandResult.Refused(fault.get(), false));
     }
@@ -208,7 +221,9 @@ final class GoalRunner {
       boolean newlyHeld = step.to().sealed() && !goal.heldByLag() && cutoverGates.isLagging();
       return newlyHeld ? recordHeldByLag(goal) : List.of();
     }
-
+    if (step.endsReplication() && !primaryCheck.tryPass()) {
+      return List.of();
+    }
     if (step.isIrreversible() && !attachment.isConfirming()) {
       requestPoll.accept(goal.requestId());
       return List.of();

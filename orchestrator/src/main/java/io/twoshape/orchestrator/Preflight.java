@@ -1,7 +1,9 @@
 package io.twoshape.orchestrator;
 
+import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ShardDriver;
 import io.twoshape.orchestrator.api.CutoverTimeline;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -65,7 +67,7 @@ final class Preflight {
 
   private void refreshStatuses(Step step) {
     if (state.equals(new Requested(step))) {
-      shards.refreshStatuses(() -> completeRequest(step));
+      shards.refreshStatuses(Set.of(Site.values()), () -> completeRequest(step));
     }
   }
 

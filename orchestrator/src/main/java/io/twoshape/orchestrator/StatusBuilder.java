@@ -120,6 +120,7 @@ final class StatusBuilder {
             .toList();
     boolean finished =
         state.getEpoch().phase() == Phase.CONTRACT && !Transitions.isPurging(state.getEpoch());
+    Table current = state.getEpoch().findTable(table.name());
     return new Status.MigrationInfo(
         migration.planName(),
         table.name(),
@@ -128,7 +129,11 @@ final class StatusBuilder {
         scope.targetSite(),
         deletedColumns,
         migration.translatorVersions(),
-        finished);
+        finished,
+        Transitions.isOldShapeDisabled(state.getEpoch()),
+        context.driver().getCapabilities().hasCatalog()
+            && current != null
+            && current.needsCleanup());
   }
 
   private long computeWorstLag() {

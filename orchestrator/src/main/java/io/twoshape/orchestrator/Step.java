@@ -40,6 +40,11 @@ record Step(Transition transition, Epoch from, Epoch to) {
         || (transition instanceof Transition.Advance && to.phase() == Phase.CONTRACT);
   }
 
+  /** Returns whether this step gives up the standby's copy: a detach, or a rollback to baseline. */
+  boolean endsReplication() {
+    return from.replicating() && !to.replicating();
+  }
+
   /** Returns whether this step may follow a supersedable epoch that is not active yet. */
   boolean isUndo() {
     return transition instanceof Transition.Rollback

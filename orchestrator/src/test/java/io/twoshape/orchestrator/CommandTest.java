@@ -44,6 +44,10 @@ class CommandTest {
           new Legality(new Command.Verify(), EnumSet.range(Phase.BACKFILL, Phase.CONTRACT)),
           new Legality(new Command.Detach(), Set.of(Phase.CONTRACT)),
           new Legality(new Command.Discard(true), Set.of()),
+          new Legality(new Command.DisableOldShape(false), Set.of(Phase.SITE_CUTOVER)),
+          new Legality(new Command.EnableOldShape(), Set.of()),
+          new Legality(new Command.Cleanup(null), Set.of(Phase.CONTRACT)),
+          new Legality(new Command.Cleanup("invoices"), Set.of()),
           new Legality(new Command.Cancel(), Set.of()),
           new Legality(ControlCluster.createSchema("invoices"), ALL_PHASES),
           new Legality(ControlCluster.createSchema("orders"), Set.of()),
@@ -63,17 +67,38 @@ class CommandTest {
     for (Legality legality : LEGALITIES) {
       cluster = new ControlCluster(3);
       settleAt(phase);
-      if (legality.phases().contains(phase)) {
-        cluster.runCommand(legality.command());
-      } else {
-        List<Object> before = captureState();
-        assertThat(cluster.awaitResult(cluster.createRequest(legality.command())))
-            .as("%s", legality.command())
-            .isInstanceOfSatisfying(
-                CommandResult.Refused.class, refused -> assertThat(refused.reason()).isNotBlank());
-        assertThat(captureState()).isEqualTo(before);
-      }
+      assertOutcome(legality.command(), legality.phases().contains(phase));
     }
+  }
+
+  @Test
+  void disabledOldShapeChangesOnlyWhichOfItsOwnCommandsIsLegal() {
+    for (Legality legality : LEGALITIES) {
+      cluster = new ControlCluster(3);
+      cluster.migrateTo(Phase.SITE_CUTOVER);
+      cluster.runCommand(new Command.DisableOldShape(false));
+      cluster.runForSeconds(2);
+      assertOutcome(
+          legality.command(),
+          switch (legality.command()) {
+            case Command.DisableOldShape _ -> false;
+            case Command.EnableOldShape _ -> true;
+            default -> legality.phases().contains(Phase.SITE_CUTOVER);
+          });
+    }
+  }
+
+  private void assertOutcome(Command command, boolean legal) {
+    if (legal) {
+      cluster.runCommand(command);
+      return;
+    }
+    List<Object> before = captureState();
+    assertThat(cluster.awaitResult(cluster.createRequest(command)))
+        .as("%s", command)
+        .isInstanceOfSatisfying(
+            CommandResult.Refused.class, refused -> assertThat(refused.reason()).isNotBlank());
+    assertThat(captureState()).isEqualTo(before);
   }
 
   @ParameterizedTest

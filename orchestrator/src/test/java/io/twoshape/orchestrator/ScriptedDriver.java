@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ final class ScriptedDriver implements ShardDriver, NodeDriver, NodeDirectory {
   private long term;
   private int lastPreparationId;
   private Consumer<ShardStatus> onStatus = _ -> {};
+  private Set<Site> refreshedSites = Set.of();
   private Runnable onRefreshed = () -> {};
 
   ScriptedDriver(ScriptedStore store, SimWorld world, SimProcess process) {
@@ -89,7 +91,8 @@ final class ScriptedDriver implements ShardDriver, NodeDriver, NodeDirectory {
   }
 
   @Override
-  public void refreshStatuses(Runnable onRefreshed) {
+  public void refreshStatuses(Set<Site> sites, Runnable onRefreshed) {
+    refreshedSites = sites;
     this.onRefreshed = onRefreshed;
   }
 
@@ -229,14 +232,15 @@ final class ScriptedDriver implements ShardDriver, NodeDriver, NodeDirectory {
   }
 
   private boolean isReachable(Site site) {
-    return !store.linkCut || site == process.getSite();
+    return (!store.linkCut || site == process.getSite()) && !store.silentSites.contains(site);
   }
 
   private void deliverStatuses() {
     store.shards.stream()
         .filter(shard -> isReachable(shard.site))
         .forEach(shard -> onStatus.accept(store.createStatus(shard)));
-    if (!store.linkCut) {
+    if (refreshedSites.stream()
+        .allMatch(site -> isReachable(site) && !store.hungSites.contains(site))) {
       Runnable callback = onRefreshed;
       onRefreshed = () -> {};
       callback.run();

@@ -79,6 +79,11 @@ final class ScriptedStore {
   boolean mirroring;
   @Nullable List<MirrorReport> mirrorReports = List.of();
   Set<Site> saturatedSites = Set.of(Site.values());
+  Set<Site> silentSites = Set.of();
+
+  /** These sites answer no refresh, but their last statuses still count as recent. */
+  Set<Site> hungSites = Set.of();
+
   Set<Integer> expiredCertificateNodeIds = Set.of();
   Duration idleTime = Duration.ofDays(1);
   Duration preparationDelay = Duration.ZERO;

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -54,6 +55,7 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
   private List<ShardSteering> steerings = List.of();
   private UsageTotals usage;
   private Consumer<ShardStatus> onStatus = _ -> {};
+  private Set<Site> refreshedSites = Set.of();
   private @Nullable Runnable onRefreshed;
 
   /** A database that has not answered for {@code lostTimeout} counts as lost. */
@@ -112,14 +114,15 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
   }
 
   @Override
-  public void refreshStatuses(Runnable onRefreshed) {
+  public void refreshStatuses(Set<Site> sites, Runnable onRefreshed) {
+    refreshedSites = sites;
     this.onRefreshed = onRefreshed;
     publishOrders(new Orders(getOrders().epoch(), getOrders().work(), getOrders().refreshId() + 1));
   }
 
   @Override
   public Duration getLinkRoundTrip() {
-    return listReports()
+    return listReports(Set.of(Site.values()))
         .map(EpochInstaller.Report::roundTrip)
         .max(Comparator.naturalOrder())
         .orElse(Duration.ZERO);
@@ -300,17 +303,17 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
     }
     Runnable callback = onRefreshed;
     if (callback != null
-        && listReports().filter(report -> report.refreshId() == getOrders().refreshId()).count()
-            == 2L * shards.size()) {
+        && listReports(refreshedSites)
+                .filter(report -> report.refreshId() == getOrders().refreshId())
+                .count()
+            == (long) refreshedSites.size() * shards.size()) {
       onRefreshed = null;
       callback.run();
     }
   }
 
-  private Stream<EpochInstaller.Report> listReports() {
+  private Stream<EpochInstaller.Report> listReports(Set<Site> sites) {
     return steerings.stream()
-        .flatMap(
-            steering ->
-                Stream.of(Site.values()).flatMap(site -> steering.findReport(site).stream()));
+        .flatMap(steering -> sites.stream().flatMap(site -> steering.findReport(site).stream()));
   }
 }

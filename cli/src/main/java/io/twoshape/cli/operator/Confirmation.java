@@ -51,6 +51,14 @@ final class Confirmation {
         confirmed);
   }
 
+  static void confirmCleanup(GatedStep step, boolean confirmed) {
+    requireAnswer(
+        "Cleanup cannot be undone. It will %s. On PostgreSQL, that drops the retired columns and the view, so no old version may run any more."
+            .formatted(step.description()),
+        "cleanup",
+        confirmed);
+  }
+
   static void confirmDetach(Status status, boolean confirmed) {
     requireAnswer(
         "Detach ends this migration's site move. Site %s stays primary in every phase, and neither a cutover nor a rollback can switch to site %s."

@@ -10,8 +10,11 @@ import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.Command.Advance;
 import io.twoshape.orchestrator.api.Command.Amend;
 import io.twoshape.orchestrator.api.Command.Cancel;
+import io.twoshape.orchestrator.api.Command.Cleanup;
 import io.twoshape.orchestrator.api.Command.Detach;
+import io.twoshape.orchestrator.api.Command.DisableOldShape;
 import io.twoshape.orchestrator.api.Command.Discard;
+import io.twoshape.orchestrator.api.Command.EnableOldShape;
 import io.twoshape.orchestrator.api.Command.Goal;
 import io.twoshape.orchestrator.api.Command.Pause;
 import io.twoshape.orchestrator.api.Command.Prioritize;
@@ -45,7 +48,7 @@ import picocli.CommandLine.Parameters;
     synopsisSubcommandLabel = "COMMAND",
     addMethodSubcommands = false, // TwoshapeCommand adds only the one that runs.
     footer =
-        "%nClosing a command stops only contract, discard and detach. 'migrate cancel' stops any step.")
+        "%nClosing a command stops only contract, cleanup, discard and detach. 'migrate cancel' stops any step.")
 public final class MigrateCommand {
   private static final String CLEAR_SCREEN = "\033[H\033[2J";
 
@@ -265,6 +268,38 @@ public final class MigrateCommand {
     runGoal(new Discard(force.force, table), step, force.isConfirmed());
   }
 
+  @Command(
+      name = "disable-old-shape",
+      description = "Refuse the old shape as contract would, but keep its values up to date.")
+  void disableOldShape(
+      @Option(names = "--force", description = "Skip the wait for the old shape's traffic to end.")
+          boolean force,
+      @Mixin StepOptions step) {
+    runGoal(new DisableOldShape(force), step, false);
+  }
+
+  @Command(name = "enable-old-shape", description = "Serve a disabled old shape again.")
+  void enableOldShape(@Mixin StepOptions step) {
+    runGoal(new EnableOldShape(), step, false);
+  }
+
+  @Command(
+      name = "cleanup",
+      description = "After contract, remove the retired columns and the view from PostgreSQL.")
+  void cleanUpTable(
+      @Option(
+              names = "--table",
+              paramLabel = "NAME",
+              description = "The table (default: the last contracted one that is not cleaned up).")
+          @Nullable String table,
+      @Option(
+              names = {"-y", "--yes"},
+              description = "Skip confirmation.")
+          boolean yes,
+      @Mixin StepOptions step) {
+    runGoal(new Cleanup(table), step, yes);
+  }
+
   private ControlSession openSession() {
     return new ControlSession(directory.getPath());
   }
@@ -287,6 +322,8 @@ public final class MigrateCommand {
     } else if (goal instanceof Discard) {
       // The discarded shape may belong to another table than the latest migration's.
       Confirmation.confirmDiscard(session.planSteps(goal).getFirst(), confirmed);
+    } else if (goal instanceof Cleanup) {
+      Confirmation.confirmCleanup(session.planSteps(goal).getFirst(), confirmed);
     }
     // The epoch pins these commands to the state that the operator confirmed, or did not have to.
     boolean pinned = goal instanceof Advance || goal instanceof Discard || goal instanceof Amend;

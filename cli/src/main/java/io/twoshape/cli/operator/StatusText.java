@@ -47,6 +47,9 @@ final class StatusText {
           "'migrate start' tries again; 'migrate discard --table %s' deletes the new shape"
               .formatted(status.migration().table()));
     }
+    if (status.migration() != null) {
+      addOldShape(summary, status.migration());
+    }
     summary.addRow("Epoch", status.epoch() + (status.active() ? ", active" : ", pending"));
     summary.addRow("Primary site", status.primarySite());
     summary.addRow(
@@ -75,6 +78,16 @@ final class StatusText {
     }
     GatedStep next = status.nextStep();
     return summary + (next == null ? "" : "\nNext: " + formatStep(next)) + formatProblems(status);
+  }
+
+  private static void addOldShape(TextTable summary, Status.MigrationInfo migration) {
+    if (migration.oldShapeDisabled()) {
+      summary.addRow("Old shape", "disabled; 'migrate enable-old-shape' serves it again");
+    } else if (migration.cleanupDue()) {
+      summary.addRow(
+          "Old shape",
+          "retired; 'migrate cleanup --table %s' removes it".formatted(migration.table()));
+    }
   }
 
   static String formatStep(GatedStep step) {

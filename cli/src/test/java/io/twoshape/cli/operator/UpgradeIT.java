@@ -90,6 +90,33 @@ class UpgradeIT {
     }
   }
 
+  @Test
+  void oldShapeOfAnEarlierReleaseCanBeDisabledAndCleanedUp() throws IOException {
+    extractArchive("0.3.0");
+    LocalCluster.attach(directory).readdress(false);
+
+    try (TestCluster cluster = TestCluster.start(directory)) {
+      HttpCaller app = cluster.createAppCaller(Site.A);
+      Map<String, JsonNode> rows = scanRows(app, "v2");
+      assertThat(rows.get("k").at("/row/mass").asInt()).isEqualTo(750);
+
+      cluster.runCommand(0, "migrate disable-old-shape --force");
+      assertThat(cluster.runCommand(0, "migrate status").output()).contains("enable-old-shape");
+      app.writeRow("PATCH", "k", "v2", "{'mass':1}").assertError(410, "SHAPE_RETIRED");
+      cluster.runCommand(1, "migrate cleanup --yes");
+      cluster.runCommand(0, "migrate enable-old-shape");
+      assertThat(scanRows(app, "v2")).isEqualTo(rows);
+
+      cluster.runCommand(0, "migrate rollback --to baseline --force");
+      cluster.runCommand(0, "migrate discard --force");
+      cluster.runCommand(1, "migrate cleanup");
+      cluster.runCommand(0, "migrate cleanup --yes");
+      assertThat(cluster.runCommand(0, "migrate history").output())
+          .contains("clean up table shipments");
+      assertThat(scanRows(app, "v2").get("k").get("row")).isEqualTo(rows.get("k").get("row"));
+    }
+  }
+
   /** Their files equal those of nodes that stopped just after their first start. */
   private void assertRestoredNodesKeepTheirRows(TestCluster cluster) throws IOException {
     RESTORED_NODE_IDS.forEach(cluster.nodes()::killNode);

@@ -6,6 +6,7 @@ import io.twoshape.core.schema.Table;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -56,13 +57,13 @@ public interface ShardDriver {
   @Nullable ShardStatus getStatus(Site site, int shard);
 
   /**
-   * Calls back once every shard of both sites has delivered a status taken after this call. A later
-   * call replaces the callback.
+   * Calls back once every shard of {@code sites} has delivered a status taken after this call. A
+   * later call replaces the callback.
    */
-  void refreshStatuses(Runnable onRefreshed);
+  void refreshStatuses(Set<Site> sites, Runnable onRefreshed);
 
   /**
-   * Returns the round trip between the sites, as the last complete refresh measured it; zero before
+   * Returns the round trip between the sites, as the last refresh of both measured it; zero before
    * the first.
    */
   Duration getLinkRoundTrip();

@@ -79,6 +79,20 @@ class TransitionsTest {
       assertThat(next.tables().get(0).getReadableShapes())
           .containsAll(current.tables().get(0).getReadableShapes());
     }
+    Table table = current.tables().get(0);
+    Table nextTable = next.tables().get(0);
+    if (nextTable.isOldShapeDisabled()) {
+      assertThat(next.phase()).isEqualTo(Phase.SITE_CUTOVER);
+      assertThat(next.sealed()).isFalse();
+      assertThat(nextTable.getServedShapes()).doesNotContain(nextTable.shape());
+      assertThat(nextTable.getWritableShapes()).doesNotContain(nextTable.shape());
+    }
+    if (nextTable.retiredShapes().size() > table.retiredShapes().size()) {
+      assertThat(nextTable.needsCleanup()).isTrue();
+    } else {
+      assertThat(nextTable.cleanedUp())
+          .isEqualTo(table.cleanedUp() || transition instanceof Transition.Cleanup);
+    }
     // An app server can always keep writing across one epoch change.
     assertThat(next.tables().get(0).getWritableShapes())
         .containsAnyElementsOf(current.tables().get(0).getWritableShapes());
@@ -110,6 +124,9 @@ class TransitionsTest {
         new Transition.Abort(),
         new Transition.Discard(null),
         new Transition.FinishPurge(),
+        new Transition.DisableOldShape(),
+        new Transition.EnableOldShape(),
+        new Transition.Cleanup(null),
         new Transition.Detach());
   }
 }

@@ -57,6 +57,9 @@ public record Status(
    * @param targetSite null for a schema-only plan
    * @param contractDeletes the source columns that contract deletes
    * @param finished whether contract and its purge are complete
+   * @param oldShapeDisabled whether {@code migrate disable-old-shape} is in effect
+   * @param cleanupDue whether the database needs {@code migrate cleanup} before the table's next
+   *     plan
    */
   public record MigrationInfo(
       String planName,
@@ -66,7 +69,9 @@ public record Status(
       @Nullable Site targetSite,
       List<String> contractDeletes,
       Map<String, Integer> translatorVersions,
-      boolean finished) {
+      boolean finished,
+      boolean oldShapeDisabled,
+      boolean cleanupDue) {
     public boolean coversUsage(ShapeUsage usage) {
       return usage.table().equals(table)
           && (usage.shape().equals(sourceShape) || usage.shape().equals(targetShape));

@@ -32,6 +32,7 @@ final class ReportTable {
   private record Refresh(
       long id,
       long startNanos,
+      boolean crossesLink,
       Set<Site> answeredSites,
       BitSet missingShards,
       Runnable onRefreshed) {}
@@ -65,12 +66,21 @@ final class ReportTable {
     }
   }
 
-  void awaitRefresh(long refreshId, int shardCount, Runnable onRefreshed) {
+  void awaitRefresh(long refreshId, Set<Site> sites, int shardCount, Runnable onRefreshed) {
     BitSet missingShards = new BitSet();
-    missingShards.set(0, 2 * shardCount);
+    for (int shard = 0; shard < shardCount; shard++) {
+      for (Site site : sites) {
+        missingShards.set(computeIndex(site, shard));
+      }
+    }
     refresh =
         new Refresh(
-            refreshId, loop.nanoTime(), EnumSet.noneOf(Site.class), missingShards, onRefreshed);
+            refreshId,
+            loop.nanoTime(),
+            sites.size() > 1,
+            EnumSet.noneOf(Site.class),
+            missingShards,
+            onRefreshed);
   }
 
   /** Returns how long the last refresh took until both sites had sent a first answer. */
@@ -133,7 +143,7 @@ final class ReportTable {
     shards.put(index, new ShardEntry(shard, report.sequence(), loop.nanoTime()));
     if (refresh != null && report.refreshId() == refresh.id()) {
       refresh.missingShards().clear(index);
-      if (refresh.answeredSites().add(status.site())) {
+      if (refresh.crossesLink() && refresh.answeredSites().add(status.site())) {
         linkRoundTripNanos = loop.nanoTime() - refresh.startNanos();
       }
     }

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -135,9 +136,9 @@ public final class StoreShardDriver implements ShardDriver, NodeDriver {
   }
 
   @Override
-  public void refreshStatuses(Runnable onRefreshed) {
+  public void refreshStatuses(Set<Site> sites, Runnable onRefreshed) {
     getReports()
-        .awaitRefresh(getTerm().orders().requestRefresh(), map.getShardCount(), onRefreshed);
+        .awaitRefresh(getTerm().orders().requestRefresh(), sites, map.getShardCount(), onRefreshed);
   }
 
   @Override

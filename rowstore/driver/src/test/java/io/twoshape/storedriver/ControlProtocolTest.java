@@ -16,6 +16,7 @@ import io.twoshape.store.control.ControlMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -186,7 +187,8 @@ class ControlProtocolTest {
     cluster.runForMillis(300);
     cluster.nodes.get(15).process.pause();
     AtomicBoolean refreshed = new AtomicBoolean();
-    cluster.leader.execute(driver -> driver.refreshStatuses(() -> refreshed.set(true)));
+    cluster.leader.execute(
+        driver -> driver.refreshStatuses(Set.of(Site.values()), () -> refreshed.set(true)));
     cluster.runForMillis(50);
     earlier.release();
     cluster.runForMillis(100);
@@ -302,7 +304,7 @@ class ControlProtocolTest {
             () ->
                 runOrder.accept(driver -> driver.installEpoch(LinkedCluster.createEpoch(2, false))),
             () -> {
-              runOrder.accept(driver -> driver.refreshStatuses(() -> {}));
+              runOrder.accept(driver -> driver.refreshStatuses(Set.of(Site.values()), () -> {}));
               runOrder.accept(driver -> driver.installEpoch(LinkedCluster.createEpoch(3, true)));
               runOrder.accept(
                   driver -> driver.installEpoch(LinkedCluster.createEpoch(3, true).handOver()));

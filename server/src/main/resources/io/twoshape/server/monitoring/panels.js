@@ -152,7 +152,9 @@ function describeMigration(migration) {
   const details = [
     source === target ? migration.table : `${migration.table} ${source} → ${target}`,
     migration.target_site && `to ${formatSite(migration.target_site)}`,
+    migration.old_shape_disabled && `${source} disabled`,
     migration.finished && "finished",
+    migration.cleanup_due && "cleanup due",
   ];
   return [createElement("b", {}, migration.plan_name), ` · ${details.filter(Boolean).join(" · ")}`];
 }

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -126,7 +127,7 @@ final class EmptyDatabaseDriver implements DatabaseDriver, ShardDriver {
   }
 
   @Override
-  public void refreshStatuses(Runnable onRefreshed) {
+  public void refreshStatuses(Set<Site> sites, Runnable onRefreshed) {
     loop.execute(
         () -> {
           deliverStatuses();

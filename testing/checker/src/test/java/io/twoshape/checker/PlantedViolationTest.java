@@ -118,6 +118,29 @@ class PlantedViolationTest {
   }
 
   @Test
+  void disabledShapeIsUnreadableOnlyUntilItIsEnabled() {
+    script.advanceTo(Phase.SITE_CUTOVER);
+    script.addStep(Event.Step.Kind.DISABLE, Phase.SITE_CUTOVER);
+    script.addStep(Event.Step.Kind.ENABLE, Phase.SITE_CUTOVER);
+    script.addWrite("v1", createPatch("status", "sent"), 5);
+    script.addEvent(new Event.RefusedRead(1, 0, 100, "people", "v1", "k", 5));
+    script.assertPassed();
+    script.addEvent(new Event.RefusedRead(1, 0, 100, "people", "v1", "k", 6));
+    script.assertViolation(Promise.P1, Kind.SHAPE_UNREADABLE);
+  }
+
+  @Test
+  void rejectsWriteOfADisabledShape() {
+    script.advanceTo(Phase.SITE_CUTOVER);
+    script.addStep(Event.Step.Kind.DISABLE, Phase.SITE_CUTOVER);
+    script.addWrite("v1", createPatch("status", "sent"), 5);
+    assertThat(script.checkHistory().violations())
+        .singleElement()
+        .satisfies(
+            violation -> assertThat(violation.kind()).isEqualTo(Kind.RETIRED_SHAPE_ACCEPTED));
+  }
+
+  @Test
   void explainsStaleReadWithoutColumnValues() {
     script.addWrite("v2", createPatch("status", "sent"), 5);
     script.addRead("v1", 1, createSource("new"));

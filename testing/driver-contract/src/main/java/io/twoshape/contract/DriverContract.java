@@ -17,6 +17,7 @@ import io.twoshape.plan.Plan;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -201,7 +202,7 @@ public abstract class DriverContract {
 
   private void sealAndDrain(Transition transition) {
     AtomicBoolean refreshed = new AtomicBoolean();
-    runOnLeader(shards -> shards.refreshStatuses(() -> refreshed.set(true)));
+    runOnLeader(shards -> shards.refreshStatuses(Set.of(Site.values()), () -> refreshed.set(true)));
     waitUntil("fresh statuses", refreshed::get);
     takeStep(transition);
     awaitEpoch(epoch.primarySite().getOther());

@@ -3,6 +3,7 @@ package io.twoshape.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
@@ -32,6 +33,28 @@ class AbandonedWriteScheduleTest extends ScriptedCluster {
 
     assertThat(resumeWrite(write, Result.Refused.class).code()).isEqualTo(ErrorCode.CANCELLED);
     assertThat(readRow("v1", KEY).columns().get("status")).isEqualTo("later");
+  }
+
+  @Test
+  void abortIsNoUseOfItsShape() {
+    advanceTo(Phase.DUAL_SHAPE);
+    writeRow(createPut(KEY, "status", "old"));
+    MessageFilter attempt = holdMessagesTo(waitForLeader(Site.A, 0), ClientMessage.PROTOCOL);
+    AppClient.WriteCall write = client.write("v1", createPut(KEY, "status", "cancelled"), _ -> {});
+    attempt.remove();
+    write.cancel();
+    runMillis(3000);
+
+    Result later =
+        harness.awaitCallback(
+            onResult -> client.write("v2", createPut(KEY, "status", "later"), onResult));
+
+    assertThat(later).isInstanceOf(Result.Written.class);
+    assertThat(waitForLeader(Site.A, 0).findStore().getShapeUsage())
+        .filteredOn(usage -> usage.idleMillis() < 3000)
+        .extracting(ShapeUsage::shape)
+        .containsExactly("v2");
+    assertThat(resumeWrite(write, Result.Refused.class).code()).isEqualTo(ErrorCode.CANCELLED);
   }
 
   @Test

@@ -20,7 +20,10 @@ class SimulationTest {
     assertThat(batch.getCoverage().getCounts())
         .containsKeys(
             "command: Amend",
+            "command: Cleanup",
             "command: Detach",
+            "command: DisableOldShape",
+            "command: EnableOldShape",
             "command: Discard",
             "command: RemoveNode",
             "command: Pause",

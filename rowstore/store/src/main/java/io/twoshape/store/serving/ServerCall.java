@@ -62,6 +62,10 @@ public record ServerCall(
     return request.operation() instanceof Operation.Write;
   }
 
+  boolean isAbort() {
+    return request.operation() instanceof Operation.Write write && write.abort();
+  }
+
   boolean isExpired(EventLoop loop) {
     return request.deadlineNanos() != 0
         ? loop.nanoTime() - request.deadlineNanos() >= 0

@@ -63,8 +63,9 @@ public final class TrafficMeter {
     (call.isWrite() ? writeLatencies : readLatencies)
         [LatencyCounts.computeBucket(latencyNanos / 1000)]++;
     // A read of the default shape follows the migration by itself, so no gate waits for it.
+    // An abort names the shape of the write that it cancels, which its client may have left since.
     ShapeCounts counts =
-        shape == null
+        shape == null || call.isAbort()
             ? null
             : findShapeCounts(new ShapeKey(call.request().table(), shape), refusal);
     if (counts != null) {

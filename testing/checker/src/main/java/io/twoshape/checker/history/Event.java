@@ -135,14 +135,16 @@ public sealed interface Event {
       implements Event {
     /**
      * ADVANCE includes the start of a migration. AMEND includes a start whose earlier attempt
-     * precedes the history.
+     * precedes the history. DISABLE and ENABLE concern the old shape.
      */
     public enum Kind {
       ADVANCE,
       ROLLBACK,
       DISCARD,
       OTHER,
-      AMEND
+      AMEND,
+      DISABLE,
+      ENABLE
     }
 
     public Step(

@@ -26,6 +26,7 @@ final class AttemptTracker {
 
   private final Set<ShapeModel> contractedShapes = new HashSet<>();
   private final Set<ShapeModel> retiredShapes = new HashSet<>();
+  private @Nullable ShapeModel disabledShape;
   private int planNumber = 1;
   private @Nullable EpochSummary previous;
 
@@ -74,6 +75,14 @@ final class AttemptTracker {
     if (epoch.phase() == Phase.CONTRACT && before.phase() != Phase.CONTRACT) {
       contractPlan(model.findPlan(planNumber++));
     }
+    PlanModel plan = model.findPlan(planNumber);
+    if (epoch.phase() != Phase.SITE_CUTOVER
+        || kinds.contains(Kind.ENABLE)
+        || kinds.contains(Kind.ROLLBACK)) {
+      disabledShape = null;
+    } else if (kinds.contains(Kind.DISABLE) && plan != null) {
+      disabledShape = plan.getSource();
+    }
     return describeEpoch(epoch);
   }
 
@@ -114,7 +123,7 @@ final class AttemptTracker {
   private Timeline.KnownEpoch describeEpoch(EpochSummary epoch) {
     Set<ShapeModel> expandedShapes = new HashSet<>(contractedShapes);
     openPlans.values().forEach(plan -> expandedShapes.add(plan.getTarget()));
-    return new Timeline.KnownEpoch(epoch, expandedShapes, Set.copyOf(retiredShapes));
+    return new Timeline.KnownEpoch(epoch, expandedShapes, Set.copyOf(retiredShapes), disabledShape);
   }
 
   private static boolean isMigrating(EpochSummary epoch) {

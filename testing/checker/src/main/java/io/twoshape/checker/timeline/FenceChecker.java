@@ -96,6 +96,15 @@ public final class FenceChecker {
           write,
           reply,
           "its shape was retired by epoch " + known.summary().number());
+    } else if (known != null
+        && known.summary().number() == reply.epoch()
+        && write.shape().equals(known.disabledShape())) {
+      reportWrite(
+          Violation.Kind.RETIRED_SHAPE_ACCEPTED,
+          key,
+          write,
+          reply,
+          "its shape was disabled in epoch " + reply.epoch());
     }
   }
 

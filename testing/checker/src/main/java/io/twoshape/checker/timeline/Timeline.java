@@ -23,12 +23,17 @@ public final class Timeline {
    *
    * @param expandedShapes the target shapes that had been made readable, and not discarded
    * @param retiredShapes the source shapes of the contracted plans
+   * @param disabledShape refused in exactly this epoch; the next may be an unreported enable
    */
   record KnownEpoch(
-      EpochSummary summary, Set<ShapeModel> expandedShapes, Set<ShapeModel> retiredShapes) {
+      EpochSummary summary,
+      Set<ShapeModel> expandedShapes,
+      Set<ShapeModel> retiredShapes,
+      @Nullable ShapeModel disabledShape) {
     boolean isReadable(ShapeModel shape) {
       return (shape.isInitial() || expandedShapes.contains(shape))
-          && !retiredShapes.contains(shape);
+          && !retiredShapes.contains(shape)
+          && !shape.equals(disabledShape);
     }
   }
 

@@ -92,6 +92,9 @@ public final class RecordedHistory {
       kind = forward ? Event.Step.Kind.ADVANCE : Event.Step.Kind.ROLLBACK;
     } else if (Transitions.isPurging(after) && !Transitions.isPurging(before)) {
       kind = Event.Step.Kind.DISCARD;
+    } else if (Transitions.isOldShapeDisabled(after) != Transitions.isOldShapeDisabled(before)) {
+      kind =
+          Transitions.isOldShapeDisabled(after) ? Event.Step.Kind.DISABLE : Event.Step.Kind.ENABLE;
     }
     Migration migration = after.tables().getFirst().migration();
     if (migration != null && migration.attempt() == after.number()) {

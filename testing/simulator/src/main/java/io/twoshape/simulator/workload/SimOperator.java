@@ -128,6 +128,9 @@ public final class SimOperator {
             new Command.Verify(),
             new Command.Detach(random.nextBoolean()),
             new Command.Discard(true),
+            new Command.DisableOldShape(true),
+            new Command.EnableOldShape(),
+            new Command.Cleanup(null),
             new Command.Throttle(random.nextBoolean() ? 0 : 20),
             new Command.Advance(RandomChoices.pickOne(random, PHASES), random.nextBoolean()),
             new Command.Rollback(null, false),
@@ -157,6 +160,14 @@ public final class SimOperator {
     double rate = epoch.phase() == Phase.EXPAND ? correctionRate / 4 : correctionRate;
     if (table.hasTwoReadableShapes() && random.nextDouble() < rate) {
       return drawCorrection(Objects.requireNonNull(table.migration()));
+    }
+    if (table.needsCleanup() && random.nextInt(3) == 0) {
+      return new Command.Cleanup(null);
+    }
+    if (epoch.phase() == Phase.SITE_CUTOVER && random.nextInt(4) == 0) {
+      return table.isOldShapeDisabled()
+          ? new Command.EnableOldShape()
+          : new Command.DisableOldShape(true);
     }
     if (!Transitions.isMigrating(epoch)) {
       int planIndex = Shipments.countContractedPlans(epoch);

@@ -1,0 +1,119 @@
+package io.twoshape.orchestrator;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.Gate;
+import io.twoshape.core.driver.ShardStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Guards the steps that give up the standby's copy, which is the only one while a primary shard is
+ * down. A status outlives its sender by seconds, so the gate alone is not enough: the step also
+ * needs a probe that every primary shard has answered.
+ */
+final class PrimaryCheck {
+  /** Longer than an election, so that a leader change refuses no command. */
+  private static final Duration REFUSAL_DELAY = Duration.ofSeconds(5);
+
+  /** Long enough for the poll that confirms an irreversible step. */
+  private static final Duration ANSWER_AGE_MAX = Duration.ofSeconds(1);
+
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
+
+  private static final class Probe {
+    long changeNanos;
+    boolean answered;
+  }
+
+  private final LeaderContext context;
+  private final EpochTracker epochs;
+  private final Runnable onAnswered;
+  private String requestId = "";
+  private @Nullable Probe probe;
+  private long lastOpenNanos;
+
+  PrimaryCheck(LeaderContext context, EpochTracker epochs, Runnable onAnswered) {
+    this.context = context;
+    this.epochs = epochs;
+    this.onAnswered = onAnswered;
+  }
+
+  /** An answer to an earlier command's probe does not count for {@code goalRequestId}. */
+  void trackRequest(String goalRequestId) {
+    if (!goalRequestId.equals(requestId)) {
+      requestId = goalRequestId;
+      lastOpenNanos = context.loop().nanoTime();
+      cancelProbe();
+    }
+  }
+
+  void cancelProbe() {
+    probe = null;
+  }
+
+  boolean isAnswered() {
+    return probe != null && probe.answered;
+  }
+
+  static Gate createGate(LeaderContext context, EpochTracker epochs) {
+    Site site = context.getEpoch().primarySite();
+    // A shard that has lost an active epoch has lost writes too.
+    long epochMin = epochs.isActive() ? context.getEpoch().number() : 0;
+    List<Integer> missingShards =
+        IntStream.range(0, context.getShardCount())
+            .filter(
+                shard -> {
+                  ShardStatus status = context.shards().getStatus(site, shard);
+                  return status == null || status.epoch() < epochMin;
+                })
+            .boxed()
+            .toList();
+    return new Gate(
+        "primary",
+        missingShards.isEmpty(),
+        missingShards.isEmpty()
+            ? "every shard of the primary site " + site + " answers"
+            : "shard %d of the primary site %s does not answer with the current epoch, so site %s may have its only copy; restore the primary first"
+                .formatted(missingShards.getFirst(), site, site.getOther()));
+  }
+
+  /** Returns the refusal of a command whose gate has stayed closed. */
+  Optional<String> findFault() {
+    Gate gate = createGate(context, epochs);
+    if (gate.open()) {
+      lastOpenNanos = context.loop().nanoTime();
+    }
+    return context.loop().hasElapsed(REFUSAL_DELAY, lastOpenNanos)
+        ? Optional.of(gate.reason())
+        : Optional.empty();
+  }
+
+  /** Returns whether every primary shard has just answered a probe, and otherwise sends one. */
+  boolean tryPass() {
+    if (probe != null
+        && !context
+            .loop()
+            .hasElapsed(probe.answered ? ANSWER_AGE_MAX : PROBE_TIMEOUT, probe.changeNanos)) {
+      return probe.answered;
+    }
+    Probe sent = new Probe();
+    sent.changeNanos = context.loop().nanoTime();
+    probe = sent;
+    context
+        .shards()
+        .refreshStatuses(Set.of(context.getEpoch().primarySite()), () -> recordAnswer(sent));
+    return false;
+  }
+
+  private void recordAnswer(Probe sent) {
+    if (sent.equals(probe)) {
+      sent.answered = true;
+      sent.changeNanos = context.loop().nanoTime();
+      onAnswered.run();
+    }
+  }
+}

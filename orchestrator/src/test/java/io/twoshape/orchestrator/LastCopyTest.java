@@ -1,0 +1,59 @@
+package io.twoshape.orchestrator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.orchestrator.api.Command;
+import io.twoshape.orchestrator.api.CommandRequest;
+import io.twoshape.orchestrator.api.CommandResult;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** No step gives up the standby while it may hold the only copy. */
+class LastCopyTest {
+  private final ControlCluster cluster = new ControlCluster(5);
+
+  @ParameterizedTest
+  @EnumSource(names = {"READ_FLIP", "SITE_CUTOVER", "CONTRACT"})
+  void detachIsRefusedWhileThePrimaryIsSilent(Phase phase) {
+    cluster.migrateTo(phase);
+    cluster.awaitPurge();
+    cluster.runForSeconds(1);
+    cluster.store.silentSites = Set.of(cluster.getEpoch().primarySite());
+
+    cluster.assertRefused(new Command.Detach(true), "may have its only copy");
+
+    assertThat(cluster.getEpoch().replicating()).isTrue();
+  }
+
+  @Test
+  void detachNeedsAnAnswerThatIsNewerThanTheCommand() {
+    cluster.migrateTo(Phase.SITE_CUTOVER);
+    cluster.store.hungSites = Set.of(Site.B);
+    CommandRequest detach = cluster.createRequest(new Command.Detach(true));
+
+    assertThat(cluster.awaitResult(detach))
+        .isInstanceOfSatisfying(
+            CommandResult.Waiting.class,
+            waiting ->
+                assertThat(waiting.blocker()).contains("primary site have not all answered"));
+    assertThat(cluster.getEpoch().replicating()).isTrue();
+
+    cluster.store.hungSites = Set.of(Site.A);
+    cluster.assertDone(detach);
+  }
+
+  @Test
+  void rollbackToBaselineWaitsForThePrimary() {
+    cluster.migrateTo(Phase.EXPAND);
+    cluster.store.silentSites = Set.of(Site.A);
+
+    CommandRequest rollback = cluster.assertBlocked(new Command.Rollback(null, true), "primary");
+
+    cluster.store.silentSites = Set.of(Site.B);
+    cluster.assertDone(rollback);
+  }
+}
