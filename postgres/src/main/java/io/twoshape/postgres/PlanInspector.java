@@ -179,12 +179,13 @@ final class PlanInspector {
   Table attachPlan(Table table) {
     Migration earlier = table.migration();
     if (earlier != null) {
-      // An added column's default is stored in the rows, where it looks like a client's value.
+      // An added column's value for the old shape is stored in the rows, where it looks like a
+      // client's value.
       if (!listAddedDefaults(plan).containsAll(listAddedDefaults(Plan.restore(table, earlier)))
           || (plan.operations().isEmpty() && table.hasTwoReadableShapes())) {
         throw plan.document()
             .createError(
-                "this plan changes an added column's default, or drops every operation, of plan "
+                "this plan changes an added column's default or old_shape_value, or drops every operation, of plan "
                     + earlier.planName()
                     + "; roll that back to baseline, and run 'migrate discard' first");
       }
@@ -246,7 +247,7 @@ final class PlanInspector {
             operation ->
                 operation instanceof AddColumn add
                     ? Stream.of(
-                        add.getTargets().getFirst().name() + Sql.quoteValue(add.getDefaultValue()))
+                        add.getTargets().getFirst().name() + Sql.quoteValue(add.getOldShapeValue()))
                     : Stream.empty())
         .toList();
   }

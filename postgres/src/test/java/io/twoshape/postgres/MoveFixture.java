@@ -6,6 +6,8 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
 import io.twoshape.postgres.sql.DatabaseException;
+import io.twoshape.postgres.sql.DatabaseUrl;
+import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.Optional;
 
@@ -37,6 +39,30 @@ record MoveFixture(DrivenShard shard) implements AutoCloseable {
     for (Site site : sites) {
       runSql(site, "twoshape", "SET ROLE owner; " + sql);
     }
+  }
+
+  /** For a restored dump, which has neither slots nor subscriptions. */
+  void createSlot(Site site) {
+    runSql(
+        site,
+        "twoshape",
+        "SELECT pg_create_logical_replication_slot('%s', 'pgoutput', failover => true)"
+            .formatted(shard.shard.formatSlotName(site)));
+  }
+
+  void createSubscription(Site site, String publication) {
+    String connection =
+        shard.shard.getUrl(site.getOther()).formatConnectionString()
+            + " "
+            + DatabaseUrl.formatSetting("password", TestServer.PASSWORD);
+    runSql(
+        site,
+        "twoshape",
+        "CREATE SUBSCRIPTION twoshape CONNECTION %s PUBLICATION %s WITH (create_slot = false, slot_name = %s, copy_data = false, origin = none, failover = true, streaming = off)"
+            .formatted(
+                Sql.quoteText(connection),
+                publication,
+                shard.shard.formatSlotName(site.getOther())));
   }
 
   boolean isOpen(Site site) {

@@ -8,8 +8,6 @@ import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
 import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.postgres.replication.HeartbeatWriter;
-import io.twoshape.postgres.sql.DatabaseUrl;
-import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.server.driver.DriverProvider.DatabaseEpoch;
 import java.io.IOException;
@@ -40,7 +38,7 @@ final class MoveUpgradeIT {
       restoreSite(site);
     }
     for (Site site : Site.values()) {
-      createSubscription(site);
+      move.createSubscription(site, "twoshape");
     }
     move.runSql(Site.A, "admin", "REVOKE CONNECT ON DATABASE $DATABASE FROM PUBLIC, owner");
   }
@@ -132,22 +130,6 @@ final class MoveUpgradeIT {
         "admin",
         "DROP SCHEMA IF EXISTS twoshape, twoshape_table_1, notes_v2 CASCADE; DROP TABLE IF EXISTS notes; GRANT CONNECT ON DATABASE $DATABASE TO PUBLIC, owner, twoshape");
     shard.restoreDump(site, "site-cutover-0.2.0-" + site + ".sql.gz");
-    move.runSql(
-        site,
-        "twoshape",
-        "SELECT pg_create_logical_replication_slot('%s', 'pgoutput', failover => true)"
-            .formatted(shard.shard.formatSlotName(site)));
-  }
-
-  private void createSubscription(Site site) {
-    String connection =
-        shard.shard.getUrl(site.getOther()).formatConnectionString()
-            + " "
-            + DatabaseUrl.formatSetting("password", TestServer.PASSWORD);
-    move.runSql(
-        site,
-        "twoshape",
-        "CREATE SUBSCRIPTION twoshape CONNECTION %s PUBLICATION twoshape WITH (create_slot = false, slot_name = %s, copy_data = false, origin = none, failover = true, streaming = off)"
-            .formatted(Sql.quoteText(connection), shard.shard.formatSlotName(site.getOther())));
+    move.createSlot(site);
   }
 }

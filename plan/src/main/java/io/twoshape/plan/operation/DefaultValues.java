@@ -11,18 +11,22 @@ final class DefaultValues {
   private DefaultValues() {}
 
   static @Nullable Object parse(YamlNode operation, Column column) {
-    YamlNode value = operation.find("default").orElse(null);
+    if (!column.nullable() && operation.find("default").isEmpty()) {
+      throw operation.createError(
+          "column '" + column.name() + "' is not nullable, so 'default' is required");
+    }
+    return parseOptional(operation, "default", column);
+  }
+
+  static @Nullable Object parseOptional(YamlNode operation, String key, Column column) {
+    YamlNode value = operation.find(key).orElse(null);
     if (value == null) {
-      if (!column.nullable()) {
-        throw operation.createError(
-            "column '" + column.name() + "' is not nullable, so 'default' is required");
-      }
       return null;
     }
     try {
       return ColumnValues.parse(column, value.asText());
     } catch (RefusalException e) {
-      throw value.createError("invalid 'default': " + e.getMessage());
+      throw value.createError("invalid '" + key + "': " + e.getMessage());
     }
   }
 }

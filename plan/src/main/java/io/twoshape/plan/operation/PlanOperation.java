@@ -61,7 +61,9 @@ public abstract sealed class PlanOperation
       case "merge_columns" -> new MergeColumns(node.allowKeys("columns", "into", "separator"));
       case "rename_column" -> new RenameColumn(node.allowKeys("from", "to"));
       case "add_column" ->
-          new AddColumn(node.allowKeys("column", "type", "sql_type", "nullable", "default"));
+          new AddColumn(
+              node.allowKeys(
+                  "column", "type", "sql_type", "nullable", "default", "old_shape_value"));
       case "drop_column" -> new DropColumn(node.allowKeys("column", "default", "discard_unparsed"));
       default ->
           node.find("sql_up").isPresent()

@@ -54,7 +54,7 @@ sealed class CellGroup permits PartialCellGroup {
   }
 
   boolean hasDefaultValue() {
-    return operation instanceof AddColumn column && column.getDefaultValue() != null;
+    return operation instanceof AddColumn column && column.getOldShapeValue() != null;
   }
 
   boolean containsAny(BitSet slots) {

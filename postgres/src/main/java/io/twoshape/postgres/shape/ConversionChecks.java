@@ -19,7 +19,7 @@ public record ConversionChecks(ShapeLayout layout) {
 
   /** Returns why contract could delete a value that the target shape lacks. */
   public List<String> listContractBlockers(SqlSession session) {
-    return layout.listTranslations().isEmpty()
+    return !layout.needsConversion()
         ? List.of()
         : session.queryTexts(
             "SELECT * FROM coalesce(%s, %s) AS reason WHERE reason IS NOT NULL"
@@ -84,7 +84,7 @@ public record ConversionChecks(ShapeLayout layout) {
   }
 
   private String formatCheck(String reasons) {
-    return layout.listTranslations().isEmpty()
+    return !layout.needsConversion()
         ? ""
         : "SELECT twoshape.raise_if_present(coalesce(" + reasons + "));\n";
   }

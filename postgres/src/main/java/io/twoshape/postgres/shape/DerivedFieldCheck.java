@@ -11,7 +11,10 @@ record DerivedFieldCheck(ShapeLayout layout, Translation translation) {
   /** SQL cannot run a translator, but this one's fields always have the words of their text. */
   private static final String WORD_PRESERVING_TRANSLATOR = "postal-address";
 
-  /** Returns the row trigger's statement. A write that corrects the fields passes. */
+  /**
+   * Returns the row trigger's statement. A write that corrects the fields passes, as do fields that
+   * a client wrote while no trigger ran.
+   */
   String formatStatement() {
     if (translation
         .operation()
@@ -21,7 +24,7 @@ record DerivedFieldCheck(ShapeLayout layout, Translation translation) {
       return "";
     }
     return """
-        IF NOT source_changed AND OLD.%s = %s AND NOT %s AND NOT %s THEN
+        IF NOT source_changed AND OLD.%s = %s AND NOT %s AND NOT %s AND NOT (has_outdated_stamp AND %s) THEN
           RAISE USING MESSAGE = %s, ERRCODE = 'check_violation';
         END IF;
         """
@@ -30,6 +33,7 @@ record DerivedFieldCheck(ShapeLayout layout, Translation translation) {
             layout.migration().attempt(),
             formatComparison("OLD"),
             formatComparison("NEW"),
+            new RowStamp(layout).formatUntranslatedTargets(translation, "OLD"),
             Sql.quoteText(
                 "the fields of this row were not split from its %s; write the fields of that text first, and see 'migrate rows --failed'"
                     .formatted(translation.sources().getFirst().name())));

@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import io.twoshape.core.schema.Migration;
 import io.twoshape.plan.input.InvalidInputException;
+import io.twoshape.plan.operation.AddColumn;
 import io.twoshape.plan.operation.Direction;
 import io.twoshape.plan.operation.DropColumn;
 import io.twoshape.plan.operation.PlanOperation;
@@ -284,6 +285,12 @@ public record PlanTrial(SqlSession session, ShapeLayout layout) {
           "SELECT %s::regtype; CREATE TABLE %s.sample (value %s); INSERT INTO %2$s.sample VALUES (%4$s)"
               .formatted(
                   Sql.quoteText(target.type()), SCHEMA, target.type(), target.defaultValue()));
+      if (operation instanceof AddColumn add) {
+        runScript(
+            operation,
+            "INSERT INTO %s.sample VALUES (%s)"
+                .formatted(SCHEMA, Sql.quoteValue(add.getDefaultValue())));
+      }
       if (session.queryBoolean(
           "SELECT typtype = 'd' FROM pg_type WHERE oid = ?::regtype", target.type())) {
         throw operation

@@ -39,6 +39,20 @@ public record RowStamp(ShapeLayout layout) {
         .collect(Collectors.joining("", "('" + layout.migration().attempt() + "'", ")"));
   }
 
+  /**
+   * Returns the condition that one side of a translation in row t has changed without the other.
+   */
+  public String formatUntranslatedCondition() {
+    return layout.listTranslations().stream()
+        .map(
+            translation ->
+                " OR %s OR %s"
+                    .formatted(
+                        formatUntranslatedSources(translation, "t"),
+                        formatUntranslatedTargets(translation, "t")))
+        .collect(Collectors.joining("", "(false", ")"));
+  }
+
   /** Returns the condition that both sides of row {@code alias} are as the trigger left them. */
   String formatMatch(Translation translation, String alias) {
     return formatComparison(translation, alias, "=", "=");

@@ -196,7 +196,7 @@ public record TranslationFunctions(String schema, Translation translation) {
         .toList();
   }
 
-  private String formatName(String prefix, long outputIndex) {
+  String formatName(String prefix, long outputIndex) {
     return "%s.%s_%s_%s"
         .formatted(schema, prefix.toLowerCase(Locale.ROOT), translation.index(), outputIndex);
   }

@@ -14,6 +14,7 @@ import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.postgres.term.Orders;
 import io.twoshape.postgres.term.Reconciler;
 import io.twoshape.postgres.term.ShardTerm;
+import io.twoshape.postgres.upgrade.StampUpgrade;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,6 +70,10 @@ public final class ShapeMaintainer extends Reconciler {
   private void repairTables(SqlSession session, Epoch epoch) {
     DriverSchema.ControlRow control =
         DriverSchema.readControlRow(session, term.shard().formatIdentity(site)).orElse(null);
+    if (control != null && epoch.primarySite() != site) {
+      ShapeLayout.listInstalled(session, epoch)
+          .forEach(layout -> StampUpgrade.addStandbyColumn(session, layout, term.term()));
+    }
     if (control == null
         || session.queryLong("SELECT max(number) FROM twoshape.epochs") != epoch.number()) {
       return;
@@ -103,15 +108,16 @@ public final class ShapeMaintainer extends Reconciler {
     repairs.requireSourceColumns();
     Table table = repairs.layout().table();
     boolean converts =
-        epoch.primarySite() == site
-            && !table.isRolledBack()
-            && !repairs.layout().listTranslations().isEmpty();
+        epoch.primarySite() == site && !table.isRolledBack() && repairs.layout().needsConversion();
     String triggerModes = repairs.planTriggerModes();
     if (!triggerModes.isEmpty() || repairs.hasUnrecordedTrigger()) {
       runScript.accept(
           triggerModes
               + (converts && !triggerModes.isEmpty() ? ShapeRepairs.RESTART_SCAN : "")
               + repairs.formatTriggerRecording(converts));
+    }
+    if (epoch.primarySite() == site && epoch.replicating()) {
+      StampUpgrade.requireStandbyColumn(() -> getSession(site.getOther()), repairs.layout());
     }
     String reinstallation = repairs.planReinstallation(converts ? lossFenceId : 0);
     if (!reinstallation.isEmpty()) {

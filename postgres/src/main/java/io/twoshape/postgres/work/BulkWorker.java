@@ -160,7 +160,7 @@ public final class BulkWorker extends Reconciler {
               fence
                   + "UPDATE twoshape.progress SET attempt = ?, last_key = '{}', is_scanned = ?, scanned_count = 0, lost_race_count = 0, verification_id = 0",
               current.migration().attempt(),
-              current.listTranslations().isEmpty());
+              !current.needsConversion());
       run = null;
       return 0;
     }

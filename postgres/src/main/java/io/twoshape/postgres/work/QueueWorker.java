@@ -78,7 +78,7 @@ public final class QueueWorker extends Reconciler {
     long startNanos = System.nanoTime();
     RowConverter converter = new RowConverter(layout, term.formatFence(epoch));
     int entryCount =
-        orders.work().paused() || layout.listTranslations().isEmpty()
+        orders.work().paused() || !layout.needsConversion()
             ? 0
             : converter.convertQueuedRows(session);
     removedCount += entryCount;

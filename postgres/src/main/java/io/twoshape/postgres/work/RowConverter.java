@@ -2,6 +2,7 @@ package io.twoshape.postgres.work;
 
 import com.google.common.collect.Lists;
 import io.twoshape.postgres.catalog.CatalogColumn;
+import io.twoshape.postgres.shape.RowStamp;
 import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.shape.Translation;
 import io.twoshape.postgres.shape.UpdateGuards;
@@ -72,8 +73,10 @@ final class RowConverter {
             formatSelectList("NULL::jsonb", "'{}'")
                 + " "
                 + range.formatClauses()
-                + " AND "
-                + layout.formatUnconvertedCondition(),
+                + " AND (%s OR %s)"
+                    .formatted(
+                        layout.formatUnconvertedCondition(),
+                        new RowStamp(layout).formatUntranslatedCondition()),
             this::refineRow,
             range.listParameters());
     return new Counts(rows.size(), updateRows(session, rows));
@@ -226,7 +229,9 @@ final class RowConverter {
   }
 
   private String formatUpdate(ForeignKeyChecks keyChecks) {
-    List<String> assignments = new ArrayList<>();
+    // The trigger writes the stamp.
+    List<String> assignments =
+        new ArrayList<>(List.of("%1$s = t.%1$s".formatted(RowStamp.COLUMN.quoteName())));
     StringBuilder valueNames = new StringBuilder();
     int valueCount = 0;
     for (Translation translation : layout.listTranslations()) {
@@ -240,13 +245,18 @@ final class RowConverter {
         assignments.add(origin + " = " + recheck);
         continue;
       }
-      String unlessWritten = "%s = CASE WHEN t." + origin + " < 0 THEN %s ELSE batch.value_%s END";
+      String isWritten =
+          "t.%s < 0 OR %s"
+              .formatted(origin, new RowStamp(layout).formatUntranslatedTargets(translation, "t"));
+      String unlessWritten = "%s = CASE WHEN %s THEN %s ELSE batch.value_%s END";
       valueNames.append(", value_").append(valueCount);
-      assignments.add(unlessWritten.formatted(origin, recheck, valueCount++ + "::bigint"));
+      assignments.add(
+          unlessWritten.formatted(origin, isWritten, recheck, valueCount++ + "::bigint"));
       for (CatalogColumn target : translation.targets()) {
         valueNames.append(", value_").append(valueCount);
         assignments.add(
-            unlessWritten.formatted(target.quoteName(), "t." + target.quoteName(), valueCount++));
+            unlessWritten.formatted(
+                target.quoteName(), isWritten, "t." + target.quoteName(), valueCount++));
       }
     }
     List<CatalogColumn> key = layout.stored().key();

@@ -25,4 +25,6 @@ ${read-hook}
 
 ${view-defaults}
 
+${column-properties}
+
 ${privileges}

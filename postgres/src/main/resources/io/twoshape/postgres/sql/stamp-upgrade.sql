@@ -1,16 +1,13 @@
 -- Removes the objects by which release 0.3.0 inferred the shape of a write.
 
--- A default of one target set a flag, which the origin's default read. The view had a placeholder for the former.
-CREATE OR REPLACE FUNCTION twoshape.drop_insert_flags(table_id regclass, view_id regclass) RETURNS void
-LANGUAGE sql AS $$
+-- A default of one target set a flag, which the origin's default read.
+CREATE OR REPLACE FUNCTION twoshape.drop_insert_flags(table_id regclass) RETURNS void LANGUAGE sql AS $$
   WITH defaults AS MATERIALIZED (
-    SELECT adrelid, attname, pg_get_expr(adbin, 0) AS expression
+    SELECT attname, pg_get_expr(adbin, 0) AS expression
     FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
-    WHERE adrelid IN (table_id, view_id) AND attgenerated = '')
-  SELECT twoshape.run_script(format('ALTER TABLE %s ALTER %I DROP DEFAULT', adrelid::regclass, attname))
-  FROM defaults
-  WHERE strpos(expression, 'twoshape.table_insert_') > 0
-    OR adrelid = view_id AND expression ~ '^COALESCE\(NULL::[^,]*(\(\d+,\d+\))?\)$'
+    WHERE adrelid = table_id AND attgenerated = '')
+  SELECT twoshape.run_script(format('ALTER TABLE %s ALTER %I DROP DEFAULT', table_id, attname))
+  FROM defaults WHERE strpos(expression, 'twoshape.table_insert_') > 0
 $$;
 
 -- That release's triggers call these functions, so they stay until the last such trigger is replaced.

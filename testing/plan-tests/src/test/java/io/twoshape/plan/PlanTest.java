@@ -53,6 +53,7 @@ class PlanTest {
           """
       add_column: {column: tier, type: text, nullable: false} | 'default' is required
       add_column: {column: tier, type: integer, default: low} | must be a 64-bit integer
+      add_column: {column: tier, type: integer, old_shape_value: low} | invalid 'old_shape_value'
       drop_column: {column: first_name}                       | 'default' is required
       merge_columns: {columns: [fax, fax], into: x, separator: x} | already the input
       split_column: {column: fax, into: [a, b]}               | either 'translator' or 'separator'

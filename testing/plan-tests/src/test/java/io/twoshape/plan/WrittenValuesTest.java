@@ -29,6 +29,16 @@ class WrittenValuesTest {
   private static final String TWO_COPIES =
       "transform: {columns: [body], into: [{name: raw, type: text}, {name: search, type: text}], up: {raw: body, search: body.lowerAscii()}, down: {body: raw}}";
 
+  @ParameterizedTest
+  @CsvSource({"nullable: false", "default: fresh"})
+  void rowOfTheOldShapeGetsTheOldShapeValue(String option) {
+    new StoredRow(parseTable("weight integer"))
+        .runPlan("add_column: {column: tier, type: text, old_shape_value: legacy, " + option + "}")
+        .putRow("v1", "{'weight':1}")
+        .finishMigration(Stage.CONTRACTED)
+        .assertRow("v2", "{'weight':1,'tier':'legacy'}");
+  }
+
   @Test
   void sourceWriteKeepsAnIndependentTargetValue() {
     new StoredRow(parseTable("weight integer, length integer"))

@@ -1,0 +1,79 @@
+-- Passes the properties of replaced columns on to the columns that replace them.
+
+-- Returns the columns' defaults as a list of arguments, or null if none has one, and whether they are all constant.
+CREATE OR REPLACE FUNCTION twoshape.list_default_arguments(
+  table_id regclass, column_names name[], OUT arguments text, OUT are_constant boolean
+) LANGUAGE sql AS $$
+  WITH defaults AS MATERIALIZED (
+    SELECT array_position(column_names, attname) AS index, coalesce(adbin, typdefaultbin) AS tree,
+      format_type(atttypid, atttypmod) AS type_name
+    FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid
+      LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+    WHERE attrelid = table_id AND attname = ANY (column_names))
+  SELECT string_agg(format('(%s)::%s', coalesce(pg_get_expr(tree, 0), 'NULL'), type_name), ', ' ORDER BY index),
+    NOT bool_or(tree::text ~ '\{(SQLVALUEFUNCTION|COERCEVIAIO) ' OR EXISTS (
+      SELECT FROM regexp_matches(tree::text, ':(?:op)?funcid (\d+)', 'g') AS ids JOIN pg_proc ON oid = ids[1]::oid
+      WHERE provolatile <> 'i'))
+  FROM defaults HAVING count(tree) > 0
+$$;
+
+-- Returns an expression for the result of a translation's function for the defaults of its sources, or null.
+-- It is the result itself, or the function's body as the planner inlines it. If that body would evaluate a volatile
+-- default twice, it is a call of the function.
+CREATE OR REPLACE FUNCTION twoshape.derive_default(table_id regclass, source_names name[], function_id regproc)
+RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on
+SET TimeZone = 'UTC' SET DateStyle = ISO SET IntervalStyle = postgres SET extra_float_digits = 3 AS $$
+DECLARE
+  call_text text;
+  is_constant boolean;
+  type_id regtype := (SELECT prorettype FROM pg_proc WHERE oid = function_id);
+  result text;
+BEGIN
+  SELECT function_id || '(' || arguments || ')', are_constant INTO call_text, is_constant
+  FROM twoshape.list_default_arguments(table_id, source_names);
+  IF call_text IS NULL THEN
+    RETURN NULL;
+  ELSIF NOT is_constant THEN
+    EXECUTE 'EXPLAIN (VERBOSE, FORMAT JSON) SELECT ' || call_text INTO result;
+    result := result::json #>> '{0, Plan, Output, 0}';
+    RETURN CASE WHEN result ~ 'twoshape_table_\d|(Init|Sub)Plan|^\$\d' THEN call_text ELSE result END;
+  END IF;
+  EXECUTE format('SELECT %s::text', call_text) INTO result;
+  RETURN CASE WHEN type_id = ANY ('{int2, int4, int8, numeric}'::regtype[]) AND result ~ '^[\d.]+$' THEN result
+              ELSE quote_literal(result) || '::' || format_type(type_id, -1) END;
+EXCEPTION WHEN data_exception OR integrity_constraint_violation OR raise_exception THEN
+  -- An old-shape insert of that default fails too.
+  RETURN NULL;
+END $$;
+
+-- The COALESCE tells this default from the owner's, and keeps PostgreSQL from discarding a null one.
+CREATE OR REPLACE FUNCTION twoshape.set_view_default(view_id regclass, column_name name, expression text)
+RETURNS void LANGUAGE sql STRICT AS $$
+  SELECT twoshape.run_script(format('ALTER VIEW %s ALTER %I SET DEFAULT coalesce(NULL::%s, (%s)::%3$s)',
+                                    view_id, attname, format_type(atttypid, -1), expression))
+  FROM pg_attribute WHERE attrelid = view_id AND attname = column_name AND NOT atthasdef
+$$;
+
+-- Keeps each property that the target already has.
+CREATE OR REPLACE FUNCTION twoshape.copy_column_properties(table_id regclass, source_name name, target_name name)
+RETURNS void LANGUAGE sql AS $$
+  WITH columns AS (
+    SELECT relation, format('ALTER TABLE ONLY %s ALTER %I SET ', relation, attname) AS alteration, attname,
+      col_description(attrelid, attnum) AS description, nullif(attstattarget, -1) AS statistics_target,
+      nullif(attstorage, typstorage) AS storage, nullif(attcompression, '') AS compression, attoptions AS options,
+      typstorage <> 'p' AS is_toastable
+    FROM twoshape.list_partition_tree(table_id) AS relation JOIN pg_attribute ON attrelid = relation
+      JOIN pg_type ON pg_type.oid = atttypid)
+  SELECT twoshape.run_script(statement)
+  FROM columns AS source JOIN columns AS target USING (relation), LATERAL (VALUES
+    (target.description IS NULL,
+     format('COMMENT ON COLUMN %s.%I IS ', relation, target_name) || quote_literal(source.description)),
+    (target.statistics_target IS NULL, target.alteration || 'STATISTICS ' || source.statistics_target),
+    (target.options IS NULL, target.alteration || '(' || array_to_string(source.options, ', ') || ')'),
+    (target.is_toastable AND target.storage IS NULL, target.alteration || 'STORAGE ' ||
+     CASE source.storage WHEN 'p' THEN 'PLAIN' WHEN 'e' THEN 'EXTERNAL' WHEN 'm' THEN 'MAIN' WHEN 'x' THEN 'EXTENDED' END),
+    (target.is_toastable AND target.compression IS NULL,
+     target.alteration || 'COMPRESSION ' || CASE source.compression WHEN 'p' THEN 'pglz' WHEN 'l' THEN 'lz4' END)
+  ) AS properties (is_missing, statement)
+  WHERE source.attname = source_name AND target.attname = target_name AND is_missing AND statement IS NOT NULL
+$$;
