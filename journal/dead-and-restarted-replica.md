@@ -14,3 +14,6 @@ The two live nodes have the same disks and messages in both. Serving in the seco
 **Ways out.** The status names both nodes. `node trust-disk` lets the operator supply the missing fact, and five replicas tolerate the two faults.
 
 **Tests.** `AvailabilityLimitsScheduleTest.shardServesWithOneDeadAndOneRestartedReplica` and `PauseCausesScheduleTest.powerLossAndPartitionAtTheTargetKeepTheBound` are expected to fail.
+
+**Later.** The proof assumes that all evidence is inside the backup. The [boot record](boot-record.md) is outside it, so the limit now holds only after a reboot, and the first test above passes.
+Five replicas were no way out when their group had no leader, since every voter must then answer. `shardServesWithOneDeadAndOneRebootedReplica` is expected to fail.

@@ -1,5 +1,6 @@
 """Controls a local cluster through the command line and the HTTP API."""
 
+import hashlib
 import http.client
 import json
 import os
@@ -173,7 +174,15 @@ class Cluster:
                          "mapped_file_count": mappings.count(".run\n")}
 
     def send_signal(self, node_id, signal_number):
+        """SIGKILL also deletes the node's boot record, so that it recovers as after a reboot."""
         os.kill(self.read_nodes()[node_id]["pid"], signal_number)
+        if signal_number == signal.SIGKILL:
+            self.get_boot_record_path(node_id).unlink(missing_ok=True)
+
+    def get_boot_record_path(self, node_id):
+        cluster_id = json.loads((self.directory / "cluster.json").read_text())["cluster_id"]
+        name = uuid.UUID(bytes=hashlib.md5(cluster_id.encode()).digest(), version=3)
+        return Path(f"/dev/shm/twoshape-{os.geteuid()}/{name}.{node_id}")
 
     def create_connection(self, node_id, timeout_seconds):
         node = self.nodes[node_id]

@@ -175,12 +175,7 @@ public final class ControlNode {
       return Optional.of(
           "most control voters have empty disks; start them on the disks that hold their data");
     }
-    return Optional.of(
-        "the control replica is recovering"
-            + (status.awaitedMembers().isEmpty()
-                ? ""
-                : ", and needs nodes %s to confirm that its disk is not old; start them"
-                    .formatted(status.awaitedMembers())));
+    return Optional.of("the control replica is recovering" + status.describeAwaitedMembers());
   }
 
   public void readLogEnd(Consumer<LogEnd> onRead) {

@@ -22,4 +22,12 @@ public record GroupStatus(
     List<Integer> healthyMembers,
     boolean recovering,
     List<Integer> awaitedMembers,
-    boolean lost) {}
+    boolean lost) {
+  /** Returns a clause with the nodes that a recovering replica waits for and the remedy, or "". */
+  public String describeAwaitedMembers() {
+    return awaitedMembers.isEmpty()
+        ? ""
+        : ", and needs nodes %s to confirm that its disk is not old; start them, or run 'node trust-disk' for this node if its disk is not an old copy"
+            .formatted(awaitedMembers);
+  }
+}

@@ -1,6 +1,7 @@
 package io.twoshape.raft;
 
 import io.twoshape.core.driver.DiskStatus;
+import io.twoshape.core.runtime.BootMemory;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
@@ -46,21 +47,38 @@ public final class MultiRaft implements RaftHost {
   private long uncommittedBytes;
   private boolean diskProbeScheduled;
 
-  private MultiRaft(int nodeId, RaftSettings settings, EventLoop loop, Network network, Disk disk) {
+  private MultiRaft(
+      int nodeId,
+      RaftSettings settings,
+      EventLoop loop,
+      Network network,
+      Disk disk,
+      BootMemory memory) {
     this.nodeId = nodeId;
     this.loop = loop;
     this.network = network;
     this.settings = settings;
     fileTransfer = new WindowedFileTransfer(loop, network, this::checkDisk);
-    node = new NodeContext(nodeId, settings, loop, network, disk, fileTransfer);
+    node = new NodeContext(nodeId, settings, loop, network, disk, memory, fileTransfer);
     removalChecks = new RemovalChecks(node);
     logFetcher = new LogFetcher(node, network, replicas.values());
   }
 
-  /** Replays the log on {@code disk}, which blocks, and starts serving. Call it on the loop. */
+  /** Opens a host that keeps no boot record, and so recovers fully at every start. */
   public static MultiRaft open(
       int nodeId, RaftSettings settings, EventLoop loop, Network network, Disk disk) {
-    MultiRaft host = new MultiRaft(nodeId, settings, loop, network, disk);
+    return open(nodeId, settings, loop, network, disk, BootMemory.NONE);
+  }
+
+  /** Replays the log on {@code disk}, which blocks, and starts serving. Call it on the loop. */
+  public static MultiRaft open(
+      int nodeId,
+      RaftSettings settings,
+      EventLoop loop,
+      Network network,
+      Disk disk,
+      BootMemory memory) {
+    MultiRaft host = new MultiRaft(nodeId, settings, loop, network, disk, memory);
     host.fileTransfer.register(SnapshotHeader.TRANSFER_KIND, host::acceptSnapshot);
     network.register(RaftMessage.Frame.PROTOCOL, host::onFrame);
     network.register(
@@ -127,6 +145,7 @@ public final class MultiRaft implements RaftHost {
     GroupLog log = node.getLog().getGroupLog(groupId);
     Runnable deleteLog =
         () -> {
+          node.getLog().getBootRecord().onGroupDeleted(groupId);
           log.delete();
           log.runWhenDurable(onDeleted);
         };

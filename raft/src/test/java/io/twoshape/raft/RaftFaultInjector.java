@@ -37,6 +37,8 @@ final class RaftFaultInjector {
     addFault(1, this::restoreNode);
     addFault(0, node -> node.process.crash());
     addFault(0, node -> node.restartOn(node.disk));
+    addFault(0, node -> node.restartProcessOn(node.disk));
+    addFault(0, node -> cluster.nodes.forEach(each -> each.restartProcessOn(each.disk)));
     addFault(0, TestNode::losePower);
     addFault(0, node -> restartAllAfterPowerLoss());
     addFault(0, node -> node.process.pause());
@@ -50,6 +52,7 @@ final class RaftFaultInjector {
     addFault(0, this::copyDisk);
     addFault(0, node -> changeTarget());
     addDamage(node -> node.restartOn(oldDisks.get(node.id).copy()));
+    addDamage(node -> node.restartProcessOn(oldDisks.get(node.id).copy()));
     addDamage(node -> node.restartOn(cluster.world.createDisk()));
     addDamage(this::corruptLog);
     addDamage(node -> node.replicas.values().forEach(replica -> replica.refuseNextCommand = true));
@@ -163,7 +166,11 @@ final class RaftFaultInjector {
         node.disk.corrupt(name, random.nextLong(file.size()));
       }
     }
-    node.restartOn(node.disk);
+    if (random.nextBoolean()) {
+      node.restartOn(node.disk);
+    } else {
+      node.restartProcessOn(node.disk);
+    }
   }
 
   private void changeTarget() {

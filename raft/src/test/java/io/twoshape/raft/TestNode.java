@@ -1,6 +1,7 @@
 package io.twoshape.raft;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.simruntime.SimBootMemory;
 import io.twoshape.simruntime.SimDisk;
 import io.twoshape.simruntime.SimProcess;
 import java.time.Duration;
@@ -20,6 +21,7 @@ final class TestNode {
   private final Set<Integer> deletingGroupIds = new HashSet<>();
   boolean hasStaleMap = true;
   SimDisk disk;
+  SimBootMemory bootMemory = new SimBootMemory();
   SimProcess process;
   MultiRaft host;
 
@@ -33,13 +35,26 @@ final class TestNode {
     start(cluster.settings, null);
   }
 
-  /** Opens the stored groups. With a stale map, it also opens those that have removed this node. */
+  /** Starts the first process of a new boot. */
   void start(RaftSettings settings, Membership bootstrap) {
+    bootMemory = new SimBootMemory();
+    startProcess(settings, bootstrap);
+  }
+
+  /** Kills the process, and starts another one without a reboot. */
+  void restartProcessOn(SimDisk newDisk) {
+    process.crashSilently();
+    disk = newDisk;
+    startProcess(cluster.settings, null);
+  }
+
+  /** Opens the stored groups. With a stale map, it also opens those that have removed this node. */
+  private void startProcess(RaftSettings settings, Membership bootstrap) {
     process = cluster.world.startNode(id, Site.A);
     replicas.clear();
     deletingGroupIds.clear();
     disk.cancelFailures();
-    host = MultiRaft.open(id, settings, process.getLoop(), process.getNetwork(), disk);
+    host = MultiRaft.open(id, settings, process.getLoop(), process.getNetwork(), disk, bootMemory);
     for (int groupId = 0; groupId < cluster.groupCount; groupId++) {
       if (hasStaleMap || host.getStoredGroupIds().contains(groupId)) {
         openGroup(groupId, bootstrap);
@@ -73,6 +88,7 @@ final class TestNode {
   void losePower() {
     process.crashSilently();
     disk.losePower();
+    bootMemory = new SimBootMemory();
   }
 
   boolean isRunning() {

@@ -80,7 +80,7 @@ public final class NodeCommand {
   void stopNode(@Mixin IdOption node) {
     LocalCluster cluster = LocalCluster.attach(directory.getPath());
     boolean wasRunning = cluster.isRunning(node.id);
-    cluster.killNode(node.id);
+    cluster.stopNode(node.id);
     System.out.println(
         wasRunning
             ? "Stopped node " + node.id + "."
@@ -104,7 +104,7 @@ public final class NodeCommand {
               + "; run the command on the node's machine");
     }
     boolean restart = cluster.getDirectory().getConfig().local() && cluster.isRunning(node.id);
-    cluster.killNode(node.id);
+    cluster.stopNode(node.id);
     DataDirectory.markTrusted(dataDirectory);
     if (restart) {
       startInBackground(List.of(node.id));

@@ -134,7 +134,41 @@ class NodeFailureIT {
   }
 
   @Test
-  void trustDiskResumesAShardWithOneDeadAndOneRestartedReplica() {
+  void shardAndControlLogResumeWithOneDeadAndOneRestartedReplica() {
+    List<Integer> controlIds =
+        cluster.getDirectory().getConfig().selectNodes(NodeInfo.Role.CONTROL).stream()
+            .filter(node -> node.site() == Site.A)
+            .map(NodeEntry::id)
+            .toList();
+    for (List<Integer> nodeIds : List.of(controlIds, cluster.getStoreIds(Site.A))) {
+      cluster.nodes().killNode(nodeIds.get(0));
+      cluster.runCommand(0, "node stop --id " + nodeIds.get(1));
+      cluster.nodes().startNode(nodeIds.get(1));
+    }
+
+    cluster.runCommand(0, "migrate throttle 7");
+    rows.insertRows(20);
+    rows.assertReadable("v1");
+  }
+
+  @Test
+  void oldDiskInTheSameBootWaitsForADeadReplica() {
+    List<Integer> storeIds = cluster.getStoreIds(Site.A);
+    cluster.getFaults().saveDisk(storeIds.get(1));
+    cluster.nodes().stopNode(storeIds.get(2));
+    rows.insertRows(20);
+    cluster.nodes().killNode(storeIds.get(0));
+    cluster.getFaults().restoreDisk(storeIds.get(1));
+    storeIds.subList(1, 3).forEach(cluster.nodes()::startNode);
+
+    cluster.waitUntil(status -> status.problems().toString().contains("trust-disk"));
+    app.sendGet(HttpCaller.ROWS_PATH + "/row-0?shape=default").assertError(503, "UNAVAILABLE");
+    cluster.nodes().startStoppedNodes();
+    rows.assertReadable("v1");
+  }
+
+  @Test
+  void trustDiskResumesAShardWithOneDeadAndOneRebootedReplica() {
     List<Integer> storeIds = cluster.getStoreIds(Site.A);
     cluster.nodes().killNode(storeIds.get(0));
     cluster.getFaults().restartNode(storeIds.get(1));

@@ -1,5 +1,6 @@
 package io.twoshape.raft.consensus;
 
+import io.twoshape.core.runtime.BootMemory;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
@@ -7,6 +8,7 @@ import io.twoshape.raft.CatchUpLimiter;
 import io.twoshape.raft.FileTransfer;
 import io.twoshape.raft.RaftSettings;
 import io.twoshape.raft.consensus.RaftMessage.RecoveryReply;
+import io.twoshape.raft.log.BootRecord;
 import io.twoshape.raft.log.GroupLog;
 import io.twoshape.raft.log.HardStateStore;
 import io.twoshape.raft.log.LogPosition;
@@ -31,6 +33,7 @@ public final class NodeContext {
   final EventLoop loop;
   final FileTransfer fileTransfer;
   final Outbox outbox;
+  final BootRecord bootRecord;
   private final NodeLog log;
   private final CatchUpLimiter catchUpLimiter;
   private final PacedTask flushTask;
@@ -48,6 +51,7 @@ public final class NodeContext {
       EventLoop loop,
       Network network,
       Disk disk,
+      BootMemory memory,
       FileTransfer fileTransfer) {
     this.nodeId = nodeId;
     this.loop = loop;
@@ -59,8 +63,9 @@ public final class NodeContext {
     backlogBytesMax = settings.backlogBytesMax();
     heartbeatNanos = loop.nanoTime();
     FlushPacer pacer = new FlushPacer();
-    outbox = new Outbox(loop, network, pacer, responsiveness, this::requestFlush);
-    log = new NodeLog(settings, loop, disk);
+    log = new NodeLog(settings, loop, disk, memory);
+    bootRecord = log.getBootRecord();
+    outbox = new Outbox(loop, network, pacer, responsiveness, bootRecord, this::requestFlush);
     catchUpLimiter = new CatchUpLimiter(loop::nanoTime);
     flushTask = new PacedTask(loop, pacer::getIntervalNanos, this::flush);
   }
@@ -74,6 +79,7 @@ public final class NodeContext {
   }
 
   public void onFrameReceived(int peerId, RaftMessage.Frame frame) {
+    bootRecord.observePeerLineage(peerId, frame.lineageId(), frame.lineageConfirmed());
     stalls.onFrameReceived(peerId);
     if (frame.echoNanos() != 0) {
       roundTrips.addSample(peerId, loop.nanoTime() - frame.echoNanos());
@@ -133,7 +139,8 @@ public final class NodeContext {
               RecoveryReply.NO_REPLICA,
               state.map(HardStateStore::getTerm).orElse(0L),
               state.map(HardStateStore::getRemoval).orElse(LogSummary.EMPTY),
-              LogPosition.EMPTY));
+              LogPosition.EMPTY,
+              bootRecord.getPeerLineageId(senderId)));
     }
   }
 

@@ -4,6 +4,7 @@ import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
 import io.twoshape.raft.consensus.RaftMessage.Append;
 import io.twoshape.raft.consensus.RaftMessage.Frame;
+import io.twoshape.raft.log.BootRecord;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +18,7 @@ final class Outbox {
   private final Network network;
   private final FlushPacer pacer;
   private final ResponsivenessMonitor monitor;
+  private final BootRecord bootRecord;
   private final Runnable requestFlush;
   private final Map<Integer, PeerQueue> queues = new LinkedHashMap<>();
   private final List<PeerQueue> readyQueues = new ArrayList<>();
@@ -41,7 +43,9 @@ final class Outbox {
       Network network,
       FlushPacer pacer,
       ResponsivenessMonitor monitor,
+      BootRecord bootRecord,
       Runnable requestFlush) {
+    this.bootRecord = bootRecord;
     this.monitor = monitor;
     this.loop = loop;
     this.pacer = pacer;
@@ -115,7 +119,14 @@ final class Outbox {
       long nowNanos = loop.nanoTime();
       long echoNanos =
           queue.peerSentNanos == 0 ? 0 : queue.peerSentNanos + nowNanos - queue.receivedNanos;
-      Frame frame = new Frame(queue.messages, nowNanos, echoNanos, monitor.getOwnResponsiveness());
+      Frame frame =
+          new Frame(
+              queue.messages,
+              nowNanos,
+              echoNanos,
+              monitor.getOwnResponsiveness(),
+              bootRecord.getLineageId(),
+              bootRecord.isLineageConfirmed());
       queue.peerSentNanos = 0;
       queue.messages = new ArrayList<>();
       queue.entryBytes = 0;

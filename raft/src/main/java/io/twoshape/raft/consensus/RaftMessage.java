@@ -21,9 +21,15 @@ public sealed interface RaftMessage {
    * @param sentNanos the sender's clock
    * @param echoNanos the {@code sentNanos} of the receiver's latest frame plus the time since its
    *     arrival, or 0 if that was echoed before
+   * @param lineageId see {@link io.twoshape.raft.log.BootRecord}
    */
   record Frame(
-      List<RaftMessage> messages, long sentNanos, long echoNanos, Responsiveness responsiveness) {
+      List<RaftMessage> messages,
+      long sentNanos,
+      long echoNanos,
+      Responsiveness responsiveness,
+      long lineageId,
+      boolean lineageConfirmed) {
     public static final Protocol<Frame> PROTOCOL =
         new Protocol<>(
             2, Codecs.derive(Frame.class), Peer.Role.NODE, Protocol.TrafficClass.INTERACTIVE);
@@ -119,9 +125,20 @@ public sealed interface RaftMessage {
   @Tag(8)
   record RecoveryQuery(int groupId, long pollId) implements RaftMessage {}
 
+  /**
+   * A replica's state, for a peer that has restarted.
+   *
+   * @param peerLineageId the lineage in which the sender has known the querying node to run
+   */
   @Tag(9)
   record RecoveryReply(
-      int groupId, long pollId, long nonce, long term, LogSummary log, LogPosition committed)
+      int groupId,
+      long pollId,
+      long nonce,
+      long term,
+      LogSummary log,
+      LogPosition committed,
+      long peerLineageId)
       implements RaftMessage {
     /** The nonce of a node that has no replica of the group. */
     static final long NO_REPLICA = 0;

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * can have committed. It supports no candidate behind the floor. Both come from a barrier entry
  * that the leader committed without it, or from polling all other voters, unless one of the {@link
  * Witnesses} objects. The reasoning is in journal/restart-recovery.md.
+ *
+ * <p>A replica whose disk matches the {@link io.twoshape.raft.log.BootRecord} has forgotten
+ * nothing. It needs only a majority to confirm that the node has not run elsewhere since.
  */
 final class Recovery {
   private final Replica replica;
@@ -42,6 +45,7 @@ final class Recovery {
   private long tickNumber;
   private long pollId;
   private long pollStartTick;
+  private @Nullable LogPosition barrier;
   private @Nullable LogPosition floor;
   private boolean caughtUp;
 
@@ -71,7 +75,10 @@ final class Recovery {
    * Returns whether the durable log has reached the floor. Until then the replica counts as failed.
    */
   boolean isCaughtUp() {
-    caughtUp = caughtUp || supportsCandidate(log.getPosition(log.getDurableIndex()));
+    if (!caughtUp && supportsCandidate(log.getPosition(log.getDurableIndex()))) {
+      caughtUp = true;
+      node.bootRecord.onGroupRecovered(replica.groupId);
+    }
     return caughtUp;
   }
 
@@ -171,7 +178,8 @@ final class Recovery {
             nonce,
             replica.getTerm(),
             summarizeOwnLog(),
-            summarizeCommitted().position()));
+            summarizeCommitted().position(),
+            node.bootRecord.getPeerLineageId(senderId)));
   }
 
   void onReply(int senderId, RecoveryReply reply) {
@@ -191,7 +199,18 @@ final class Recovery {
 
   void onBarrierCommitted(RaftMessage.BarrierCommitted message) {
     if (message.nonce() == nonce) {
-      recordAdmission(message.barrier().term(), message.barrier());
+      barrier = message.barrier();
+      admitAtBarrier(findBestLog());
+    }
+  }
+
+  /** The voters that have not heard from this process could confirm an outdated boot record. */
+  private void admitAtBarrier(LogSummary best) {
+    if (barrier != null
+        && !best.configuration().getVoters().isEmpty()
+        && !Quorum.hasQuorum(
+            best.configuration(), id -> id == node.nodeId || !replyTicksByPeer.containsKey(id))) {
+      recordAdmission(barrier.term(), barrier);
     }
   }
 
@@ -222,12 +241,16 @@ final class Recovery {
     LogSummary best = findBestLog();
     List<Integer> requiredIds = listRequiredPeers(best);
     requiredIds.forEach(this::addContact);
+    admitAtBarrier(best);
+    if (!isAdmitted() && !requiredIds.isEmpty() && isDiskConfirmed(best)) {
+      recordAdmission(replica.getTerm(), LogPosition.EMPTY);
+    }
     List<Integer> voters = best.configuration().getVoters();
     // With a majority of empty logs, committed entries may be gone: an operator must decide.
     if (!requiredIds.stream().allMatch(this::hasUsableReply)
         || voters.isEmpty()
         || Quorum.hasMajorityOfAnySet(best.configuration(), voterId -> !hasEntries(voterId))
-        || !isMembershipConfirmed(best)
+        || !isMembershipConfirmed(best, listWitnesses())
         || (requiredIds.isEmpty() && !isSoleVoterConfirmed())) {
       return;
     }
@@ -250,6 +273,24 @@ final class Recovery {
     }
   }
 
+  /** Waits for no voter beyond a majority, but for the other witnesses as a full poll does. */
+  private boolean isDiskConfirmed(LogSummary best) {
+    if (!node.bootRecord.isMatched(replica.groupId)) {
+      return false;
+    }
+    List<Integer> voterIds = best.configuration().getPossibleVoters();
+    return voterIds.equals(log.getLastConfiguration().getPossibleVoters())
+        && Quorum.hasQuorum(best.configuration(), id -> hasEntries(id) && knowsOwnLineage(id))
+        && isMembershipConfirmed(
+            best, listWitnesses().stream().filter(id -> !voterIds.contains(id)).toList());
+  }
+
+  private boolean knowsOwnLineage(int nodeId) {
+    RecoveryReply reply = replies.get(nodeId);
+    return nodeId == node.nodeId
+        || (reply != null && reply.peerLineageId() == node.bootRecord.getLineageId());
+  }
+
   /** Proceeds without the voters that stay silent, but adopts what the others know. */
   private void admitTrustedDisk() {
     LogSummary best = findBestLog();
@@ -261,7 +302,7 @@ final class Recovery {
             .reduce(summarizeOwnLog(), LogSummary::selectLater)
             .position();
     if (tickNumber - pollStartTick >= node.timing.getWitnessTicks()
-        && isMembershipConfirmed(best)
+        && isMembershipConfirmed(best, listWitnesses())
         && !witnesses.knowCommitAfter(last)
         && guard.allowsTrust()) {
       recordAdmission(voterReplies.stream().mapToLong(RecoveryReply::term).max().orElse(0), last);
@@ -274,10 +315,10 @@ final class Recovery {
   }
 
   /** A group that has only its founding entry was permitted to start by other means. */
-  private boolean isMembershipConfirmed(LogSummary best) {
+  private boolean isMembershipConfirmed(LogSummary best, List<Integer> witnessIds) {
     return !witnesses.knowLaterVoters(best)
         && (best.position().index() <= 1
-            || (guard.isTargetConfirmed() && witnesses.haveAnswered(listWitnesses(), tickNumber)));
+            || (guard.isTargetConfirmed() && witnesses.haveAnswered(witnessIds, tickNumber)));
   }
 
   private List<Integer> listWitnesses() {
@@ -302,7 +343,8 @@ final class Recovery {
         reply.nonce(),
         reply.term(),
         summary,
-        Collections.min(List.of(reply.committed(), summary.position())));
+        Collections.min(List.of(reply.committed(), summary.position())),
+        reply.peerLineageId());
   }
 
   private LogSummary summarizeCommitted() {

@@ -82,6 +82,7 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
       hardState.storeVote(log.getLastPosition().term(), node.nodeId);
     }
     obsolete = log.getLastIndex() > 0 && isOfEarlierIncarnation(log.getLastPosition());
+    node.bootRecord.onGroupOpened(groupId, log);
   }
 
   @Override

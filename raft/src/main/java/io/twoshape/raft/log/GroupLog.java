@@ -317,6 +317,7 @@ public final class GroupLog {
     checkpointIndex = base.index();
     truncationCount++;
     retained.onLogReset();
+    writeAheadLog.notifyPromiseListener();
   }
 
   private void writeRecord(LogRecord.GroupRecord record) {
@@ -325,11 +326,20 @@ public final class GroupLog {
   }
 
   private void advanceDurableIndex() {
-    durableIndex = Math.max(durableIndex, getBaseIndex());
-    while (durableIndex < getLastIndex()
-        && writeAheadLog.isDurable(entries.getLocation(durableIndex + 1))) {
-      durableIndex++;
-    }
+    durableIndex = findDurableIndex();
     durableListener.run();
+  }
+
+  /** Includes the entries of a sync whose callbacks have not run yet. */
+  LogPosition findDurablePosition() {
+    return getPosition(findDurableIndex());
+  }
+
+  private long findDurableIndex() {
+    long index = Math.max(durableIndex, getBaseIndex());
+    while (index < getLastIndex() && writeAheadLog.isDurable(entries.getLocation(index + 1))) {
+      index++;
+    }
+    return index;
   }
 }

@@ -31,6 +31,8 @@ public final class HardStateStore {
 
   public void storeVote(long term, int votedFor) {
     storeState(new HardState(term, votedFor, false, getRemoval()));
+    // A follower answers in a new term without waiting for the sync.
+    writeAheadLog.notifyPromiseListener();
   }
 
   public void rewriteState() {

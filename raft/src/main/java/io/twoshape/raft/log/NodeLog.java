@@ -1,6 +1,7 @@
 package io.twoshape.raft.log;
 
 import io.twoshape.core.driver.DiskStatus;
+import io.twoshape.core.runtime.BootMemory;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.raft.RaftSettings;
@@ -24,6 +25,7 @@ public final class NodeLog {
   private final ArchiveBudget budget;
   private final Archiver archiver;
   private final WriteRateMeter writeRate;
+  private final BootRecord bootRecord;
   private final int replayedSequence;
 
   /** The running replica of a group, as truncation sees it. */
@@ -36,7 +38,7 @@ public final class NodeLog {
   }
 
   /** Replays the log on {@code disk}, blocking until it is read. */
-  public NodeLog(RaftSettings settings, EventLoop loop, Disk disk) {
+  public NodeLog(RaftSettings settings, EventLoop loop, Disk disk, BootMemory memory) {
     this.settings = settings;
     this.loop = loop;
     Map<Integer, StoredGroup> groups = new HashMap<>();
@@ -65,6 +67,12 @@ public final class NodeLog {
     }
     budget = new ArchiveBudget(loop, disk, archives, settings.archiveBytesMax());
     archiver = new Archiver(logs.values(), budget);
+    bootRecord = new BootRecord(memory, writeAheadLog, logs);
+    writeAheadLog.setPromiseListener(bootRecord::updateRecord);
+  }
+
+  public BootRecord getBootRecord() {
+    return bootRecord;
   }
 
   public List<Integer> getStoredGroupIds() {

@@ -46,6 +46,11 @@ record Segment(int sequence, int salt, int previousLength, int formatVersion) {
     return (int) location;
   }
 
+  /** Distinguishes this segment from one of the same sequence that another process wrote. */
+  long getId() {
+    return (long) sequence << Integer.SIZE | Integer.toUnsignedLong(salt);
+  }
+
   void writeHeader(ByteWriter output) {
     byte[] bytes = new byte[HEADER_BYTES];
     ByteBuffer header = ByteBuffer.wrap(bytes);

@@ -48,9 +48,28 @@ final class WriteAheadLog {
   private long durableLocation;
   private int loggedExpiryEnd;
   private long expiryLocation = -1;
+  private Segment durableSegment;
+  private Segment writtenSegment;
+  private Runnable promiseListener = () -> {};
 
   /** Used by the running write task only. */
   private Disk.@Nullable File file;
+
+  /**
+   * The end of the synced log. Every process writes segments of its own, with random ids.
+   *
+   * @param writtenSegmentId the segment of the last write, whose sync may not have ended
+   */
+  record SyncPoint(long segmentId, int length, long writtenSegmentId) {
+    /**
+     * Returns whether a replayed log has this point, and no segment of another process after it.
+     */
+    boolean isReachedBy(SyncPoint replayed) {
+      return replayed.segmentId == segmentId
+          ? replayed.length >= length
+          : replayed.segmentId == writtenSegmentId;
+    }
+  }
 
   private static final class Batch {
     final ByteWriter bytes = new ByteWriter();
@@ -84,6 +103,23 @@ final class WriteAheadLog {
     segment = replayed.segments().isEmpty() ? new Segment(0, 0, 0) : replayed.segments().getLast();
     segmentLength = replayed.lastLength();
     durableLocation = getEndLocation();
+    durableSegment = segment;
+    writtenSegment = segment;
+  }
+
+  /** Sets what runs after each change that a message can report, and before any such message. */
+  void setPromiseListener(Runnable listener) {
+    promiseListener = listener;
+  }
+
+  /** Reports a change that a message can report before it is synced. */
+  void notifyPromiseListener() {
+    promiseListener.run();
+  }
+
+  SyncPoint getSyncPoint() {
+    return new SyncPoint(
+        durableSegment.getId(), Segment.getOffset(durableLocation), writtenSegment.getId());
   }
 
   /** Buffers {@code record} and returns its location. It ends at {@link #getEndLocation}. */
@@ -217,6 +253,10 @@ final class WriteAheadLog {
     filling = writing;
     writing = batch;
     batchNumber++;
+    if (offset == 0) {
+      writtenSegment = segment;
+      promiseListener.run();
+    }
     loop.offload(EventLoop.Pool.LOG, () -> writeBatch(batch, sequence, offset), this::finishBatch);
   }
 
@@ -245,6 +285,8 @@ final class WriteAheadLog {
 
   private void finishBatch(long endLocation) {
     durableLocation = endLocation;
+    durableSegment = writtenSegment;
+    promiseListener.run();
     List<Runnable> callbacks = List.copyOf(writing.callbacks);
     writing.callbacks.clear();
     writing.bytes.clear();

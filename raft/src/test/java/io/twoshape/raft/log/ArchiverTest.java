@@ -3,6 +3,7 @@ package io.twoshape.raft.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.runtime.BootMemory;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.raft.RaftSettings;
@@ -31,7 +32,8 @@ class ArchiverTest {
         new NodeLog(
             RaftSettings.DEFAULTS.withLogSize(512 << 10, SEGMENT_COUNT),
             loop,
-            countArchiveSyncs(Disk.class, disk));
+            countArchiveSyncs(Disk.class, disk),
+            BootMemory.NONE);
     GroupLog log = nodeLog.getGroupLog(0);
 
     for (int round = 0; round < 100; round++) {

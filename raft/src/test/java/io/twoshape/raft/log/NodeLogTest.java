@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.codec.ByteWriter;
+import io.twoshape.core.runtime.BootMemory;
 import io.twoshape.core.runtime.Disk;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.raft.RaftSettings;
@@ -270,7 +271,7 @@ class NodeLogTest {
   private void restart() {
     process.crash();
     process = world.startNode(1, Site.A);
-    nodeLog = new NodeLog(SETTINGS, process.getLoop(), disk);
+    nodeLog = new NodeLog(SETTINGS, process.getLoop(), disk, BootMemory.NONE);
     log = nodeLog.getGroupLog(7);
   }
 

@@ -348,7 +348,11 @@ public final class StoreNode implements ControlLink.Node, EpochSource {
       }
       if (group.recovering() || group.leaderId() == NodeInfo.NO_NODE) {
         return Optional.of(
-            "shard " + shard.index() + (group.recovering() ? " is recovering" : " has no leader"));
+            "shard "
+                + shard.index()
+                + (group.recovering()
+                    ? " is recovering" + group.describeAwaitedMembers()
+                    : " has no leader"));
       }
       if (group.appliedIndex() < group.commitIndex()) {
         return Optional.of("shard " + shard.index() + " is applying its log");

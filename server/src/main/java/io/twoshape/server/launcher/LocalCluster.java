@@ -11,6 +11,7 @@ import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.ClusterInitializer;
 import io.twoshape.server.config.NodeEntry;
 import io.twoshape.server.config.Topology;
+import io.twoshape.server.disk.BootMemoryDirectory;
 import io.twoshape.server.disk.FileTrees;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -136,9 +137,15 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Sends SIGKILL and waits for the exit. */
-  public void killNode(int nodeId) {
+  public void stopNode(int nodeId) {
     processes.killNodes(List.of(nodeId));
     deferredNodeIds.remove(nodeId);
+  }
+
+  /** Stops the node and deletes its boot record, so that its next start is as after a reboot. */
+  public void killNode(int nodeId) {
+    stopNode(nodeId);
+    BootMemoryDirectory.DEFAULT.deleteRecord(directory.getConfig().clusterId(), nodeId);
   }
 
   /**
@@ -193,8 +200,15 @@ public final class LocalCluster implements AutoCloseable {
     AddressChange.applyAddresses(directory, nodes, keepTokens);
   }
 
+  /** Stops this machine's nodes. A local cluster starts as a whole, and needs no boot records. */
   public void stop() {
     processes.stopAllNodes();
+    ClusterConfig config = directory.getConfig();
+    if (config.local()) {
+      config
+          .nodes()
+          .forEach(node -> BootMemoryDirectory.DEFAULT.deleteRecord(config.clusterId(), node.id()));
+    }
     deferredNodeIds.clear();
   }
 

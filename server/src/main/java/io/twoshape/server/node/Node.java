@@ -5,6 +5,7 @@ import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.row.ErrorCode;
+import io.twoshape.core.runtime.BootMemory;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.runtime.Network;
 import io.twoshape.core.runtime.Peer;
@@ -19,6 +20,7 @@ import io.twoshape.server.affinity.ThreadPriorities;
 import io.twoshape.server.config.ClusterConfig;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.NodeEntry;
+import io.twoshape.server.disk.BootMemoryDirectory;
 import io.twoshape.server.disk.DataDirectory;
 import io.twoshape.server.disk.FileDisk;
 import io.twoshape.server.driver.DriverProvider;
@@ -115,6 +117,9 @@ public final class Node {
         self.role() == NodeInfo.Role.CONTROL
             ? new SignedNetwork(nodeId, directory.getCredentials().deriveControlKey(), network)
             : network;
+    BootMemory bootMemory =
+        BootMemoryDirectory.DEFAULT.openMemory(
+            config.clusterId(), nodeId, directory.resolveDataDirectory(nodeId));
     MultiRaft raft =
         loop.call(
             () -> {
@@ -124,7 +129,8 @@ public final class Node {
                   raftSettings,
                   loop,
                   raftNetwork,
-                  new FileDisk(data.createSubdirectory("log")));
+                  new FileDisk(data.createSubdirectory("log")),
+                  bootMemory);
             });
     loop.execute(
         () -> raft.getFileTransfer().limitRate(1024L * config.settings().transferKibPerSecond()));

@@ -22,8 +22,39 @@ class AvailabilityLimitsScheduleTest extends ScriptedCluster {
   }
 
   @Test
-  @ExpectedFailure("a write is acknowledged within 2 s")
   void shardServesWithOneDeadAndOneRestartedReplica() {
+    restartProcessBesideDeadNode(getStoreNodes(Site.A));
+
+    assertWriteIsAcknowledged();
+  }
+
+  @Test
+  void controlLogRunsWithOneDeadAndOneRestartedVoter() {
+    restartProcessBesideDeadNode(cluster.getNodes(NodeInfo.Role.CONTROL, Site.A));
+
+    assertThat(cluster.findLeader(Group.CONTROL)).as("the control leader").isNotNull();
+  }
+
+  @Test
+  void siteResumesWithoutOneNodeOfEachRoleAfterAllItsProcessesWereKilled() {
+    cluster.getNodes(Site.A).forEach(node -> node.getProcess().crash());
+    restartProcessBesideDeadNode(cluster.getNodes(NodeInfo.Role.CONTROL, Site.A));
+    restartProcessBesideDeadNode(getStoreNodes(Site.A));
+
+    assertWriteIsAcknowledged();
+  }
+
+  /** The first node stays dead, the second one is killed, and all but the first run afterwards. */
+  private void restartProcessBesideDeadNode(List<SimNode> nodes) {
+    nodes.getFirst().losePower();
+    nodes.get(1).getProcess().crash();
+    nodes.subList(1, nodes.size()).forEach(node -> cluster.restartNode(node, false));
+    runMillis(2000);
+  }
+
+  @Test
+  @ExpectedFailure("a write is acknowledged within 2 s")
+  void shardServesWithOneDeadAndOneRebootedReplica() {
     List<SimNode> nodes = getStoreNodes(Site.A).subList(0, 2);
     nodes.forEach(SimNode::losePower);
     cluster.restartNode(nodes.getFirst());
@@ -34,7 +65,7 @@ class AvailabilityLimitsScheduleTest extends ScriptedCluster {
 
   @Test
   @ExpectedFailure("the control leader")
-  void controlLogRunsWithOneDeadAndOneRestartedVoter() {
+  void controlLogRunsWithOneDeadAndOneRebootedVoter() {
     List<SimNode> nodes = cluster.getNodes(NodeInfo.Role.CONTROL, Site.A).subList(0, 2);
 
     nodes.forEach(SimNode::losePower);

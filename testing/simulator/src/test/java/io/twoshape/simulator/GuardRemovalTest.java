@@ -108,6 +108,11 @@ class GuardRemovalTest {
         "checkpointIds.contains(checkpointId)",
         "true",
         "(CLEAN_VERIFICATION|CONVERGED_REPLICAS|VALID_HISTORY).*"),
+    BOOT_RECORD_COMPARISON(
+        "raft.log.BootRecord",
+        "previous.syncPoint().isReachedBy(writeAheadLog.getSyncPoint())",
+        "(matchedGroupIds.addAll(previous.groups().stream().map(GroupState::groupId).toList()) | true)",
+        "(IDENTICAL_LOGS|SINGLE_LEADER).*"),
     RESTART_RECOVERY(
         "raft.consensus.Recovery",
         "this.trustDisk = trustDisk;",

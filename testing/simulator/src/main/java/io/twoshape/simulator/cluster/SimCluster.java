@@ -57,10 +57,15 @@ public final class SimCluster {
     return nodes.getLast();
   }
 
-  /** Starts a new process on {@code node}, unless it is running or retired. */
+  /** Reboots {@code node} and starts a new process, unless it is running or retired. */
   public void restartNode(SimNode node) {
+    restartNode(node, true);
+  }
+
+  /** As {@link #restartNode(SimNode)}. Without a reboot, the node keeps its boot record. */
+  public void restartNode(SimNode node, boolean reboots) {
     if (!node.getProcess().isAlive() && nodes.contains(node)) {
-      node.restart();
+      node.restart(reboots);
     }
   }
 

@@ -9,6 +9,7 @@ import io.twoshape.raft.GroupStatus;
 import io.twoshape.raft.MultiRaft;
 import io.twoshape.raft.RaftHost;
 import io.twoshape.rpc.relay.RelayingNetwork;
+import io.twoshape.simruntime.SimBootMemory;
 import io.twoshape.simruntime.SimDisk;
 import io.twoshape.simruntime.SimProcess;
 import io.twoshape.simulator.storage.SimStores;
@@ -28,6 +29,7 @@ public final class SimNode {
   private final NodeInfo info;
   private final ShardMap initialMap;
   private SimDisk disk;
+  private SimBootMemory bootMemory = new SimBootMemory();
   private SimProcess process;
   private SimStores stores;
   private boolean bootstrapMarker;
@@ -48,7 +50,10 @@ public final class SimNode {
     startProcess();
   }
 
-  void restart() {
+  void restart(boolean reboots) {
+    if (reboots) {
+      bootMemory = new SimBootMemory();
+    }
     startProcess();
   }
 
@@ -76,7 +81,8 @@ public final class SimNode {
             settings.raft().withTrustDisk(trustDiskMarker),
             loop,
             network,
-            disk.getDirectory("log"));
+            disk.getDirectory("log"),
+            bootMemory);
     trustDiskMarker = false;
     if (isBootstrapNode()) {
       host.guardBootstrap(
@@ -128,6 +134,7 @@ public final class SimNode {
   public void losePower() {
     process.crashSilently();
     disk.losePower();
+    bootMemory = new SimBootMemory();
   }
 
   /** Kills the process. The next one starts on {@code replacement}. */

@@ -5,6 +5,7 @@ import io.twoshape.raft.GroupStatus;
 import io.twoshape.simruntime.MessageFilter;
 import io.twoshape.simruntime.SimDisk;
 import io.twoshape.simulator.cluster.ClusterSettings;
+import io.twoshape.simulator.cluster.Coverage;
 import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.RandomChoices;
 import io.twoshape.simulator.cluster.SimCluster;
@@ -31,11 +32,14 @@ import org.jspecify.annotations.Nullable;
 final class DataLossFaults {
   private final SimCluster cluster;
   private final RaftInvariants raft;
+  private final Coverage coverage;
   private final RandomGenerator random;
   private final Set<SimNode> damagedNodes = new LinkedHashSet<>();
   private final Map<Integer, List<SimDisk>> backups = new HashMap<>();
 
-  DataLossFaults(SimCluster cluster, RaftInvariants raft, RandomGenerator random) {
+  DataLossFaults(
+      SimCluster cluster, RaftInvariants raft, Coverage coverage, RandomGenerator random) {
+    this.coverage = coverage;
     this.cluster = cluster;
     this.raft = raft;
     this.random = random;
@@ -98,7 +102,9 @@ final class DataLossFaults {
   private Runnable replaceDisk(SimNode node, SimDisk disk) {
     damagedNodes.add(node);
     node.replaceDisk(disk);
-    return () -> cluster.restartNode(node);
+    boolean reboots = random.nextBoolean();
+    coverage.count("fault: lost data " + (reboots ? "with a reboot" : "in the same boot"));
+    return () -> cluster.restartNode(node, reboots);
   }
 
   /**

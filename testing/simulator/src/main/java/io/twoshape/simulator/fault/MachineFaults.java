@@ -28,8 +28,13 @@ final class MachineFaults {
 
   List<SimFault> listFaults() {
     return List.of(
+        new SimFault("process restart", node -> killProcesses(List.of(node))),
         new SimFault(
-            "crash", node -> stopNodes(List.of(node), target -> target.getProcess().crash())),
+            "process restart at a site",
+            node -> killProcesses(cluster.getNodes(node.getInfo().site()))),
+        new SimFault(
+            "crash and reboot",
+            node -> stopNodes(List.of(node), target -> target.getProcess().crash())),
         new SimFault("power loss", node -> stopNodes(List.of(node), SimNode::losePower)),
         new SimFault("site power loss", this::cutSitePower),
         new SimFault("node pause", node -> pauseProcess(node.getProcess())),
@@ -48,7 +53,7 @@ final class MachineFaults {
     if (random.nextBoolean()) {
       node.losePower();
     }
-    return () -> cluster.restartNode(node);
+    return () -> cluster.restartNode(node, false);
   }
 
   private Runnable cutSitePower(SimNode node) {
@@ -69,9 +74,17 @@ final class MachineFaults {
       target
           .getProcess()
           .setOnDiskFailure(
-              () -> cluster.getWorld().schedule(restartDelay, () -> cluster.restartNode(target)));
+              () ->
+                  cluster
+                      .getWorld()
+                      .schedule(restartDelay, () -> cluster.restartNode(target, false)));
     }
     return () -> stopNodes(nodes, SimNode::losePower).run();
+  }
+
+  private Runnable killProcesses(List<SimNode> nodes) {
+    nodes.forEach(node -> node.getProcess().crash());
+    return () -> nodes.forEach(node -> cluster.restartNode(node, false));
   }
 
   private Runnable stopNodes(List<SimNode> nodes, Consumer<SimNode> stop) {

@@ -47,7 +47,7 @@ public final class SimFaultInjector {
     world = cluster.getWorld();
     random = world.getRandom().split();
     links = new LinkFaults(cluster, random);
-    dataLoss = new DataLossFaults(cluster, raft, random);
+    dataLoss = new DataLossFaults(cluster, raft, coverage, random);
     dataLossFaults = dataLoss.listFaults();
     MachineFaults machines = new MachineFaults(cluster, clients, random);
     // Together, the two kinds could damage a majority of a primary.

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 
 /** Injects faults into the processes and data directories of {@code cluster}. */
 public record NodeFaults(LocalCluster cluster) {
+  /** Restarts the node as after a reboot. */
   public void restartNode(int nodeId) {
     cluster.killNode(nodeId);
     cluster.startNode(nodeId);
@@ -25,9 +26,9 @@ public record NodeFaults(LocalCluster cluster) {
     cluster.deliverLinkConditions(nodeId);
   }
 
-  /** Kills the node and deletes its data. */
+  /** Kills the node and deletes its data, but not its boot record. */
   public void wipeDisk(int nodeId) {
-    cluster.killNode(nodeId);
+    cluster.stopNode(nodeId);
     FileTrees.deleteTree(getDataDirectory(nodeId));
   }
 
