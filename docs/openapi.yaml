@@ -154,6 +154,18 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Status"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/status-summary:
+    get:
+      operationId: getStatusSummary
+      tags: [operator]
+      summary: The part of the status that a waiting client polls
+      responses:
+        "200":
+          description: The fields epoch, phase, primary_site, replicating, goal, work, lag_millis and switches of the status.
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: "#/components/responses/Error"}
   /v1/history:
     get:
       operationId: getHistory

@@ -57,6 +57,3 @@ The cost is that a replica of three that reaches only the leader stays recoverin
 The majorities must be of the same voters, so the record is not used if a peer knows of a change of voters that the disk lacks. This last rule is reasoned, and no test needs it.
 
 `node trust-disk` skips these rules, as it skips the others. A machine that is restored with its memory is outside the fault model, as before.
-
-## Measurements
-

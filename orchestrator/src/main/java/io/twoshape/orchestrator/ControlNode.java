@@ -14,6 +14,7 @@ import io.twoshape.orchestrator.api.CommandRequest;
 import io.twoshape.orchestrator.api.CommandResult;
 import io.twoshape.orchestrator.api.HistoryEntry;
 import io.twoshape.orchestrator.api.Status;
+import io.twoshape.orchestrator.api.StatusSummary;
 import io.twoshape.orchestrator.log.ControlLog;
 import io.twoshape.orchestrator.log.ControlState;
 import io.twoshape.raft.GroupStatus;
@@ -131,6 +132,11 @@ public final class ControlNode {
   /** Returns null unless this node leads. */
   public @Nullable Status getStatus() {
     return orchestrator == null ? null : orchestrator.getStatus();
+  }
+
+  /** Returns null unless this node leads. */
+  public @Nullable StatusSummary getStatusSummary() {
+    return orchestrator == null ? null : orchestrator.getStatusSummary();
   }
 
   /** Returns the most recent actions, oldest first. A follower's copy may be behind. */

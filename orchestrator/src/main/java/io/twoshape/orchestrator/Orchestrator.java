@@ -12,6 +12,7 @@ import io.twoshape.orchestrator.api.CommandResult;
 import io.twoshape.orchestrator.api.DecisionSite;
 import io.twoshape.orchestrator.api.HistoryEntry;
 import io.twoshape.orchestrator.api.Status;
+import io.twoshape.orchestrator.api.StatusSummary;
 import io.twoshape.orchestrator.log.Change;
 import io.twoshape.orchestrator.log.ControlLog;
 import io.twoshape.orchestrator.membership.ControlVoters;
@@ -154,6 +155,10 @@ final class Orchestrator {
 
   Status getStatus() {
     return statusBuilder.buildStatus();
+  }
+
+  StatusSummary getStatusSummary() {
+    return statusBuilder.buildSummary();
   }
 
   private void onStateChanged() {

@@ -14,6 +14,7 @@ import io.twoshape.core.schema.Table;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.GatedStep;
 import io.twoshape.orchestrator.api.Status;
+import io.twoshape.orchestrator.api.StatusSummary;
 import io.twoshape.orchestrator.log.Change;
 import io.twoshape.orchestrator.log.ControlState;
 import io.twoshape.orchestrator.log.Goal;
@@ -77,7 +78,7 @@ final class StatusBuilder {
         context.loop().currentTimeMillis(),
         context.group().getLeaderId(),
         scope == null || isUndone(scope) ? null : describeMigration(scope),
-        goal == null ? "" : goal.command().formatCommandLine(),
+        formatGoal(),
         nextStep,
         goal == null ? idleBlocker : goals.describeBlocker(),
         workReporter.summarizeWork(),
@@ -89,6 +90,24 @@ final class StatusBuilder {
         context.shards().getShapeUsage(),
         context.shards().getTraffic(),
         listProblems());
+  }
+
+  StatusSummary buildSummary() {
+    Epoch epoch = state.getEpoch();
+    return new StatusSummary(
+        epoch.number(),
+        epoch.phase(),
+        epoch.primarySite(),
+        epoch.replicating(),
+        formatGoal(),
+        workReporter.summarizeWork(),
+        computeWorstLag(),
+        state.getCutovers());
+  }
+
+  private String formatGoal() {
+    Goal goal = state.getGoal();
+    return goal == null ? "" : goal.command().formatCommandLine();
   }
 
   private @Nullable GatedStep evaluateNextAdvance() {

@@ -115,6 +115,7 @@ class NodeFailureIT {
     cluster.getFaults().resumeNode(frozenId);
     cluster.nodes().awaitReady(TestCluster.TIMEOUT);
     assertThat(operator.getStatus().work().rowsPerSecondMax()).isEqualTo(9);
+    assertThat(operator.getStatusSummary().work().rowsPerSecondMax()).isEqualTo(9);
   }
 
   @Test

@@ -27,6 +27,12 @@ final class NodeCommandLine {
   private static final String IDENTITY_OPTION = "-Dtwoshape.node=";
   private static final String DIRECTORY_KEY_OPTION = "-Dtwoshape.directory=";
 
+  // A control leader allocates in proportion to the reports that it receives and the statuses that
+  // it builds. See journal/control-heap.md.
+  private static final long CONTROL_HEAP_BYTES_MIN = 128 << 20;
+  private static final long CONTROL_HEAP_BYTES_PER_SHARD = 4 << 20;
+  private static final long CONTROL_HEAP_BYTES_PER_NODE = 2 << 20;
+
   private NodeCommandLine() {}
 
   static List<String> build(
@@ -58,7 +64,12 @@ final class NodeCommandLine {
                 "-Dorg.slf4j.simpleLogger.showThreadName=true",
                 "-Dorg.slf4j.simpleLogger.defaultLogLevel=info"));
     long colocatedCount = config.countColocatedNodes(node);
-    command.addAll(selectRuntimeOptions(colocatedCount, node, memory));
+    command.addAll(selectRuntimeOptions(config, node, memory));
+    if (node.role() == NodeInfo.Role.CONTROL) {
+      // G1 grows the heap if pauses take a share of the time, by default as little as 1%. That
+      // cannot help, since the young generation's size is capped.
+      command.add("-XX:GCTimeRatio=1");
+    }
     DriverProvider provider = config.loadProvider();
     command.addAll(provider.selectJvmOptions(node.role(), colocatedCount));
     Arrays.stream(config.settings().jvmOptions().split(" "))
@@ -121,7 +132,8 @@ final class NodeCommandLine {
   }
 
   private static List<String> selectRuntimeOptions(
-      long colocatedCount, NodeEntry node, MemoryBudget memory) {
+      ClusterConfig config, NodeEntry node, MemoryBudget memory) {
+    long colocatedCount = config.countColocatedNodes(node);
     int coreCount = Runtime.getRuntime().availableProcessors();
     if (colocatedCount > 2L * coreCount) {
       // Optimizing compilers and concurrent collectors would take the cores from the nodes.
@@ -136,10 +148,7 @@ final class NodeCommandLine {
     }
     // ZGC's heap is shared memory, which Linux by default gives no huge pages. See
     // journal/data-path.md.
-    long initialHeapBytes =
-        node.role() == NodeInfo.Role.STORE
-            ? computeInitialHeapBytes(colocatedCount, memory)
-            : 64 << 20;
+    long initialHeapBytes = computeInitialHeapBytes(config, node, memory);
     return List.of(
         "-XX:+UseG1GC",
         "-XX:+UseTransparentHugePages",
@@ -171,9 +180,15 @@ final class NodeCommandLine {
   }
 
   /** The initial heaps of a machine's nodes take at most a quarter of its memory. */
-  private static long computeInitialHeapBytes(long colocatedCount, MemoryBudget memory) {
+  static long computeInitialHeapBytes(ClusterConfig config, NodeEntry node, MemoryBudget memory) {
     long machineBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    return Math.min(memory.heapBytes(), machineBytes / 4 / colocatedCount);
+    long bytesMax =
+        Math.min(memory.heapBytes(), machineBytes / 4 / config.countColocatedNodes(node));
+    long controlBytes =
+        CONTROL_HEAP_BYTES_MIN
+            + CONTROL_HEAP_BYTES_PER_SHARD * config.shardCount()
+            + CONTROL_HEAP_BYTES_PER_NODE * config.nodes().size();
+    return node.role() == NodeInfo.Role.STORE ? bytesMax : Math.min(bytesMax, controlBytes);
   }
 }

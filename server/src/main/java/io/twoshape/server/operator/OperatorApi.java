@@ -51,6 +51,7 @@ public final class OperatorApi {
 
     addLeaderQuery(routes, "/v1/leader", () -> new Leader(self.id()));
     addLeaderQuery(routes, "/v1/status", control::getStatus);
+    addLeaderQuery(routes, "/v1/status-summary", control::getStatusSummary);
     addLeaderQuery(routes, "/v1/epoch-record", control::getEpoch);
     addLeaderQuery(routes, "/v1/history", () -> List.copyOf(control.getHistory()));
     routes.add(

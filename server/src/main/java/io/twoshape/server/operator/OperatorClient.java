@@ -7,6 +7,7 @@ import io.twoshape.orchestrator.api.CommandRequest;
 import io.twoshape.orchestrator.api.CommandResult;
 import io.twoshape.orchestrator.api.HistoryEntry;
 import io.twoshape.orchestrator.api.Status;
+import io.twoshape.orchestrator.api.StatusSummary;
 import io.twoshape.server.ClusterException;
 import io.twoshape.server.Deadline;
 import io.twoshape.server.Json;
@@ -84,6 +85,11 @@ public final class OperatorClient {
 
   public Status getStatus() {
     return callLeader("GET", "/v1/status", null, Status.class);
+  }
+
+  /** Use it for polling: a whole status of a large cluster costs the control leader much more. */
+  public StatusSummary getStatusSummary() {
+    return callLeader("GET", "/v1/status-summary", null, StatusSummary.class);
   }
 
   public List<HistoryEntry> getHistory() {

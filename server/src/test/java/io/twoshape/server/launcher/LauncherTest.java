@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
+import io.twoshape.server.config.ClusterConfig;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.config.ClusterInitializer;
 import io.twoshape.server.config.DatabaseConfig;
+import io.twoshape.server.config.MemoryBudget;
 import io.twoshape.server.config.NodeSettings;
 import io.twoshape.server.config.Topology;
 import io.twoshape.server.disk.FileTrees;
@@ -25,17 +27,8 @@ class LauncherTest {
 
   @Test
   void stopIgnoresAProcessThatReusesANodesPid() throws Exception {
-    List<NodeInfo> nodes =
-        List.of(new PortAllocator(path).allocateNode(1, NodeInfo.Role.STORE, Site.A));
-    ClusterDirectory directory =
-        ClusterInitializer.createDirectory(
-            path,
-            new Topology(
-                DatabaseConfig.createDefault(1, 3, Path.of("../examples/shipments.yaml")),
-                nodes,
-                NodeSettings.DEFAULT,
-                false),
-            true);
+    NodeInfo node = new PortAllocator(path).allocateNode(1, NodeInfo.Role.STORE, Site.A);
+    ClusterDirectory directory = createDirectory(path, node, 1);
     Process unrelated = new ProcessBuilder("sleep", "60").start();
     try {
       directory.recordProcess(1, unrelated.pid());
@@ -44,6 +37,32 @@ class LauncherTest {
     } finally {
       unrelated.destroyForcibly();
     }
+  }
+
+  @Test
+  void controlNodeStartsWithAHeapThatGrowsWithTheCluster() {
+    assertThat(computeControlHeapMib(1)).isEqualTo(134);
+    assertThat(computeControlHeapMib(50)).isEqualTo(330);
+  }
+
+  private long computeControlHeapMib(int shardCount) {
+    Path clusterPath = FileTrees.createPrivateDirectory(path.resolve("shards-" + shardCount));
+    NodeInfo node = new PortAllocator(clusterPath).allocateNode(1, NodeInfo.Role.CONTROL, Site.A);
+    ClusterConfig config = createDirectory(clusterPath, node, shardCount).getConfig();
+    return NodeCommandLine.computeInitialHeapBytes(
+            config, config.getNode(1), MemoryBudget.divideCap(config.settings()))
+        >> 20;
+  }
+
+  private static ClusterDirectory createDirectory(Path path, NodeInfo node, int shardCount) {
+    return ClusterInitializer.createDirectory(
+        path,
+        new Topology(
+            DatabaseConfig.createDefault(shardCount, 3, Path.of("../examples/shipments.yaml")),
+            List.of(node),
+            NodeSettings.DEFAULT,
+            false),
+        true);
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.Status;
 import io.twoshape.protocol.Result;
 import io.twoshape.simruntime.MessageFilter;
+import io.twoshape.simulator.cluster.Group;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.workload.Submission;
 import java.util.List;
@@ -28,6 +29,19 @@ class StatusScheduleTest extends ScriptedCluster {
     assertThat(getStatus().work().rowCount()).isPositive().isEqualTo(expected.rowCount());
     assertThat(getStatus().work().backfill().completedCount())
         .isGreaterThanOrEqualTo(expected.backfill().completedCount());
+  }
+
+  @Test
+  void summaryHasTheValuesOfTheStatus() {
+    startSlowBackfill();
+    submitAdvance(Phase.READ_FLIP);
+    runMillis(100);
+    Status status = getStatus();
+
+    assertThat(status.goal()).isNotEmpty();
+    assertThat(waitForLeader(Group.CONTROL).findControl().getStatusSummary())
+        .usingRecursiveComparison()
+        .isEqualTo(status);
   }
 
   @Test

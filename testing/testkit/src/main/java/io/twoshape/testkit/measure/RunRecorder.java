@@ -3,6 +3,7 @@ package io.twoshape.testkit.measure;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.orchestrator.api.HistoryEntry;
 import io.twoshape.orchestrator.api.Status;
+import io.twoshape.orchestrator.api.StatusSummary;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -80,7 +81,7 @@ public final class RunRecorder {
     reportMessage("warning: " + warning);
   }
 
-  public synchronized void addStatus(Status status) {
+  public synchronized void addStatus(StatusSummary status) {
     boolean copied =
         status.replicating() && status.work().copy().state() == Status.Progress.State.DONE;
     // A stream that breaks after the first copy must still count toward the worst lag.

@@ -166,7 +166,7 @@ final class MigrationOperator {
   /** The mirror gate is not measured until the control leader has accepted the command. */
   private boolean hasClosedGate(Command.Goal command) {
     if (!cutoverAccepted) {
-      cutoverAccepted = !operator.getStatus().goal().isEmpty();
+      cutoverAccepted = !operator.getStatusSummary().goal().isEmpty();
       return true;
     }
     return operator.previewCommand(command) instanceof CommandResult.DryRun dryRun

@@ -16,7 +16,7 @@ record StatusWaiter(OperatorClient operator, RunListener listener) {
   void awaitTask(Action.Await await) {
     Deadline deadline = Deadline.after(TASK_TIMEOUT);
     while (true) {
-      Status.BackgroundWork work = operator.getStatus().work();
+      Status.BackgroundWork work = operator.getStatusSummary().work();
       Status.Progress progress =
           switch (await.task()) {
             case COPY -> work.copy();
@@ -45,7 +45,7 @@ record StatusWaiter(OperatorClient operator, RunListener listener) {
     long startMicros = RunClock.readMicros();
     Deadline deadline = Deadline.after(lag.multipliedBy(5).plusSeconds(30));
     while (true) {
-      long reportedMillis = operator.getStatus().lagMillis();
+      long reportedMillis = operator.getStatusSummary().lagMillis();
       double lagMillis =
           reportedMillis == Status.UNKNOWN
               ? 1e3 * RunClock.measureSecondsSince(startMicros)

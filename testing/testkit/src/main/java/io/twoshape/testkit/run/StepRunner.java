@@ -79,10 +79,10 @@ final class StepRunner {
 
   void runSteps() {
     try (TaskGroup monitors = new TaskGroup()) {
-      // The size of a status grows with the shard count, and the control leader has to produce it.
+      // The control leader reads every shard's report for each summary.
       monitors.startRepeating(
           Duration.ofMillis(Math.max(STATUS_INTERVAL_MILLIS_MIN, context.workload().shardCount())),
-          () -> recorder.addStatus(operatorClient.getStatus()));
+          () -> recorder.addStatus(operatorClient.getStatusSummary()));
       monitors.startRepeating(
           RESOURCE_INTERVAL, () -> resources.sampleNodes(recorder.measureElapsedSeconds()));
       monitors.startRepeating(
