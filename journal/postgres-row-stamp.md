@@ -30,11 +30,11 @@ The prototype's prepared update of an old column cost 132 µs of backend CPU, ag
 
 ## Design
 
-`twoshape_stamp` has the attempt, and a hash of each translation's sources, of its targets, and of the added columns. The view hides it. Any client that derives its statement from `SELECT *` therefore assigns it whenever it assigns an outdated new column.
+`twoshape_stamp` has a layout id, and a hash of each translation's sources, of its targets, and of the added columns. The view hides it. Any client that derives its statement from `SELECT *` therefore assigns it whenever it assigns an outdated new column.
 One `UPDATE OF` trigger on the hidden columns restores the new shape's values. An inner view has the default `'view'` for the stamp, which marks an insert without any session state.
 
 - The hashes have 64 bits. With the prototype's 32, a busy table would have a collision a day.
-- The stamp starts with the attempt, because an amendment can add a target. Every older stamp would otherwise show a changed target.
+- The layout id identifies the hashed columns, because an amendment can add a target. Every older stamp would otherwise show a changed target. The first version stored the attempt instead. A second attempt then ignored the stamp, and replaced an old value that had been written without triggers after the rollback.
 - The table keeps the default `''`. The prototype dropped it, and so could not tell a row of a staging table from an insert that names an added column with null.
 - An update of other columns returns before any hash is computed, and keeps the stamp.
 - A type whose text depends on the session is hashed in a function with fixed settings. `record_send` was no option, because it includes type ids, which differ between sites.
@@ -53,7 +53,7 @@ One `UPDATE OF` trigger on the hidden columns restores the new shape's values. A
 ## Repair after disabled triggers
 
 If exactly one side differs from its hash and the sides disagree, that side was written while no trigger ran. The scan that follows any change of the trigger translates it. A client's write of the other side fails until then, because `grams = grams + 1` would otherwise erase the unseen write.
-If both sides differ, or the stamp is empty or of another attempt, nothing is guessed, and verification reports the row.
+If both sides differ, or the stamp is empty or of another layout, nothing is guessed, and verification reports the row.
 
 A read between that update and its repair returns the outdated shape. The old version reads the table itself, where nothing can refuse a row. The view could compare hashes, but only by hashing every row of every read.
 

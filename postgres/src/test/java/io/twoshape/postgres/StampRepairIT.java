@@ -52,6 +52,18 @@ final class StampRepairIT extends ShapeFixture {
   }
 
   @Test
+  void nextAttemptKeepsAnUpdateWithoutTriggersAfterARollback() {
+    migrateTo(Phase.DUAL_SHAPE, WEIGHT_TABLE + ", (2, 5)", GRAMS_PLAN);
+    newApp.execute("UPDATE t SET grams = 5400");
+    shard.rollBackTo(Phase.BASELINE);
+    executeWithoutTriggers("UPDATE t SET weight = 6 WHERE id = 1");
+    shard.startMigration(GRAMS_PLAN);
+    shard.advanceTo(Phase.DUAL_SHAPE);
+    assertThat(oldApp.queryTexts("SELECT (weight, twoshape_4_grams) FROM t ORDER BY id"))
+        .containsExactly("(6,6000)", "(5,5400)");
+  }
+
+  @Test
   void writeThatWouldOverwriteAnUntranslatedSideFails() {
     migrateTo(Phase.DUAL_SHAPE, WEIGHT_TABLE + ", (2, 5)", GRAMS_PLAN);
     stopDriver();

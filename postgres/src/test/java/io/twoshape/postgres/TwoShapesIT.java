@@ -66,7 +66,7 @@ final class TwoShapesIT {
         .containsExactly("(a,b/c,\"Ada King\",e,2030-01-02,125)");
     newApp.execute(
         "INSERT INTO items (\"Id \"\"?$$%\", name, ending, price) VALUES (1, 'Cher', 'new', 1999)");
-    assertThat(oldApp.queryTexts(readOld, "new")).containsExactly("(,Cher,\"\",new,7,19.99)");
+    assertThat(oldApp.queryTexts(readOld, "new")).containsExactly("(x/y,Cher,\"\",new,7,19.99)");
     oldApp.execute(
         "INSERT INTO items (\"Id \"\"?$$%\", first, last, \"end\", legacy) VALUES (2, 'Bo', 'Li', 'old', 1)");
     assertThat(newApp.queryTexts(readNew, "old"))
@@ -74,14 +74,14 @@ final class TwoShapesIT {
     newApp.execute(
         "INSERT INTO items (\"Id \"\"?$$%\", name, price) VALUES (1, 'A B', 1) ON CONFLICT (tenant, \"Id \"\"?$$%\") DO UPDATE SET price = items.price + excluded.price");
     oldApp.execute("UPDATE items SET price = price + 1 WHERE \"end\" = 'new'");
-    assertThat(newApp.queryTexts(readNew, "new")).containsExactly("(,,Cher,new,2030-01-02,2100)");
+    assertThat(newApp.queryTexts(readNew, "new")).containsExactly("(x,y,Cher,new,2030-01-02,2100)");
     assertThatThrownBy(() -> newApp.execute("UPDATE items SET name = NULL"))
         .hasMessageContaining("name must not be null");
     newApp.execute("PREPARE everything AS SELECT * FROM items LIMIT 1");
 
     shard.advanceTo(Phase.CONTRACT);
     assertThat(newApp.queryTexts("EXECUTE everything")).hasSize(1);
-    assertThat(newApp.queryTexts(readNew, "new")).containsExactly("(,,Cher,new,2030-01-02,2100)");
+    assertThat(newApp.queryTexts(readNew, "new")).containsExactly("(x,y,Cher,new,2030-01-02,2100)");
     assertThatThrownBy(() -> newApp.execute("UPDATE items SET name = NULL"))
         .hasMessageContaining("not-null");
     assertThatThrownBy(

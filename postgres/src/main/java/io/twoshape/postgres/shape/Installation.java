@@ -6,6 +6,7 @@ import io.twoshape.core.schema.Table;
 import io.twoshape.postgres.catalog.CatalogColumn;
 import io.twoshape.postgres.catalog.CatalogTable;
 import io.twoshape.postgres.sql.SqlSession;
+import io.twoshape.postgres.upgrade.StampUpgrade;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -78,7 +79,7 @@ record Installation(long attempt, TriggerFunction.Mode mode, String viewSchema, 
     layout.listTranslations().stream()
         .flatMap(translation -> translation.targets().stream())
         .flatMap(target -> stored.findColumn(target.name()).stream())
-        .filter(CatalogColumn::hasDefault)
+        .filter(column -> column.hasDefault() && !StampUpgrade.isInsertFlag(column))
         .forEach(columns::add);
     List<Object> definitions =
         List.of(

@@ -1,13 +1,16 @@
 package io.twoshape.postgres.shape;
 
+import com.google.common.hash.Hashing;
+import io.twoshape.plan.operation.Direction;
 import io.twoshape.postgres.catalog.CatalogColumn;
+import io.twoshape.postgres.sql.Sql;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
- * The column that tells which shape a statement wrote. The row trigger stores the attempt in it,
+ * The column that tells which shape a statement wrote. The row trigger stores a layout id in it,
  * and 64-bit hashes of each translation's sources, of its targets, and of the added columns.
  *
  * <p>The view hides the stamp. A client that saves back what it read from the table assigns it,
@@ -36,7 +39,7 @@ public record RowStamp(ShapeLayout layout) {
   String formatValue(String alias) {
     return listGroups().stream()
         .map(group -> " || ':' || " + formatHash(alias, group))
-        .collect(Collectors.joining("", "('" + layout.migration().attempt() + "'", ")"));
+        .collect(Collectors.joining("", "('" + computeLayoutId() + "'", ")"));
   }
 
   /**
@@ -80,20 +83,32 @@ public record RowStamp(ShapeLayout layout) {
             layout.createFunctions(translation).formatInspection(alias));
   }
 
-  /** Another attempt may have hashed other columns, so its stamp matches in no way. */
+  /** A stamp with another layout id matches in no way. */
   private String formatComparison(
       Translation translation, String alias, String sourceOperator, String targetOperator) {
     int sourcePart = 2 * translation.index() + 2;
     return "(%s = '%s' AND %s %s %s AND %s %s %s)"
         .formatted(
             formatPart(alias, 1),
-            layout.migration().attempt(),
+            computeLayoutId(),
             formatPart(alias, sourcePart),
             sourceOperator,
             formatHash(alias, translation.sources()),
             formatPart(alias, sourcePart + 1),
             targetOperator,
             formatHash(alias, translation.targets()));
+  }
+
+  /** Identifies the columns that the hashes are of, because an amendment can change them. */
+  private String computeLayoutId() {
+    String names =
+        Sql.formatList(
+            layout.listTranslations(),
+            translation ->
+                Sql.formatList(translation.operation().getInputNames(Direction.UP), Sql::quoteName)
+                    + " to "
+                    + Sql.formatList(translation.targets(), CatalogColumn::quoteName));
+    return Hashing.murmur3_32_fixed().hashUnencodedChars(names).toString();
   }
 
   private List<List<CatalogColumn>> listGroups() {
