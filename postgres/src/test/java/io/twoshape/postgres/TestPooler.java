@@ -7,16 +7,23 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** A PgBouncer as docs/postgres.md configures it, with its files in a server's directory. */
+/** A PgBouncer as docs/postgres/routing.md configures it, with its files in a server's directory. */
 public final class TestPooler implements AutoCloseable {
   private final TestServer server;
   private final int port = TestServer.findFreePort();
-  private Process process;
+  private final List<Process> processes = new ArrayList<>();
 
   public TestPooler(TestServer server) throws IOException, InterruptedException {
+    this(server, "");
+  }
+
+  /** Starts one process, with {@code settings} added to its section [pgbouncer]. */
+  public TestPooler(TestServer server, String settings) throws IOException, InterruptedException {
     TestServer.requireProgram("pgbouncer");
     this.server = server;
     Files.writeString(getPoolFile(), "");
@@ -26,7 +33,7 @@ public final class TestPooler implements AutoCloseable {
             .map(user -> "\"%s\" \"%s\"".formatted(user, TestServer.PASSWORD))
             .toList());
     Files.writeString(
-        server.directory.resolve("pgbouncer.ini"),
+        getConfigurationFile(),
         """
         [pgbouncer]
         listen_addr = 127.0.0.1
@@ -37,11 +44,16 @@ public final class TestPooler implements AutoCloseable {
         admin_users = twoshape
         pool_mode = transaction
         server_login_retry = 0
+        %s
         [databases]
         %%include %s
         """
-            .formatted(port, getPoolFile()));
-    process = startProcess();
+            .formatted(port, settings, getPoolFile()));
+    startProcess();
+  }
+
+  public Path getConfigurationFile() {
+    return server.directory.resolve("pgbouncer.ini");
   }
 
   public Path getPoolFile() {
@@ -58,21 +70,23 @@ public final class TestPooler implements AutoCloseable {
 
   public void restart() throws IOException {
     close();
-    process = startProcess();
+    startProcess();
   }
 
   @Override
   public void close() {
-    process.destroyForcibly().onExit().join();
+    processes.forEach(process -> process.destroyForcibly().onExit().join());
+    processes.clear();
   }
 
-  private Process startProcess() throws IOException {
-    Path log = server.directory.resolve("pgbouncer.log");
+  /** A further process needs so_reuseport. */
+  public void startProcess() throws IOException {
+    Path log = server.directory.resolve("pgbouncer-" + processes.size() + ".log");
     Process started =
         server.buildCommand("pgbouncer", "pgbouncer.ini").redirectError(log.toFile()).start();
+    processes.add(started);
     await()
         .atMost(Duration.ofMinutes(1))
         .until(() -> Files.readString(log).contains("process up") || !started.isAlive());
-    return started;
   }
 }

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 final class PoolFile {
   private final Path path;
   private final Map<String, String> linesByPool = new TreeMap<>();
+  private boolean changed;
 
   PoolFile(Path path) throws IOException {
     this.path = path;
@@ -35,10 +36,20 @@ final class PoolFile {
         pool,
         "%s = host=%s port=%s dbname='%s'"
             .formatted(pool, url.host(), url.port(), url.database().replace("'", "''")));
+    changed = true;
+    writeChanges();
+  }
+
+  /** Repeats a write that has failed. */
+  synchronized void writeChanges() {
+    if (!changed) {
+      return;
+    }
     try {
       Path temporary =
           Files.write(path.resolveSibling(path.getFileName() + ".tmp"), linesByPool.values());
       Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
+      changed = false;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

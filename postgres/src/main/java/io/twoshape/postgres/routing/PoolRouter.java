@@ -7,10 +7,8 @@ import io.twoshape.postgres.sql.DatabaseUrl;
 import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.postgres.term.Shard;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -18,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one PgBouncer pointed at each shard's primary, and holds its clients during a cutover. It
+ * Keeps a PgBouncer pointed at each shard's primary, and holds its clients during a cutover. It
  * listens to the databases themselves. A router that is late or stopped causes errors, never a
  * wrong answer, because a sealed database refuses its connections.
  */
@@ -31,17 +29,21 @@ public final class PoolRouter implements AutoCloseable {
   private static final String LOCK_KEY = "(hashtext('twoshape'), 0)";
 
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-  private final List<PoolRoute> routes = new ArrayList<>();
+  private final Pooler pooler;
 
   /**
-   * Starts routing. {@code pooler} is the admin console of a PgBouncer that includes {@code path}.
+   * Starts routing. {@code consoleUrl} is the admin console of a PgBouncer that includes {@code path}.
    */
-  public PoolRouter(List<Shard> shards, DatabaseUrl pooler, Path path) throws IOException {
-    requireSettings(pooler);
-    PoolFile file = new PoolFile(path);
+  public PoolRouter(List<Shard> shards, DatabaseUrl consoleUrl, Path path) throws IOException {
     for (Shard shard : shards) {
-      PoolRoute route = new PoolRoute(shard, pooler, file);
-      routes.add(route);
+      for (DatabaseUrl url : shard.urls().values()) {
+        // Refuses a list of hosts now, and not inside a cutover.
+        var _ = url.getSingleAddress();
+      }
+    }
+    pooler = new Pooler(consoleUrl, new PoolFile(path), shards.size());
+    for (Shard shard : shards) {
+      PoolRoute route = new PoolRoute(shard, pooler);
       shard.listSites().forEach(site -> threads.execute(() -> watchDatabase(shard, site, route)));
     }
   }
@@ -50,18 +52,7 @@ public final class PoolRouter implements AutoCloseable {
   public void close() {
     threads.shutdownNow();
     threads.close();
-    routes.forEach(PoolRoute::close);
-  }
-
-  private static void requireSettings(DatabaseUrl pooler) {
-    try (SqlSession console = SqlSession.createForPooler(pooler, POLL_INTERVAL)) {
-      if (!console
-          .queryRows("SHOW CONFIG", row -> row.getString(1) + " = " + row.getString(2))
-          .contains("server_login_retry = 0")) {
-        throw new DatabaseException(
-            "set server_login_retry = 0 in PgBouncer, or one refused connection pauses a pool for that long");
-      }
-    }
+    pooler.close();
   }
 
   private void watchDatabase(Shard shard, Site site, PoolRoute route) {
@@ -72,8 +63,8 @@ public final class PoolRouter implements AutoCloseable {
             new SqlSession(shard.getUrl(site), "twoshape router", Duration.ofSeconds(2))) {
           followDatabase(shard, site, route, session);
           lastFailure = "";
-        } catch (DatabaseException | UncheckedIOException e) {
-          String failure = shard.locateMessage(site, String.valueOf(e.getMessage()));
+        } catch (DatabaseException e) {
+          String failure = shard.locateMessage(site, e.getMessage());
           if (!failure.equals(lastFailure) && !threads.isShutdown()) {
             LOG.warn("{}", failure);
           }

@@ -21,14 +21,16 @@ final class PoolRouteIT {
   @AutoClose private final TestPooler pooler = new TestPooler(server);
 
   @AutoClose
+  private final Pooler processes =
+      new Pooler(pooler.getConsoleUrl(), new PoolFile(pooler.getPoolFile()), 1);
+
   private final PoolRoute route =
       new PoolRoute(
           new Shard(
               "test",
               0,
               Map.of(Site.A, server.createUrl("a", "app"), Site.B, server.createUrl("b", "app"))),
-          pooler.getConsoleUrl(),
-          new PoolFile(pooler.getPoolFile()));
+          processes);
 
   PoolRouteIT() throws Exception {
     route.followDatabase(Site.A, 1, true);
