@@ -158,6 +158,11 @@ public final class ControlNode {
     return group.getLeaderId();
   }
 
+  /** See {@link RaftGroup#transferLeadership}. */
+  public void transferLeadership(int successorId) {
+    group.transferLeadership(successorId);
+  }
+
   public GroupStatus getGroupStatus() {
     return group.getStatus();
   }

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ClusterManager;
 import io.twoshape.core.driver.DatabaseDriver;
+import io.twoshape.core.driver.DatabaseProbe;
 import io.twoshape.core.driver.Gate;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.driver.ShardDriver;
@@ -20,6 +21,7 @@ import io.twoshape.core.row.RefusalException;
 import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.schema.Table;
 import io.twoshape.plan.Plan;
+import io.twoshape.postgres.access.PostgresProbe;
 import io.twoshape.postgres.steering.EpochInstaller;
 import io.twoshape.postgres.steering.UsageTotals;
 import io.twoshape.postgres.term.Orders;
@@ -178,6 +180,11 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
   @Override
   public Optional<ClusterManager> getClusterManager() {
     return Optional.empty();
+  }
+
+  @Override
+  public Optional<DatabaseProbe> createProbe() {
+    return Optional.of(new PostgresProbe(loop, shards));
   }
 
   @Override

@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** A PgBouncer as docs/postgres/routing.md configures it, with its files in a server's directory. */
+/**
+ * A PgBouncer as docs/postgres/routing.md configures it, with its files in a server's directory.
+ */
 public final class TestPooler implements AutoCloseable {
   private final TestServer server;
   private final int port = TestServer.findFreePort();

@@ -51,6 +51,12 @@ public interface RaftGroup {
    */
   void setTargetMembership(long version, Membership target, int preferredLeaderId);
 
+  /**
+   * Starts to hand leadership to {@code successorId}. It does nothing unless this replica leads and
+   * that node is a healthy voter.
+   */
+  void transferLeadership(int successorId);
+
   /** Drops the goal. A swap that has begun ends with the leader's own set of voters. */
   void clearTargetMembership();
 

@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
     name = "cluster",
     description = "Start, stop, configure and inspect a cluster.",
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = ClusterStartCommand.class)
+    subcommands = {ClusterStartCommand.class, ConfirmPrimaryCommand.class})
 public final class ClusterCommand {
   @Mixin DirectoryOption directory;
 

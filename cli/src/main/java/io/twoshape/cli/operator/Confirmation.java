@@ -75,6 +75,14 @@ final class Confirmation {
         confirmed);
   }
 
+  static void confirmPrimary(Site site, boolean confirmed) {
+    requireAnswer(
+        "Where the database of site %s cannot be read, twoshape takes your word that no cutover or rollback has opened it since site %s was last the primary. Otherwise both sites can accept writes, and those of site %2$s are lost."
+            .formatted(site.getOther(), site),
+        "confirm-primary",
+        confirmed);
+  }
+
   private static void requireAnswer(String warning, String step, boolean confirmed) {
     System.err.println(warning);
     if (confirmed) {

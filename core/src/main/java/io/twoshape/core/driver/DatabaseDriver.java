@@ -30,6 +30,11 @@ public interface DatabaseDriver {
   /** Returns empty if twoshape runs none of the database's processes. */
   Optional<ClusterManager> getClusterManager();
 
+  /** Returns empty unless each control node has its own routes to the databases. */
+  default Optional<DatabaseProbe> createProbe() {
+    return Optional.empty();
+  }
+
   /**
    * Checks a plan that would start or amend a migration at {@code epoch}. It runs off the loop,
    * also outside a term, and may block.

@@ -32,7 +32,8 @@ public final class PoolRouter implements AutoCloseable {
   private final Pooler pooler;
 
   /**
-   * Starts routing. {@code consoleUrl} is the admin console of a PgBouncer that includes {@code path}.
+   * Starts routing. {@code consoleUrl} is the admin console of a PgBouncer that includes {@code
+   * path}.
    */
   public PoolRouter(List<Shard> shards, DatabaseUrl consoleUrl, Path path) throws IOException {
     for (Shard shard : shards) {

@@ -4,8 +4,8 @@ import com.google.common.collect.Maps;
 import io.twoshape.postgres.routing.PoolerConsole.PoolState;
 import io.twoshape.postgres.sql.DatabaseException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
@@ -55,7 +55,11 @@ final class PoolerProcess implements AutoCloseable {
    * @param targets a live view
    * @param onLost runs when {@code console} fails
    */
-  PoolerProcess(PoolerConsole console, Set<String> consoleIds, Map<String, PoolTarget> targets, Runnable onLost) {
+  PoolerProcess(
+      PoolerConsole console,
+      Set<String> consoleIds,
+      Map<String, PoolTarget> targets,
+      Runnable onLost) {
     this.console = console;
     this.consoleIds = consoleIds;
     this.targets = targets;
@@ -207,7 +211,8 @@ final class PoolerProcess implements AutoCloseable {
     Set<String> runningPools = Maps.filterValues(states, state -> !state.paused()).keySet();
     return Set.copyOf(
         Maps.filterEntries(
-                targets, entry -> entry.getValue().paused() && runningPools.contains(entry.getKey()))
+                targets,
+                entry -> entry.getValue().paused() && runningPools.contains(entry.getKey()))
             .keySet());
   }
 

@@ -19,11 +19,12 @@ BEGIN
   ELSIF NOT (SELECT is_open FROM twoshape.fence) THEN
     RAISE 'this database is not the primary site' USING ERRCODE = 'read_only_sql_transaction';
   END IF;
-  -- Waits for the control leader's next poll, unless the transaction's snapshot would hide its result.
+  -- Waits for a control node's next poll, unless the transaction's snapshot would hide its result.
   WHILE (SELECT id FROM twoshape.timeline WHERE table_id = tableoid) <> twoshape.get_timeline() LOOP
     IF clock_timestamp() > statement_timestamp() + '2 s' OR current_setting('transaction_isolation') <> 'read committed' THEN
-      RAISE 'this server has been promoted or restarted, and the control leader has not confirmed that it is the primary site'
-      USING ERRCODE = 'read_only_sql_transaction', HINT = 'To accept writes without that, run DELETE FROM twoshape.timeline as the role in the cluster''s URL.';
+      RAISE 'this server has been promoted or restarted, and twoshape has not confirmed that it is the primary site'
+      USING ERRCODE = 'read_only_sql_transaction',
+        HINT = 'Start a control node. If the other database is unreachable, run twoshape cluster confirm-primary.';
     END IF;
     PERFORM pg_catalog.pg_sleep(0.02);
   END LOOP;

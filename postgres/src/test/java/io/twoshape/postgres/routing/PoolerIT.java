@@ -85,7 +85,8 @@ final class PoolerIT {
 
     Future<?> pause = threads.submit(() -> pausePool());
     // The login can finish only after the router has begun to pause.
-    waitUntil(() -> isPaused(login.console()) || hasSetting(login.console(), "max_db_connections = 1"));
+    waitUntil(
+        () -> isPaused(login.console()) || hasSetting(login.console(), "max_db_connections = 1"));
     login.lock().execute("ROLLBACK");
     pause.get();
     login.busy().execute("COMMIT");

@@ -91,6 +91,10 @@ final class Leader implements Role {
     }
   }
 
+  void transferLeadership(int successorId) {
+    reconfigurer.transferLeadership(successorId);
+  }
+
   void confirmRead(Consumer<Boolean> onConfirmed) {
     reads.addRead(onConfirmed);
     requestFlush();

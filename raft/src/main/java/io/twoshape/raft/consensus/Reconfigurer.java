@@ -32,6 +32,14 @@ final class Reconfigurer {
     }
   }
 
+  void transferLeadership(int successorId) {
+    if (transfer == null
+        && leader.isSettled()
+        && log.getLastConfiguration().getVoters().contains(successorId)) {
+      startTransfer(List.of(successorId), node.timing.electionTicks());
+    }
+  }
+
   /** Holds {@code command} and returns true if a transfer is running. */
   boolean tryHoldCommand(byte[] command) {
     return transfer != null && transfer.heldCommands.add(command);

@@ -233,6 +233,13 @@ public final class Replica implements RaftGroup, NodeLog.Reader {
   }
 
   @Override
+  public void transferLeadership(int successorId) {
+    if (role instanceof Leader leader) {
+      leader.transferLeadership(successorId);
+    }
+  }
+
+  @Override
   public void setTargetMembership(long version, Membership target, int preferredLeaderId) {
     goal = new MembershipGoal(version, target, preferredLeaderId);
   }

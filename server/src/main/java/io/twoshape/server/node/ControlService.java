@@ -1,8 +1,10 @@
 package io.twoshape.server.node;
 
 import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.driver.DatabaseDriver;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.orchestrator.ControlNode;
+import io.twoshape.orchestrator.access.AccessMonitor;
 import io.twoshape.server.driver.DriverProvider;
 import io.twoshape.server.http.EpochSource;
 import io.twoshape.server.http.HttpRoutes;
@@ -22,19 +24,37 @@ final class ControlService implements NodeService {
             provider.createMembership(runtime),
             provider.loadInitialTables(runtime.directory()),
             runtime.bootstrap());
-    control =
-        runtime
-            .loop()
-            .call(
-                () ->
-                    new ControlNode(
-                        bootstrapConfig,
-                        runtime.config().settings().toControlSettings(),
-                        runtime.loop(),
-                        runtime.openStateDisk(),
-                        runtime.raft(),
-                        runtime.network(),
-                        provider.createDriver(runtime)));
+    control = runtime.loop().call(() -> startControlNode(runtime, provider, bootstrapConfig));
+  }
+
+  private static ControlNode startControlNode(
+      NodeRuntime runtime, DriverProvider provider, ControlNode.BootstrapConfig bootstrapConfig) {
+    DatabaseDriver driver = provider.createDriver(runtime);
+    ControlNode control =
+        new ControlNode(
+            bootstrapConfig,
+            runtime.config().settings().toControlSettings(),
+            runtime.loop(),
+            runtime.openStateDisk(),
+            runtime.raft(),
+            runtime.network(),
+            driver);
+    int nodeId = runtime.self().id();
+    driver
+        .createProbe()
+        .ifPresent(
+            probe ->
+                AccessMonitor.start(
+                    nodeId,
+                    runtime.loop(),
+                    new SignedNetwork(
+                        nodeId,
+                        runtime.directory().getCredentials().deriveControlKey(),
+                        runtime.network()),
+                    control,
+                    driver.getShards()::getStatus,
+                    probe));
+    return control;
   }
 
   @Override

@@ -65,6 +65,18 @@ public final class ControlRecovery {
     var _ = selectLongestLog();
   }
 
+  /** Returns the newest epoch in the logs of the control nodes that answer, at either site. */
+  public Epoch readNewestLoggedEpoch() {
+    List<NodeEntry> controlNodes =
+        directory.getConfig().nodes().stream()
+            .filter(node -> node.role() == NodeInfo.Role.CONTROL)
+            .toList();
+    return queryNodes(controlNodes, PATH, LogEnd.class).values().stream()
+        .map(LogEnd::epoch)
+        .max(Comparator.comparingLong(Epoch::number))
+        .orElse(Epoch.INITIAL);
+  }
+
   /** Checks the preconditions, and returns once the recovered log has a leader. */
   public void recoverLog() {
     Map.Entry<NodeEntry, RecoveryRequest> longest = selectLongestLog();
