@@ -116,12 +116,10 @@ final class Pooler implements AutoCloseable {
   }
 
   private synchronized void removeLostProcesses() {
-    for (PoolerProcess process : processes) {
-      if (process.isLost()) {
-        processes.remove(process);
-        process.close();
-        searchDue.set(true);
-      }
+    List<PoolerProcess> lost = processes.stream().filter(PoolerProcess::isLost).toList();
+    if (processes.removeAll(lost)) {
+      lost.forEach(PoolerProcess::close);
+      searchDue.set(true);
     }
   }
 
