@@ -26,7 +26,17 @@ A prototype of each rule ran 23 common cases, and about 2,000 random saves for e
 | The inference of 0.3.0 | The table above | 0, and 71 refused | Replaced |
 | **A stamp** | | 0, and none refused | Chosen |
 
-The prototype's prepared update of an old column cost 132 µs of backend CPU, against 238 µs in 0.3.0 and 82 µs without a migration. The product's trigger has not been measured.
+The prototype's prepared update of an old column cost 132 µs of backend CPU, against 238 µs in 0.3.0 and 82 µs without a migration.
+
+The product shows no such gain yet. It still has the usage trigger, and it hashes the old row too. These are µs of backend CPU per prepared statement, as the median and range of 3 runs. Both builds ran at once on an overloaded machine, and every pair of ranges overlaps.
+
+| Statement | 0.3.0 | With the stamp |
+| --- | --- | --- |
+| Update of the old column | 115 (108-193) | 158 (148-170) |
+| Update of the new column | 160 (143-183) | 132 (118-163) |
+| Update of another column | 138 (127-162) | 105 (97-148) |
+| Old-shape insert | 175 (150-255) | 157 (147-243) |
+| New-shape insert | 147 (133-238) | 143 (135-228) |
 
 ## Design
 
