@@ -57,3 +57,23 @@ The cost is that a replica of three that reaches only the leader stays recoverin
 The majorities must be of the same voters, so the record is not used if a peer knows of a change of voters that the disk lacks. This last rule is reasoned, and no test needs it.
 
 `node trust-disk` skips these rules, as it skips the others. A machine that is restored with its memory is outside the fault model, as before.
+
+## Measurements
+
+- **Real processes.** With five replicas, all processes of a site were killed, and all but one store node were started again. The first write succeeded 0.1 s after the nodes answered HTTP requests.
+- **Cost.** One update took 2.4 to 3.5 µs of CPU time with 8 groups, and 5.6 to 6.8 µs with 64, in four rounds of 100,000 after a warm-up. There is one update per fsync of the node's log, not per write. Throughput was not compared.
+- **Simulation.** 1,000 seeds of `simulate` passed, with 1,633 faults that restarted processes and 1,590 losses of data in the same boot. So did 1,000 seeds of each of `RaftSimulationTest`'s two workloads.
+  With the comparison of disk and record removed, seed 11 breaks a Raft invariant (`GuardRemovalTest`). Random faults do not move a node to another machine.
+
+| Rule removed | Tests of `BootRecordTest` failing, of 14 |
+| --- | --- |
+| The use of the record | 4 |
+| The log's segment and length | 2 |
+| The term | 1 |
+| The last synced entry | 1 |
+| Recording only recovered replicas | 1 |
+| The majority's knowledge of the lineage | 3 |
+| Learning only confirmed lineages | 3 |
+| The answers before admission at a barrier | 1 |
+
+Two tests at first passed without their rule. One gave the replica no state file at all, and an empty log never counts toward the majority. In the other, a frame of the isolated process evidently still reached the peer.
