@@ -1,6 +1,5 @@
 package io.twoshape.postgres;
 
-import com.google.common.collect.Maps;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ClusterManager;
 import io.twoshape.core.driver.DatabaseDriver;
@@ -13,7 +12,6 @@ import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.driver.TrafficTotals;
 import io.twoshape.core.driver.WorkOrder;
 import io.twoshape.core.epoch.Epoch;
-import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
 import io.twoshape.core.epoch.Transitions;
 import io.twoshape.core.row.ErrorCode;
@@ -22,39 +20,45 @@ import io.twoshape.core.runtime.EventLoop;
 import io.twoshape.core.schema.Table;
 import io.twoshape.plan.Plan;
 import io.twoshape.postgres.access.PostgresProbe;
-import io.twoshape.postgres.steering.EpochInstaller;
-import io.twoshape.postgres.steering.UsageTotals;
+import io.twoshape.postgres.controller.EpochInstaller;
+import io.twoshape.postgres.controller.ShardController;
+import io.twoshape.postgres.controller.ShardGates;
+import io.twoshape.postgres.controller.ShardReport;
+import io.twoshape.postgres.controller.UsageTotals;
+import io.twoshape.postgres.term.GateRequest;
 import io.twoshape.postgres.term.Orders;
 import io.twoshape.postgres.term.Shard;
-import io.twoshape.postgres.term.ShardTerm;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Steers PostgreSQL databases from the control leader. The event loop only publishes orders and
- * reads results; each database is served by threads of its own.
+ * Drives PostgreSQL databases from the control leader. It sends orders to each shard's controller,
+ * and answers the orchestrator from their last reports, on the event loop.
  */
 final class PostgresDriver implements DatabaseDriver, ShardDriver {
   private static final Duration STATUS_INTERVAL = Duration.ofMillis(100);
 
+  /** A waiting command polls every 100 ms. */
+  private static final Duration GATE_REQUEST_TIMEOUT = Duration.ofSeconds(1);
+
   private static final int PROBLEM_COUNT_MAX = 100;
+
+  private record WaitingStep(Transition transition, long epoch) {}
 
   private final EventLoop loop;
   private final List<Shard> shards;
   private final Duration lostTimeout;
-  private final AtomicReference<Orders> orders =
-      new AtomicReference<>(new Orders(Epoch.INITIAL, WorkOrder.NONE, 0));
-  private List<ShardSteering> steerings = List.of();
+  private Orders orders = new Orders(Epoch.INITIAL, WorkOrder.NONE, 0);
+  private List<ShardController> controllers = List.of();
+  private final List<ShardReport> reports = new ArrayList<>();
+  private @Nullable WaitingStep waitingStep;
+  private long gatePollNanos;
   private UsageTotals usage;
   private Consumer<ShardStatus> onStatus = _ -> {};
   private Set<Site> refreshedSites = Set.of();
@@ -66,65 +70,66 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
     this.lostTimeout = lostTimeout;
     this.shards = shards;
     usage = new UsageTotals(shards.size());
-    loop.scheduleRepeating(STATUS_INTERVAL, () -> shards.forEach(this::deliverStatuses));
+    loop.scheduleRepeating(STATUS_INTERVAL, this::onTick);
   }
 
   @Override
   public void startTerm(long term, Consumer<ShardStatus> onStatus) {
     this.onStatus = onStatus;
     usage = new UsageTotals(shards.size());
-    steerings =
+    controllers =
         shards.stream()
             .map(
                 shard ->
-                    new ShardSteering(
-                        new ShardTerm(
-                            shard,
-                            term,
-                            this::getOrders,
-                            () -> loop.execute(() -> deliverStatuses(shard))),
-                        usage))
+                    new ShardController(
+                        shard,
+                        term,
+                        orders,
+                        usage,
+                        () -> loop.execute(() -> deliverStatuses(shard))))
             .toList();
-    steerings.forEach(ShardSteering::start);
+    collectReports();
+    controllers.forEach(ShardController::start);
   }
 
   @Override
   public void endTerm() {
-    steerings.forEach(ShardSteering::stop);
-    steerings = List.of();
+    controllers.forEach(ShardController::stop);
+    controllers = List.of();
+    reports.clear();
     onRefreshed = null;
     assignWork(WorkOrder.NONE);
   }
 
   @Override
   public void installEpoch(Epoch epoch) {
-    boolean detaches = getOrders().epoch().replicating() && !epoch.replicating();
-    publishOrders(new Orders(epoch, getOrders().work(), getOrders().refreshId()));
-    if (detaches) {
-      steerings.forEach(ShardSteering::cancelStandbySteps);
-    }
+    publishOrders(new Orders(epoch, orders.work(), orders.refreshId(), orders.gateRequest()));
+    collectReports();
   }
 
   @Override
   public void assignWork(WorkOrder order) {
-    orders.set(new Orders(getOrders().epoch(), order, getOrders().refreshId()));
+    publishOrders(new Orders(orders.epoch(), order, orders.refreshId(), orders.gateRequest()));
   }
 
   @Override
   public @Nullable ShardStatus getStatus(Site site, int shard) {
-    return steerings.isEmpty() ? null : steerings.get(shard).findStatus(site).orElse(null);
+    return reports.isEmpty() ? null : reports.get(shard).findStatus(site).orElse(null);
   }
 
   @Override
   public void refreshStatuses(Set<Site> sites, Runnable onRefreshed) {
     refreshedSites = sites;
     this.onRefreshed = onRefreshed;
-    publishOrders(new Orders(getOrders().epoch(), getOrders().work(), getOrders().refreshId() + 1));
+    publishOrders(
+        new Orders(orders.epoch(), orders.work(), orders.refreshId() + 1, orders.gateRequest()));
   }
 
   @Override
   public Duration getLinkRoundTrip() {
-    return listReports(Set.of(Site.values()))
+    return reports.stream()
+        .flatMap(report -> report.sites().values().stream())
+        .flatMap(site -> site.installation().stream())
         .map(EpochInstaller.Report::roundTrip)
         .max(Comparator.naturalOrder())
         .orElse(Duration.ZERO);
@@ -205,122 +210,84 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
   /** A database that answers and streams can commit, which the heartbeats prove. */
   @Override
   public ShardHealth getHealth(Site site, int shard) {
-    boolean lost = !steerings.isEmpty() && steerings.get(shard).isLost(site, lostTimeout);
+    boolean lost = !reports.isEmpty() && reports.get(shard).isLost(site, lostTimeout);
     return new ShardHealth(List.of(), 0, null, null, null, lost);
   }
 
   @Override
   public List<String> listProblems(Epoch epoch) {
-    return steerings.stream()
-        .flatMap(ShardSteering::listProblems)
+    return reports.stream()
+        .flatMap(report -> report.problems().stream())
         .limit(PROBLEM_COUNT_MAX)
         .toList();
   }
 
   @Override
   public List<Gate> listGates(GateQuery query) {
-    Transition transition = query.transition();
-    Epoch to = query.to();
-    if (to.sealed()) {
-      Map<ShardSteering, ShardSteering.SealBlockers> blockers =
-          Maps.toMap(steerings, ShardSteering::getSealBlockers);
-      return List.of(
-          createGate(
-              "copy-verified",
-              "every shard's current copy has been verified",
-              steering -> Objects.requireNonNull(blockers.get(steering)).copy()),
-          createGate(
-              "catalog",
-              "the sites have equal schemas and roles, and a seal can end every session",
-              steering -> Objects.requireNonNull(blockers.get(steering)).catalog()));
-    }
-    if (transition instanceof Transition.Advance && to.phase() == Phase.DUAL_SHAPE) {
-      return List.of(
-          createGate("conversion", "every row is converted", ShardSteering::listConversionBlockers),
-          createLockGate(to));
-    }
-    if (transition instanceof Transition.Amend) {
-      return List.of(createLockGate(to));
-    }
-    if (transition instanceof Transition.Discard) {
-      int tableId = Transitions.findChangingTable(to).orElseThrow().id();
-      return List.of(
-          createGate(
-              "dependents",
-              "nothing depends on what discard removes",
-              steering ->
-                  steering.listCatalogBlockers(
-                      blockers -> blockers.discardByTableId().getOrDefault(tableId, List.of()))),
-          createLockGate(to));
-    }
-    if (transition instanceof Transition.Advance && to.phase() == Phase.CONTRACT) {
-      return List.of(
-          createGate(
-              "dependents",
-              "nothing depends on what contract removes",
-              steering ->
-                  steering.listCatalogBlockers(
-                      blockers ->
-                          query.force()
-                              ? blockers.contract()
-                              : Stream.concat(
-                                      blockers.contract().stream(),
-                                      blockers.boundFunctions().stream())
-                                  .toList())),
-          createLockGate(to));
-    }
-    return List.of();
+    return new ShardGates(reports).listGates(query);
   }
 
-  private Gate createLockGate(Epoch to) {
-    return createGate(
-        "table-lock",
-        "the table's lock is available",
-        steering ->
-            Transitions.findChangingTable(to)
-                .map(table -> steering.listLockBlockers(table.id()))
-                .orElse(List.of()));
+  /** Makes the step's gates wait for inspections that begin now. */
+  @Override
+  public Optional<String> pollFault(Transition transition, Epoch from) {
+    gatePollNanos = loop.nanoTime();
+    WaitingStep step = new WaitingStep(transition, from.number());
+    if (!step.equals(waitingStep)) {
+      waitingStep = step;
+      Epoch to = Transitions.applyTransition(from, transition);
+      boolean hasGates = !listGates(new GateQuery(transition, from, to, false, false)).isEmpty();
+      requestGates(
+          to.sealed()
+              ? GateRequest.Kind.CUTOVER
+              : hasGates ? GateRequest.Kind.TABLE_CHANGE : GateRequest.Kind.NONE);
+    }
+    return Optional.empty();
   }
 
-  private Gate createGate(
-      String name, String openReason, Function<ShardSteering, List<String>> listBlockers) {
-    List<String> blockers = steerings.stream().map(listBlockers).flatMap(List::stream).toList();
-    return blockers.isEmpty()
-        ? new Gate(name, true, openReason)
-        : new Gate(
-            name,
-            false,
-            blockers.getFirst()
-                + (blockers.size() == 1 ? "" : " (and " + (blockers.size() - 1) + " more)"));
-  }
-
-  private Orders getOrders() {
-    return Objects.requireNonNull(orders.get());
+  private void requestGates(GateRequest.Kind kind) {
+    long id = orders.gateRequest().id() + (kind == GateRequest.Kind.NONE ? 0 : 1);
+    publishOrders(
+        new Orders(orders.epoch(), orders.work(), orders.refreshId(), new GateRequest(id, kind)));
+    collectReports();
   }
 
   private void publishOrders(Orders newOrders) {
-    orders.set(newOrders);
-    steerings.forEach(ShardSteering::wakeInstallers);
+    if (!newOrders.equals(orders)) {
+      orders = newOrders;
+      controllers.forEach(controller -> controller.assignOrders(newOrders));
+    }
+  }
+
+  private void collectReports() {
+    reports.clear();
+    controllers.forEach(controller -> reports.add(controller.createReport()));
+  }
+
+  private void onTick() {
+    if (waitingStep != null && loop.hasElapsed(GATE_REQUEST_TIMEOUT, gatePollNanos)) {
+      waitingStep = null;
+      requestGates(GateRequest.Kind.NONE);
+    }
+    shards.forEach(this::deliverStatuses);
   }
 
   private void deliverStatuses(Shard shard) {
+    if (controllers.isEmpty()) {
+      return;
+    }
+    reports.set(shard.index(), controllers.get(shard.index()).createReport());
     for (Site site : Site.values()) {
       // A status can end the term.
       Optional.ofNullable(getStatus(site, shard.index())).ifPresent(onStatus);
     }
     Runnable callback = onRefreshed;
-    if (callback != null
-        && listReports(refreshedSites)
-                .filter(report -> report.refreshId() == getOrders().refreshId())
-                .count()
-            == (long) refreshedSites.size() * shards.size()) {
+    if (callback != null && refreshedSites.stream().allMatch(this::isRefreshed)) {
       onRefreshed = null;
       callback.run();
     }
   }
 
-  private Stream<EpochInstaller.Report> listReports(Set<Site> sites) {
-    return steerings.stream()
-        .flatMap(steering -> sites.stream().flatMap(site -> steering.findReport(site).stream()));
+  private boolean isRefreshed(Site site) {
+    return reports.stream().allMatch(report -> report.isRefreshed(site, orders.refreshId()));
   }
 }

@@ -35,7 +35,7 @@ import java.util.stream.Collectors;
 import java.util.zip.GZIPInputStream;
 import org.awaitility.core.ConditionTimeoutException;
 
-/** One shard on two real servers, whose driver a test steers as the orchestrator would. */
+/** One shard on two real servers, whose driver a test calls as the orchestrator would. */
 final class DrivenShard implements AutoCloseable {
   static final Duration LOST_TIMEOUT = Duration.ofSeconds(1);
 
@@ -230,7 +230,10 @@ final class DrivenShard implements AutoCloseable {
   }
 
   void awaitGates(Transition transition) {
-    waitUntil(() -> describeBlockers(transition).isEmpty());
+    waitUntil(
+        () ->
+            loop.call(() -> driver.pollFault(transition, epoch)).isEmpty()
+                && describeBlockers(transition).isEmpty());
     if (Transitions.applyTransition(epoch, transition).sealed()) {
       awaitStatus(
           epoch.primarySite().getOther(),

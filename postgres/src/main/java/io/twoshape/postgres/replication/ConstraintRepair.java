@@ -2,7 +2,6 @@ package io.twoshape.postgres.replication;
 
 import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
-import java.util.function.Supplier;
 
 /**
  * Lets the stream pass a TRUNCATE of which the standby has copied only some tables, and a copy pass
@@ -44,14 +43,14 @@ final class ConstraintRepair {
     lastErrorCount = errorCount;
   }
 
-  /** {@code connector} returns a session at the standby that has no statement timeout. */
-  static void restoreConstraints(SqlSession standby, Supplier<SqlSession> connector) {
-    if (standby.queryBoolean("SELECT EXISTS (SELECT FROM twoshape.suspended_constraints)")) {
-      try (SqlSession session = connector.get()) {
-        while (session.queryBoolean("SELECT twoshape.restore_constraint()")) {
-          // Each transaction locks the tables of one constraint.
-        }
-      }
+  static boolean hasSuspendedConstraints(SqlSession session) {
+    return session.queryBoolean("SELECT EXISTS (SELECT FROM twoshape.suspended_constraints)");
+  }
+
+  /** {@code session} must have no statement timeout. */
+  static void restoreConstraints(SqlSession session) {
+    while (session.queryBoolean("SELECT twoshape.restore_constraint()")) {
+      // Each transaction locks the tables of one constraint.
     }
   }
 }

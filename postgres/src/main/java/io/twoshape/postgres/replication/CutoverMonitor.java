@@ -5,42 +5,42 @@ import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transitions;
 import io.twoshape.postgres.check.Waivers;
+import io.twoshape.postgres.term.GateRequest;
+import io.twoshape.postgres.term.Inspector;
 import io.twoshape.postgres.term.Orders;
-import io.twoshape.postgres.term.Reconciler;
 import io.twoshape.postgres.term.ShardTerm;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the list of what would stop a cutover, so that the gates need no query. It records in the
  * primary which catalogs it has found equal, and a cutover drains only with those.
  */
-public final class CutoverMonitor extends Reconciler {
-  private static final Duration STEP_INTERVAL = Duration.ofMillis(50);
-  private static final Duration INTERVAL = Duration.ofSeconds(1);
-  private static final Duration AGE_MAX = Duration.ofSeconds(10);
+public final class CutoverMonitor extends Inspector<CutoverMonitor.Inspection> {
+  private static final Duration BLOCKED_INTERVAL = Duration.ofSeconds(1);
+
+  /** The probe reports a change sooner, and an inspection takes about 0.1 s of the servers' CPU. */
+  private static final Duration INTERVAL = Duration.ofSeconds(5);
 
   /** Each blocker names its database and its remedy. */
-  public record Inspection(
-      long epoch, List<String> blockers, List<String> unverifiedTables, long nanos) {}
+  public record Inspection(List<String> blockers, List<String> unverifiedTables) {}
 
   private final BooleanSupplier isStreaming;
   private final Predicate<Site> isHeartbeatConfirmed;
-  private boolean followsHeartbeat;
-  private volatile @Nullable Inspection inspection;
+  private final AtomicLong comparisonRequestId = new AtomicLong();
   private List<String> comparedVersions = List.of();
   private List<String> differences = List.of();
 
   /** {@code isHeartbeatConfirmed} tests whether a site's heartbeat of this term has arrived. */
   public CutoverMonitor(
       ShardTerm term, BooleanSupplier isStreaming, Predicate<Site> isHeartbeatConfirmed) {
-    super(term, Duration.ofSeconds(30));
+    super(term, Duration.ofSeconds(30), GateRequest.Kind.CUTOVER);
     this.isStreaming = isStreaming;
     this.isHeartbeatConfirmed = isHeartbeatConfirmed;
   }
@@ -52,34 +52,34 @@ public final class CutoverMonitor extends Reconciler {
         && epoch.phase().compareTo(Phase.BACKFILL) >= 0;
   }
 
-  /** Returns empty unless both databases have been inspected recently, in the current epoch. */
-  public Optional<Inspection> findInspection() {
-    return findInspection(AGE_MAX).filter(_ -> isStreaming.getAsBoolean());
-  }
-
-  private Optional<Inspection> findInspection(Duration ageMax) {
-    return Optional.ofNullable(inspection)
-        .filter(last -> last.epoch() == term.orders().get().epoch().number())
-        .filter(last -> System.nanoTime() - last.nanos() < ageMax.toNanos());
+  /** Returns a number that rises with each inspection that has found an unverified table. */
+  public long getComparisonRequestId() {
+    return comparisonRequestId.get();
   }
 
   @Override
-  protected Duration runStep(Orders orders) throws InterruptedException {
-    Epoch epoch = orders.epoch();
-    if (!isCutoverPossible(epoch) || !isStreaming.getAsBoolean()) {
-      inspection = null;
-      closeSessions();
-    } else if (!epoch.sealed()) {
-      boolean isConfirmed = isHeartbeatConfirmed.test(epoch.primarySite());
-      if (findInspection(INTERVAL).isEmpty() || isConfirmed != followsHeartbeat) {
-        followsHeartbeat = isConfirmed;
-        inspection = inspectDatabases(epoch);
-      }
+  protected Duration computeDelay(Inspection inspection, boolean requested) {
+    if (inspection.blockers().isEmpty() && inspection.unverifiedTables().isEmpty()) {
+      return requested ? INTERVAL : IDLE_DELAY;
     }
-    return STEP_INTERVAL;
+    return requested ? BLOCKED_INTERVAL : INTERVAL;
   }
 
-  private Inspection inspectDatabases(Epoch epoch) throws InterruptedException {
+  @Override
+  protected Optional<Inspection> inspectDatabases(Orders orders) throws InterruptedException {
+    Epoch epoch = orders.epoch();
+    if (!isCutoverPossible(epoch) || !isStreaming.getAsBoolean() || epoch.sealed()) {
+      return Optional.empty();
+    }
+    Inspection inspection = compareDatabases(epoch, isHeartbeatConfirmed.test(epoch.primarySite()));
+    if (!inspection.unverifiedTables().isEmpty()) {
+      comparisonRequestId.incrementAndGet();
+    }
+    return Optional.of(inspection);
+  }
+
+  private Inspection compareDatabases(Epoch epoch, boolean followsHeartbeat)
+      throws InterruptedException {
     Site primary = epoch.primarySite();
     // Until the epoch is installed, the primary lacks its grants.
     getSession(primary).execute(term.formatFence(epoch));
@@ -124,10 +124,8 @@ public final class CutoverMonitor extends Reconciler {
       blockers.add(term.shard().locateMessage(primary, "no heartbeat has reached the standby yet"));
     }
     return new Inspection(
-        epoch.number(),
-        blockers,
-        queryBothSites(primary, unverifiedTables).stream().distinct().toList(),
-        System.nanoTime());
+        List.copyOf(blockers),
+        queryBothSites(primary, unverifiedTables).stream().distinct().toList());
   }
 
   private List<String> queryBothSites(Site primary, String sql) {

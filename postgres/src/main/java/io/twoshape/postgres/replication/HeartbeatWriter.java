@@ -14,28 +14,66 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Advances one site's row of twoshape.heartbeats, and reads how far the other site's has come. */
 public final class HeartbeatWriter extends Reconciler {
-  private static final Duration INTERVAL = Duration.ofMillis(40);
+  /** The interval while the clients write many markers. */
+  private static final Duration INTERVAL_MIN = Duration.ofMillis(40);
+
+  private static final Duration INTERVAL_MAX = Duration.ofSeconds(1);
+
+  /** The interval while no stream carries heartbeats, which then only delete markers. */
+  private static final Duration CLEANUP_INTERVAL = Duration.ofMillis(100);
+
+  /** The first check for the other site's heartbeat, and so the smallest lag that is reported. */
+  private static final long POLL_MILLIS_MIN = 20;
+
+  private static final long POLL_MILLIS_MAX = 250;
+
+  /** Above this lag, its end must be noticed quickly, because a cutover may be waiting for it. */
+  private static final long HIGH_LAG_MILLIS = 200;
+
+  private static final long PEER_LAG_MILLIS_MAX = 2000;
+
+  /** The interval aims at this many markers per heartbeat, which keeps its transaction short. */
+  private static final int MARKER_COUNT_TARGET = 200;
 
   /** Past this count the oldest, which gives the lag, stays and only the newest is replaced. */
   private static final int PENDING_COUNT_MAX = 10_000;
 
+  /**
+   * The stream from one site.
+   *
+   * @param millis the delay of the last heartbeat that has arrived, or the age of a missing one
+   * @param refreshId the last request for fresh statuses that this measurement follows
+   */
+  public record Lag(long millis, long refreshId) {
+    public boolean isPeerReachable() {
+      return millis <= PEER_LAG_MILLIS_MAX;
+    }
+  }
+
+  private record Heartbeat(long nanos, long refreshId) {}
+
+  private record Result(long number, long markerCount, long peerNumber) {}
+
   private final Site site;
   private final BooleanSupplier isStreaming;
-  private final LongConsumer onPeerHeartbeat;
-  private final TreeMap<Long, Long> pendingNanosByNumber = new TreeMap<>();
-  private long confirmedNanos;
-  private boolean confirmed;
+  private final Supplier<HeartbeatWriter> peer;
+  private final TreeMap<Long, Heartbeat> pendingByNumber = new TreeMap<>();
+  private Heartbeat lastWritten = new Heartbeat(System.nanoTime(), 0);
+  private volatile long dueNanos = System.nanoTime();
+  private @Nullable Lag confirmedLag;
 
+  /** {@code peer} returns the other site's writer. */
   public HeartbeatWriter(
-      ShardTerm term, Site site, BooleanSupplier isStreaming, LongConsumer onPeerHeartbeat) {
+      ShardTerm term, Site site, BooleanSupplier isStreaming, Supplier<HeartbeatWriter> peer) {
     super(term, Duration.ofSeconds(2));
     this.site = site;
     this.isStreaming = isStreaming;
-    this.onPeerHeartbeat = onPeerHeartbeat;
+    this.peer = peer;
   }
 
   /** Returns once the standby has every write that the primary had committed at the call. */
@@ -57,26 +95,24 @@ public final class HeartbeatWriter extends Reconciler {
     }
   }
 
-  /** Records that the other site has applied this site's heartbeat {@code number}. */
-  public synchronized void confirmHeartbeat(long number) {
-    Map.Entry<Long, Long> newest = pendingNanosByNumber.floorEntry(number);
-    if (newest != null) {
-      confirmed = true;
-      confirmedNanos = System.nanoTime();
-      pendingNanosByNumber.headMap(number, true).clear();
-    }
+  /** Returns whether a heartbeat of this term has reached the other site. */
+  public synchronized boolean isConfirmed() {
+    return confirmedLag != null;
   }
 
-  /** Returns the age of the oldest heartbeat that the other site is not known to have. */
-  public synchronized long getLagMillis() {
-    if (!confirmed) {
-      return ShardStatus.Replication.LAG_UNKNOWN;
+  public synchronized boolean hasPendingHeartbeat() {
+    return !pendingByNumber.isEmpty();
+  }
+
+  /** An unreachable peer needs no new heartbeat for the request {@code refreshId}. */
+  public synchronized Lag measureLag(long refreshId) {
+    if (confirmedLag == null) {
+      return new Lag(ShardStatus.Replication.LAG_UNKNOWN, refreshId);
     }
-    long sinceNanos =
-        pendingNanosByNumber.isEmpty()
-            ? confirmedNanos
-            : pendingNanosByNumber.firstEntry().getValue();
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sinceNanos);
+    long missingMillis =
+        hasPendingHeartbeat() ? computePendingMillis() : computeMillisSince(dueNanos);
+    Lag lag = new Lag(Math.max(confirmedLag.millis(), missingMillis), confirmedLag.refreshId());
+    return lag.isPeerReachable() ? lag : new Lag(lag.millis(), refreshId);
   }
 
   @Override
@@ -85,25 +121,86 @@ public final class HeartbeatWriter extends Reconciler {
       forgetHeartbeats();
       if (orders.epoch().replicating() && orders.epoch().primarySite() == site) {
         deleteMarkers();
-      } else {
-        closeSessions();
+        return CLEANUP_INTERVAL;
       }
-      return INTERVAL;
+      closeSessions();
+      return IDLE_DELAY;
     }
-    List<Long> numbers =
+    if (System.nanoTime() - dueNanos >= 0 || lastWritten.refreshId() != orders.refreshId()) {
+      writeHeartbeat(orders.refreshId());
+    } else if (peer.get().computePendingMillis() >= POLL_MILLIS_MIN) {
+      getSession(site)
+          .queryRows(
+              "SELECT number FROM twoshape.heartbeats WHERE site <> ?",
+              row -> row.getLong(1),
+              site.toString())
+          .forEach(peer.get()::confirmHeartbeat);
+    }
+    long delayNanos = dueNanos - System.nanoTime();
+    if (peer.get().hasPendingHeartbeat()) {
+      // The measured lag exceeds the true one by an eighth at most.
+      long pollMillis =
+          Math.clamp(peer.get().computePendingMillis() / 8, POLL_MILLIS_MIN, POLL_MILLIS_MAX);
+      delayNanos = Math.min(delayNanos, TimeUnit.MILLISECONDS.toNanos(pollMillis));
+    }
+    return Duration.ofNanos(delayNanos);
+  }
+
+  private void writeHeartbeat(long refreshId) {
+    List<Result> results =
         getSession(site)
             .queryRows(
                 """
-            WITH own AS (UPDATE twoshape.heartbeats SET number = number + 1 WHERE site = ? RETURNING *)
-            SELECT unnest(ARRAY[own.number, peer.number]) FROM own JOIN twoshape.heartbeats AS peer ON peer.site <> own.site
-            """,
-                row -> row.getLong(1),
+                WITH own AS (UPDATE twoshape.heartbeats SET number = number + 1 WHERE site = ? RETURNING *)
+                SELECT own.number, own.marker_count, peer.number
+                FROM own JOIN twoshape.heartbeats AS peer ON peer.site <> own.site
+                """,
+                row -> new Result(row.getLong(1), row.getLong(2), row.getLong(3)),
                 site.toString());
-    if (!numbers.isEmpty()) {
-      addPendingHeartbeat(numbers.getFirst());
-      onPeerHeartbeat.accept(numbers.getLast());
+    if (results.isEmpty()) {
+      throw new DatabaseException("twoshape.heartbeats lacks a row; " + MoveChecks.NEW_COPY);
     }
-    return INTERVAL;
+    Result result = results.getFirst();
+    Heartbeat heartbeat = new Heartbeat(System.nanoTime(), refreshId);
+    addPendingHeartbeat(result.number(), heartbeat);
+    dueNanos = heartbeat.nanos() + computeIntervalNanos(heartbeat, result.markerCount());
+    lastWritten = heartbeat;
+    peer.get().confirmHeartbeat(result.peerNumber());
+  }
+
+  private long computeIntervalNanos(Heartbeat heartbeat, long markerCount) {
+    long markerNanos = (heartbeat.nanos() - lastWritten.nanos()) / Math.max(1, markerCount);
+    return Math.clamp(
+        MARKER_COUNT_TARGET * markerNanos, INTERVAL_MIN.toNanos(), INTERVAL_MAX.toNanos());
+  }
+
+  /** Records that the other site has applied this site's heartbeat {@code number}. */
+  private synchronized void confirmHeartbeat(long number) {
+    Map.Entry<Long, Heartbeat> newest = pendingByNumber.floorEntry(number);
+    if (newest == null) {
+      return;
+    }
+    Lag previous = confirmedLag;
+    Lag lag = new Lag(computeMillisSince(newest.getValue().nanos()), newest.getValue().refreshId());
+    confirmedLag = lag;
+    pendingByNumber.headMap(number, true).clear();
+    if (lag.millis() > HIGH_LAG_MILLIS) {
+      dueNanos = System.nanoTime();
+    }
+    if (previous == null || previous.refreshId() != lag.refreshId()) {
+      term.onChange().run();
+    }
+  }
+
+  /** Returns the age of the oldest heartbeat that the other site is not known to have, or 0. */
+  private synchronized long computePendingMillis() {
+    return pendingByNumber.isEmpty()
+        ? 0
+        : computeMillisSince(pendingByNumber.firstEntry().getValue().nanos());
+  }
+
+  private static long computeMillisSince(long nanos) {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - nanos);
   }
 
   /** Clients also insert markers during a later copy, and while the standby is unreachable. */
@@ -121,15 +218,16 @@ public final class HeartbeatWriter extends Reconciler {
             site.toString());
   }
 
-  private synchronized void addPendingHeartbeat(long number) {
-    if (pendingNanosByNumber.size() == PENDING_COUNT_MAX) {
-      pendingNanosByNumber.pollLastEntry();
+  private synchronized void addPendingHeartbeat(long number, Heartbeat heartbeat) {
+    if (pendingByNumber.size() == PENDING_COUNT_MAX) {
+      pendingByNumber.pollLastEntry();
     }
-    pendingNanosByNumber.put(number, System.nanoTime());
+    pendingByNumber.put(number, heartbeat);
   }
 
   private synchronized void forgetHeartbeats() {
-    pendingNanosByNumber.clear();
-    confirmed = false;
+    pendingByNumber.clear();
+    confirmedLag = null;
+    dueNanos = System.nanoTime();
   }
 }

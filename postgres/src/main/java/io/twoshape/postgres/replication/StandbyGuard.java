@@ -38,20 +38,21 @@ public final class StandbyGuard extends Reconciler {
     Epoch epoch = orders.epoch();
     boolean moving = epoch.replicating() && !epoch.tables().isEmpty();
     try {
-      if (!moving) {
-        closeSessions();
-      } else if (!epoch.sealed()) {
+      if (moving && !epoch.sealed()) {
         closeStandby(epoch);
       }
     } finally {
       attempted = moving;
     }
-    return INTERVAL;
+    return moving ? INTERVAL : IDLE_DELAY;
   }
 
   private void closeStandby(Epoch epoch) {
     Site site = epoch.primarySite().getOther();
     SqlSession session = getSession(site);
+    if (DriverSchema.isCreated(session) && !session.queryBoolean(IS_ACCESSIBLE)) {
+      return;
+    }
     String identity = term.shard().formatIdentity(site);
     if (DriverSchema.readControlRow(session, identity).isEmpty()) {
       // A database with tables may be someone else's.

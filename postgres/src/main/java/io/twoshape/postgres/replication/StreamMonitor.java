@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 /** Reports why one site's subscription makes no progress. Only the server's log has the error. */
 public final class StreamMonitor extends Reconciler {
   private static final Logger LOG = LoggerFactory.getLogger(StreamMonitor.class);
-  private static final Duration INTERVAL = Duration.ofMillis(500);
+  private static final Duration INTERVAL = Duration.ofSeconds(1);
 
   /** By default, a server starts a missing worker every 5 s. */
   private static final Duration WORKER_TIMEOUT = Duration.ofSeconds(12);
@@ -47,8 +47,9 @@ public final class StreamMonitor extends Reconciler {
   protected Duration runStep(Orders orders) {
     if (!orders.epoch().replicating()) {
       lastProgress = null;
-      closeSessions();
-    } else if (DriverSchema.isCreated(getSession(site))) {
+      return IDLE_DELAY;
+    }
+    if (DriverSchema.isCreated(getSession(site))) {
       readSample().ifPresent(sample -> checkProgress(sample, orders.epoch()));
     }
     return INTERVAL;

@@ -51,17 +51,13 @@ public final class StreamSetup extends Reconciler {
       WHERE coninhcount > 0
       """;
 
-  /**
-   * How far the setup is.
-   *
-   * @param retainedBytes the WAL that the primary keeps for the standby
-   */
-  public record StreamState(State state, long copiedBytes, long retainedBytes) {}
+  /** How far the setup is. */
+  public record StreamState(State state, long copiedBytes) {}
 
   private final BooleanSupplier isConverted;
   private final Map<Site, String> connections = new EnumMap<>(Site.class);
   private final ConstraintRepair constraintRepair = new ConstraintRepair();
-  private volatile StreamState stream = new StreamState(State.CONNECTING, 0, 0);
+  private volatile StreamState stream = new StreamState(State.CONNECTING, 0);
 
   private volatile boolean isStandbyUnusable;
 
@@ -88,11 +84,11 @@ public final class StreamSetup extends Reconciler {
     Epoch epoch = orders.epoch();
     Site source = epoch.primarySite();
     if (epoch.sealed() || epoch.tables().isEmpty()) {
-      return INTERVAL;
+      return IDLE_DELAY;
     }
     DriverSchema.ControlRow control = readControlRow(source).orElse(null);
     if (control == null || control.epoch() != epoch.number()) {
-      return Duration.ofMillis(50);
+      return INTERVAL;
     }
     if (!epoch.replicating()) {
       isStandbyUnusable = false;
@@ -107,15 +103,14 @@ public final class StreamSetup extends Reconciler {
         new CheckExemptions(getPrimary(epoch)).removeExemptions();
       } finally {
         // An exemption affects no client, so its removal may continue after the move has ended.
-        stream = new StreamState(State.OFF, 0, 0);
-      }
-      if (term.shard().urls().containsKey(source.getOther())) {
-        getSession(source.getOther()).close();
+        stream = new StreamState(State.OFF, 0);
       }
       getSession(source)
           .execute(term.formatFence(epoch) + "SELECT twoshape.truncate_commit_markers()");
       restoreConstraints(source);
-      return INTERVAL;
+      return getSession(source).queryLong("SELECT pg_relation_size('twoshape.commit_markers')") > 0
+          ? INTERVAL
+          : IDLE_DELAY;
     }
     DriverSchema.ControlRow standby = readControlRow(source.getOther()).orElse(null);
     if (standby != null
@@ -123,9 +118,11 @@ public final class StreamSetup extends Reconciler {
         && standby.copyId().equals(control.copyId())) {
       isStandbyUnusable = false;
       observeStream(epoch, orders.work());
-      return INTERVAL;
+      return stream.state() == State.STREAMING && listUnsubscribedTables(epoch).isEmpty()
+          ? IDLE_DELAY
+          : INTERVAL;
     }
-    stream = new StreamState(State.COPYING, 0, 0);
+    stream = new StreamState(State.COPYING, 0);
     isCopyFinished = false;
     // StandbyGuard creates the control row.
     if (standby == null) {
@@ -210,7 +207,7 @@ public final class StreamSetup extends Reconciler {
                 .or(() -> getStandby(epoch).findLostTableSlot(getPrimary(epoch)));
     SqlSession standby = getStandby(epoch).session();
     if (failure.isPresent()) {
-      stream = new StreamState(State.COPYING, 0, 0);
+      stream = new StreamState(State.COPYING, 0);
       standby.execute(
           term.formatCommand(epoch) + "UPDATE twoshape.control SET copy_failure = ?",
           failure.get());
@@ -224,7 +221,6 @@ public final class StreamSetup extends Reconciler {
     getPrimary(epoch).matchSynchronousCommit();
     getStandby(epoch).matchSynchronousCommit();
     CopyThrottle throttle = new CopyThrottle(getStandby(epoch));
-    long retainedBytes = retained.orElseThrow();
     List<String> uncopiedTables =
         standby.queryTexts(
             "SELECT srrelid::regclass FROM pg_subscription_rel WHERE srsubstate <> 'r'");
@@ -234,7 +230,7 @@ public final class StreamSetup extends Reconciler {
       long copiedBytes =
           standby.queryLong(
               "SELECT sum(pg_table_size(oid)) FROM twoshape.user_relations WHERE relkind = 'r'");
-      stream = new StreamState(State.COPYING, copiedBytes, retainedBytes);
+      stream = new StreamState(State.COPYING, copiedBytes);
       // The standby would wait for a dropped table without end, and refuse to drop its own.
       if (!getPrimary(epoch).listPublishedTables().containsAll(uncopiedTables)) {
         getStandby(epoch).refreshSubscription(true);
@@ -255,7 +251,7 @@ public final class StreamSetup extends Reconciler {
       getPrimary(epoch).changeTriggers(true);
       getStandby(epoch).changeTriggers(true);
     } finally {
-      stream = new StreamState(State.STREAMING, 0, retainedBytes);
+      stream = new StreamState(State.STREAMING, 0);
     }
     copyNewTables(epoch, work);
     // The purge does this at the primary only, and a move back compares the catalogs.
@@ -263,8 +259,9 @@ public final class StreamSetup extends Reconciler {
   }
 
   private void restoreConstraints(Site site) {
-    ConstraintRepair.restoreConstraints(
-        getSession(site), () -> term.createSession(site, Duration.ZERO));
+    if (ConstraintRepair.hasSuspendedConstraints(getSession(site))) {
+      runWithoutTimeout(site, ConstraintRepair::restoreConstraints);
+    }
   }
 
   /** Prepares the tables that have been copied for a cutover and its rollback. */
@@ -319,7 +316,7 @@ public final class StreamSetup extends Reconciler {
   private void copyNewTables(Epoch epoch, WorkOrder work) {
     StreamEndpoint standby = getStandby(epoch);
     Set<String> tables =
-        Sets.difference(standby.listTables(), standby.listSubscribedTables()).stream()
+        listUnsubscribedTables(epoch).stream()
             .filter(name -> isReadyForCopy(epoch.primarySite(), name))
             .collect(Collectors.toSet());
     if (!tables.isEmpty()) {
@@ -331,6 +328,11 @@ public final class StreamSetup extends Reconciler {
       throttle.addTriggers(tables);
       getStandby(epoch).refreshSubscription(true);
     }
+  }
+
+  private Set<String> listUnsubscribedTables(Epoch epoch) {
+    StreamEndpoint standby = getStandby(epoch);
+    return Sets.difference(standby.listTables(), standby.listSubscribedTables());
   }
 
   private boolean isReadyForCopy(Site source, String table) {

@@ -2,6 +2,7 @@ package io.twoshape.postgres.shape;
 
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.schema.Table;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
@@ -53,6 +54,13 @@ public final class ViewFence {
       requireEndedTransactions(session, layout);
     }
     transaction.run();
+  }
+
+  public static boolean hasFencedView(SqlSession session, Epoch epoch) {
+    return epoch.tables().stream()
+        .filter(Table::hasTwoReadableShapes)
+        .flatMap(table -> Installation.findInstalled(session, table).stream())
+        .anyMatch(Installation::isFenced);
   }
 
   /** Returns the epoch's script for a fenced view. It repeats the fence, for the standby. */

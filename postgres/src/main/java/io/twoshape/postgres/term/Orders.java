@@ -11,7 +11,11 @@ import java.util.Optional;
  *
  * @param refreshId rises with each request for fresh statuses
  */
-public record Orders(Epoch epoch, WorkOrder work, long refreshId) {
+public record Orders(Epoch epoch, WorkOrder work, long refreshId, GateRequest gateRequest) {
+  public Orders(Epoch epoch, WorkOrder work, long refreshId) {
+    this(epoch, work, refreshId, GateRequest.NONE);
+  }
+
   /** Returns the table that has two shapes in a running migration. */
   public Optional<Table> findMigratingTable() {
     return Transitions.findChangingTable(epoch).filter(Table::hasTwoReadableShapes);

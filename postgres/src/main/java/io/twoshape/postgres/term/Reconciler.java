@@ -5,20 +5,39 @@ import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.SqlSession;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A thread that repeats one job for a shard until the term ends, and keeps its last failure. */
+/**
+ * Repeats one job for a shard until the term ends, and keeps its last failure. A {@link
+ * StepScheduler} runs its steps or, after {@link #start}, a thread of its own.
+ */
 public abstract class Reconciler {
+  /**
+   * The delay of a step that has nothing to do until its inputs change. It still ends, in case the
+   * probe has missed a change.
+   */
+  protected static final Duration IDLE_DELAY = Duration.ofMinutes(1);
+
+  static final Duration RETRY_DELAY = Duration.ofMillis(250);
+
   private static final Logger LOG = LoggerFactory.getLogger(Reconciler.class);
-  private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+
+  /** Status lists a statement that has waited for longer. */
+  private static final Duration STUCK_WAIT_TIME = Duration.ofSeconds(10);
 
   /** The SQLSTATE of a batch that has met a change of epoch, which is routine. */
   private static final String BATCH_NOT_CURRENT = "TS001";
+
+  /** The worker index of the session in {@link #runWithoutTimeout}. */
+  private static final int NO_TIMEOUT_INDEX = Integer.MIN_VALUE;
 
   private record SessionKey(Site site, int workerIndex) {}
 
@@ -26,7 +45,8 @@ public abstract class Reconciler {
   private final Duration statementTimeout;
   private final Map<SessionKey, SqlSession> sessions = new ConcurrentHashMap<>();
   private final Semaphore wakeUps = new Semaphore(0);
-  private final Thread thread = Thread.ofVirtual().unstarted(this::repeatSteps);
+  private Map<Site, SessionPool> pools = Map.of();
+  private volatile @Nullable Thread stepThread;
   private volatile boolean stopped;
   private volatile Site lastSite = Site.A;
   private volatile String problem = "";
@@ -36,33 +56,53 @@ public abstract class Reconciler {
     this.statementTimeout = statementTimeout;
   }
 
+  /** Runs the steps on a thread of their own. */
   public final void start() {
-    thread.start();
+    Thread.startVirtualThread(this::repeatSteps);
   }
 
-  public final void stop() {
-    stopped = true;
-    // This also closes a socket on which the thread is blocked.
-    thread.interrupt();
-  }
-
-  /** Ends a step that may be blocked on a database which no longer matters. */
-  public final void cancelStep() {
-    thread.interrupt();
-  }
-
-  /** Ends the delay before the next step. */
+  /** Ends that thread's delay before the next step. */
   public final void wakeUp() {
     wakeUps.release();
   }
 
-  /** Returns why the last step failed. */
+  public final void stop() {
+    stopped = true;
+    cancelStep();
+    wakeUp();
+  }
+
+  /** Ends the step if its statement at {@code site} has waited for over {@code waitTimeMin}. */
+  public final void cancelStepAt(Site site, Duration waitTimeMin) {
+    sessions.forEach(
+        (key, session) -> {
+          if (key.site() == site && session.getWaitTime().compareTo(waitTimeMin) > 0) {
+            cancelStep();
+          }
+        });
+  }
+
+  /** Returns why the last step failed, or that the current one is stuck. */
   public final Optional<String> findProblem() {
+    for (Map.Entry<SessionKey, SqlSession> entry : sessions.entrySet()) {
+      if (entry.getKey().workerIndex() != NO_TIMEOUT_INDEX
+          && entry.getValue().getWaitTime().compareTo(STUCK_WAIT_TIME) > 0) {
+        return Optional.of(
+            term.shard()
+                .locateMessage(
+                    entry.getKey().site(),
+                    "a statement of %s has waited for over %s s; pg_stat_activity shows whether it waits for a lock"
+                        .formatted(getClass().getSimpleName(), STUCK_WAIT_TIME.toSeconds())));
+      }
+    }
     return Optional.of(problem).filter(text -> !text.isEmpty());
   }
 
   /** Moves toward {@code orders}, and returns the delay before the next step. */
   protected abstract Duration runStep(Orders orders) throws InterruptedException;
+
+  /** Is called when a step has failed with {@code error}. */
+  protected void onFailure(DatabaseException error) {}
 
   protected final SqlSession getSession(Site site) {
     return getSession(site, 0);
@@ -70,12 +110,71 @@ public abstract class Reconciler {
 
   protected final SqlSession getSession(Site site, int workerIndex) {
     lastSite = site;
-    return sessions.computeIfAbsent(
-        new SessionKey(site, workerIndex), _ -> term.createSession(site, statementTimeout));
+    SessionKey key = new SessionKey(site, workerIndex);
+    SqlSession session = sessions.get(key);
+    // Only one thread uses a key, and the pool may block, which computeIfAbsent forbids.
+    if (session == null) {
+      SessionPool pool = pools.get(site);
+      session =
+          pool == null
+              ? term.createSession(site, statementTimeout)
+              : pool.acquireSession(statementTimeout);
+      sessions.put(key, session);
+    }
+    return session;
   }
 
+  /** For statements that scan a whole table. {@link #cancelStepAt} still ends them. */
+  protected final void runWithoutTimeout(Site site, Consumer<SqlSession> action) {
+    SessionKey key = new SessionKey(site, NO_TIMEOUT_INDEX);
+    try (SqlSession session = term.createSession(site, Duration.ZERO)) {
+      sessions.put(key, session);
+      action.accept(session);
+    } finally {
+      sessions.remove(key);
+    }
+  }
+
+  /** Closes this reconciler's own sessions. A pool closes its idle ones by itself. */
   protected final void closeSessions() {
-    sessions.values().forEach(SqlSession::close);
+    if (pools.isEmpty()) {
+      sessions.values().forEach(SqlSession::close);
+    }
+  }
+
+  final void usePools(Map<Site, SessionPool> sharedPools) {
+    pools = sharedPools;
+  }
+
+  /** Runs one step on the caller's virtual thread, and returns the delay before the next. */
+  final Duration tryStep() {
+    stepThread = Thread.currentThread();
+    try {
+      Duration delay = stopped ? IDLE_DELAY : runStep(term.orders().get());
+      problem = "";
+      return delay;
+    } catch (InterruptedException e) {
+      return RETRY_DELAY;
+    } catch (RuntimeException e) {
+      return recordFailure(e);
+    } finally {
+      stepThread = null;
+      if (!pools.isEmpty()) {
+        Map<SessionKey, SqlSession> borrowed = Map.copyOf(sessions);
+        sessions.clear();
+        borrowed.forEach(
+            (key, session) ->
+                Objects.requireNonNull(pools.get(key.site())).releaseSession(session));
+      }
+    }
+  }
+
+  /** An interrupt also closes a socket on which a virtual thread is blocked. */
+  private void cancelStep() {
+    Thread thread = stepThread;
+    if (thread != null) {
+      thread.interrupt();
+    }
   }
 
   private void repeatSteps() {
@@ -85,7 +184,7 @@ public abstract class Reconciler {
         try {
           var _ = wakeUps.tryAcquire(tryStep().toNanos(), TimeUnit.NANOSECONDS);
         } catch (InterruptedException e) {
-          problem = "";
+          // The interrupt was meant for the step.
         }
       }
     } finally {
@@ -93,31 +192,23 @@ public abstract class Reconciler {
     }
   }
 
-  private Duration tryStep() throws InterruptedException {
-    try {
-      Duration delay = runStep(term.orders().get());
-      problem = "";
-      return delay;
-    } catch (RuntimeException e) {
-      if (stopped
-          || (e instanceof DatabaseException error
-              && error.getSqlState().equals(BATCH_NOT_CURRENT))) {
-        return Duration.ofMillis(20);
-      }
-      String message =
-          term.shard()
-              .locateMessage(
-                  lastSite,
-                  e instanceof DatabaseException error ? error.getMessage() : e.toString());
-      if (!message.equals(problem)) {
-        LOG.warn(
-            "{}: {}",
-            getClass().getSimpleName(),
-            message,
-            e instanceof DatabaseException ? null : e);
-      }
-      problem = message;
-      return RETRY_DELAY;
+  private Duration recordFailure(RuntimeException failure) {
+    DatabaseException error = failure instanceof DatabaseException cause ? cause : null;
+    if (Thread.currentThread().isInterrupted()
+        || stopped
+        || (error != null && error.getSqlState().equals(BATCH_NOT_CURRENT))) {
+      return Duration.ofMillis(20);
     }
+    String message =
+        term.shard()
+            .locateMessage(lastSite, error == null ? failure.toString() : error.getMessage());
+    if (!message.equals(problem)) {
+      LOG.warn("{}: {}", getClass().getSimpleName(), message, error == null ? failure : null);
+    }
+    problem = message;
+    if (error != null) {
+      onFailure(error);
+    }
+    return RETRY_DELAY;
   }
 }

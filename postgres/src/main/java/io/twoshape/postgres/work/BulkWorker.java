@@ -24,8 +24,8 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a shard's scans, one round per step: conversion, verification, and the purge's checks. */
-public final class BulkWorker extends Reconciler {
-  private static final Duration IDLE_INTERVAL = Duration.ofMillis(200);
+final class BulkWorker extends Reconciler {
+  private static final Duration INSTALLATION_INTERVAL = Duration.ofMillis(50);
   private static final int WORKER_COUNT_MAX = 4;
 
   /** A conversion holds its row locks for about 10 ms. */
@@ -41,21 +41,22 @@ public final class BulkWorker extends Reconciler {
   private volatile long rewriteId;
   private volatile ShardStatus.Verification verification = ShardStatus.Verification.NONE;
   private volatile ShardStatus.Loss fencedLoss = ShardStatus.Loss.NONE;
+  private long nextRoundNanos = System.nanoTime();
   private @Nullable RunKey runKey;
   private @Nullable VerificationRun run;
   private @Nullable ShapeLayout layout;
   private final LayoutCache layouts = new LayoutCache();
 
-  public BulkWorker(ShardTerm term, BooleanSupplier isStreaming) {
+  BulkWorker(ShardTerm term, BooleanSupplier isStreaming) {
     super(term, Duration.ofMinutes(5));
     this.isStreaming = isStreaming;
   }
 
-  public Progress getProgress() {
+  Progress getProgress() {
     return progress;
   }
 
-  public ShardStatus.Work getStatus() {
+  ShardStatus.Work getStatus() {
     WorkOrder order = term.orders().get().work();
     // The progress is written before a verification is reported, so it is read after.
     ShardStatus.Verification lastVerification = verification;
@@ -80,17 +81,30 @@ public final class BulkWorker extends Reconciler {
 
   @Override
   protected Duration runStep(Orders orders) throws InterruptedException {
+    Duration delay = runRound(orders);
+    if (delay.equals(IDLE_DELAY)) {
+      closeSessions();
+    }
+    return delay;
+  }
+
+  private Duration runRound(Orders orders) throws InterruptedException {
+    // A change of inputs ends a delay early, but must not lift the rate limit.
+    long pauseNanos = nextRoundNanos - System.nanoTime();
+    if (pauseNanos > 0 && orders.work().rowsPerSecondMax() != 0) {
+      return Duration.ofNanos(pauseNanos);
+    }
     Epoch epoch = orders.epoch();
     WorkOrder order = orders.work();
     if (epoch.sealed() || epoch.tables().isEmpty() || order.epoch() != epoch.number()) {
-      return IDLE_INTERVAL;
+      return IDLE_DELAY;
     }
     SqlSession session = getSession(epoch.primarySite());
     DriverSchema.ControlRow control =
         DriverSchema.readControlRow(session, term.shard().formatIdentity(epoch.primarySite()))
             .orElse(null);
     if (control == null || control.epoch() != epoch.number() || control.term() != term.term()) {
-      return Duration.ofMillis(20);
+      return INSTALLATION_INTERVAL;
     }
     progress = Progress.read(session);
     ShapeLayout current =
@@ -99,7 +113,7 @@ public final class BulkWorker extends Reconciler {
             .flatMap(table -> layouts.findLayout(session, table))
             .orElse(null);
     if (current == null && orders.findMigratingTable().isPresent()) {
-      return IDLE_INTERVAL;
+      return INSTALLATION_INTERVAL;
     }
     if (current != null && layout != null && !current.stored().equals(layout.stored())) {
       run = null;
@@ -115,15 +129,19 @@ public final class BulkWorker extends Reconciler {
           layout == null ? "" : ShapeScripts.planLossFence(layout, order.lossFenceId()));
     }
     if (order.paused()) {
-      return IDLE_INTERVAL;
+      return IDLE_DELAY;
     }
     long startNanos = System.nanoTime();
     if (layout != null && !progress.isScanned(orders)) {
-      return computeDelay(order, startNanos, convertRound(orders, layout));
+      long rowCount = convertRound(orders, layout);
+      if (order.rowsPerSecondMax() != 0) {
+        nextRoundNanos = startNanos + (long) (1e9 * rowCount / order.rowsPerSecondMax());
+      }
+      return Duration.ZERO;
     }
     if (order.rewriteId() != rewriteId) {
       if (Transitions.isPurging(epoch)) {
-        purgeState(epoch);
+        runWithoutTimeout(epoch.primarySite(), purger -> purgeState(purger, epoch));
       } else if (order.rewriteId() != 0 && layout != null && !verification.mismatch().isEmpty()) {
         // The mismatch may be a row that has passed no trigger.
         session.execute(term.formatFence(epoch) + ShapeRepairs.RESTART_SCAN);
@@ -145,9 +163,9 @@ public final class BulkWorker extends Reconciler {
         && progress.verificationId() == 0) {
       verifyRoundForContract(orders, new RunKey(order.lossFenceId(), epoch.primarySince(), ""));
     } else {
-      return IDLE_INTERVAL;
+      return IDLE_DELAY;
     }
-    return computeDelay(order, startNanos, 0);
+    return Duration.ZERO;
   }
 
   /** Returns the number of rows converted. */
@@ -202,7 +220,6 @@ public final class BulkWorker extends Reconciler {
           findings.lossyCount(),
           findings.mismatch().isEmpty() ? key.copyId() : "");
       progress = Progress.read(session);
-      closeSessions();
     }
     verification =
         new ShardStatus.Verification(
@@ -269,33 +286,31 @@ public final class BulkWorker extends Reconciler {
   }
 
   /** Validating a constraint scans its table in one statement, but blocks no client. */
-  private void purgeState(Epoch epoch) {
-    try (SqlSession session = term.createSession(epoch.primarySite(), Duration.ZERO)) {
-      // The next attempt of a rolled-back table adopts its edits.
-      List<String> keptAttempts =
-          epoch.tables().stream()
-              .filter(Table::isRolledBack)
-              .map(table -> Long.toString(Objects.requireNonNull(table.migration()).attempt()))
-              .toList();
-      session.execute(
-          term.formatFence(epoch)
-              + "SET LOCAL lock_timeout = '50ms'; "
-              + (keptAttempts.isEmpty()
-                  ? "TRUNCATE twoshape.queue"
-                  : "DELETE FROM twoshape.queue WHERE written_fields IS NULL OR attempt NOT IN ("
-                      + String.join(", ", keptAttempts)
-                      + ")"));
-      while (session.queryBoolean(
-          term.formatFence(epoch)
-              + "SET LOCAL lock_timeout = '500ms'; SELECT twoshape.reserve_names()")) {
-        // Each transaction reserves one batch.
-      }
-      session
-          .queryTexts(
-              "SELECT format('ALTER TABLE %s VALIDATE CONSTRAINT %I', conrelid::regclass, conname) FROM pg_constraint WHERE starts_with(conname, ?) AND NOT convalidated",
-              ShapeScripts.CONSTRAINT_PREFIX)
-          .forEach(session::execute);
+  private void purgeState(SqlSession session, Epoch epoch) {
+    // The next attempt of a rolled-back table adopts its edits.
+    List<String> keptAttempts =
+        epoch.tables().stream()
+            .filter(Table::isRolledBack)
+            .map(table -> Long.toString(Objects.requireNonNull(table.migration()).attempt()))
+            .toList();
+    session.execute(
+        term.formatFence(epoch)
+            + "SET LOCAL lock_timeout = '50ms'; "
+            + (keptAttempts.isEmpty()
+                ? "TRUNCATE twoshape.queue"
+                : "DELETE FROM twoshape.queue WHERE written_fields IS NULL OR attempt NOT IN ("
+                    + String.join(", ", keptAttempts)
+                    + ")"));
+    while (session.queryBoolean(
+        term.formatFence(epoch)
+            + "SET LOCAL lock_timeout = '500ms'; SELECT twoshape.reserve_names()")) {
+      // Each transaction reserves one batch.
     }
+    session
+        .queryTexts(
+            "SELECT format('ALTER TABLE %s VALIDATE CONSTRAINT %I', conrelid::regclass, conname) FROM pg_constraint WHERE starts_with(conname, ?) AND NOT convalidated",
+            ShapeScripts.CONSTRAINT_PREFIX)
+        .forEach(session::execute);
   }
 
   static RangeWorkers createVerificationWorkers(Orders orders) {
@@ -305,12 +320,5 @@ public final class BulkWorker extends Reconciler {
   private static RangeWorkers createWorkers(Orders orders, int rangeRowCount) {
     return new RangeWorkers(
         orders.work().priority() == WorkPriority.SPEED ? WORKER_COUNT_MAX : 1, rangeRowCount);
-  }
-
-  private static Duration computeDelay(WorkOrder order, long startNanos, long rowCount) {
-    return order.rowsPerSecondMax() == 0
-        ? Duration.ZERO
-        : Duration.ofNanos(
-            (long) (1e9 * rowCount / order.rowsPerSecondMax()) - (System.nanoTime() - startNanos));
   }
 }

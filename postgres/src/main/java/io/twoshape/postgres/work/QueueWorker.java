@@ -1,5 +1,6 @@
 package io.twoshape.postgres.work;
 
+import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.FailedRows;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
@@ -10,46 +11,46 @@ import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.postgres.term.Orders;
 import io.twoshape.postgres.term.Reconciler;
 import io.twoshape.postgres.term.ShardTerm;
+import io.twoshape.postgres.work.WorkReport.Readiness;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Converts the rows of twoshape.queue, and finds out when the target shape may open. */
-public final class QueueWorker extends Reconciler {
+final class QueueWorker extends Reconciler {
   private static final Duration IDLE_INTERVAL = Duration.ofMillis(200);
   private static final Duration REFINEMENT_INTERVAL = Duration.ofMillis(10);
   private static final Duration INSTALLATION_INTERVAL = Duration.ofMillis(50);
-  private static final Duration CONSTRAINT_INTERVAL = Duration.ofSeconds(1);
+
+  /** The interval is this fraction of the time since the last entry. */
+  private static final int IDLE_TIME_DIVISOR = 25;
 
   /** Autovacuum comes only once a minute, and every poll would read the deleted entries. */
   private static final int VACUUM_ENTRY_COUNT = 5000;
 
-  /** {@code blocker} is empty once every reader sees every row converted. */
-  private record Readiness(long epoch, String blocker) {}
-
   private final Supplier<Progress> progress;
-  private volatile Readiness readiness = new Readiness(0, "");
+  private final LongSupplier databaseVersion;
+  private volatile Readiness readiness = Readiness.UNKNOWN;
   private final LayoutCache layouts = new LayoutCache();
   private int removedCount;
   private List<String> constraintIds = List.of();
-  private long constraintsNanos = System.nanoTime();
+  private long constraintsVersion = -1;
+  private long lastEntryNanos = System.nanoTime();
+  private Site lastSite = Site.A;
 
   /** A transaction id that is later than every conversion; empty if there is none yet. */
   private String horizon = "";
 
-  public QueueWorker(ShardTerm term, Supplier<Progress> progress) {
+  QueueWorker(ShardTerm term, Supplier<Progress> progress, LongSupplier databaseVersion) {
     super(term, Duration.ofMinutes(1));
     this.progress = progress;
+    this.databaseVersion = databaseVersion;
   }
 
-  /** Returns why the target shape cannot open after {@code epoch}. */
-  public Optional<String> findBlocker(Epoch epoch) {
-    Readiness last = readiness;
-    return Optional.of(
-            last.epoch() == epoch.number() ? last.blocker() : "the conversion has not reported yet")
-        .filter(text -> !text.isEmpty());
+  Readiness getReadiness() {
+    return readiness;
   }
 
   @Override
@@ -58,13 +59,17 @@ public final class QueueWorker extends Reconciler {
     Table table = orders.findMigratingTable().orElse(null);
     if (table == null) {
       closeSessions();
-      return IDLE_INTERVAL;
+      return IDLE_DELAY;
     }
     // The scan queues the rows that it skips, so its state is read before the queue.
     Progress scan = progress.get();
     if (epoch.sealed() || scan.attempt() != Objects.requireNonNull(table.migration()).attempt()) {
-      readiness = new Readiness(0, "");
-      return REFINEMENT_INTERVAL;
+      readiness = Readiness.UNKNOWN;
+      return IDLE_DELAY;
+    }
+    if (epoch.primarySite() != lastSite) {
+      lastSite = epoch.primarySite();
+      closeSessions();
     }
     SqlSession session = getSession(epoch.primarySite());
     ShapeLayout layout = layouts.findLayout(session, table).orElse(null);
@@ -82,6 +87,7 @@ public final class QueueWorker extends Reconciler {
             ? 0
             : converter.convertQueuedRows(session);
     removedCount += entryCount;
+    lastEntryNanos = entryCount > 0 ? startNanos : lastEntryNanos;
     if (removedCount > VACUUM_ENTRY_COUNT) {
       removedCount = 0;
       session.execute("VACUUM (SKIP_LOCKED) twoshape.queue");
@@ -103,14 +109,24 @@ public final class QueueWorker extends Reconciler {
     }
     // A long list of failed rows makes each poll expensive.
     return (layout.listTranslations().stream().anyMatch(Translation::isDeferred)
-            ? REFINEMENT_INTERVAL
+            ? computePollInterval()
             : IDLE_INTERVAL)
         .plusNanos(epoch.phase() == Phase.EXPAND ? 4 * (System.nanoTime() - startNanos) : 0);
   }
 
+  /** Polls slow down while nothing is queued, because an idle shard must cost little. */
+  private Duration computePollInterval() {
+    return Duration.ofNanos(
+        Math.clamp(
+            (System.nanoTime() - lastEntryNanos) / IDLE_TIME_DIVISOR,
+            REFINEMENT_INTERVAL.toNanos(),
+            IDLE_INTERVAL.toNanos()));
+  }
+
   /** The owner may drop the constraint that has rejected a row, instead of correcting the row. */
   private void retryRejectedRows(SqlSession session, ShapeLayout current, Epoch epoch) {
-    if (System.nanoTime() - constraintsNanos < CONSTRAINT_INTERVAL.toNanos()) {
+    long version = databaseVersion.getAsLong();
+    if (version == constraintsVersion) {
       return;
     }
     List<String> constraints =
@@ -127,7 +143,7 @@ public final class QueueWorker extends Reconciler {
           RowConverter.UPDATE_FAILURE);
     }
     constraintIds = constraints;
-    constraintsNanos = System.nanoTime();
+    constraintsVersion = version;
   }
 
   private String checkReadiness(SqlSession session, ShapeLayout current, Epoch epoch) {

@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Compares a table again once DDL or a server's restart has invalidated its verification. */
-public final class ReverificationWorker extends Reconciler {
+final class ReverificationWorker extends Reconciler {
   private static final Duration INTERVAL = Duration.ofMillis(500);
 
   private record TableState(String name, String fingerprint, boolean verified) {}
@@ -38,13 +38,13 @@ public final class ReverificationWorker extends Reconciler {
   private Site primarySite = Site.A;
 
   /** It works while {@code isCopyVerified}: a streaming copy has passed a full verification. */
-  public ReverificationWorker(ShardTerm term, BooleanSupplier isCopyVerified) {
+  ReverificationWorker(ShardTerm term, BooleanSupplier isCopyVerified) {
     super(term, Duration.ofMinutes(5));
     this.isCopyVerified = isCopyVerified;
   }
 
   /** Returns the differences that it has found, each with its remedy. */
-  public List<String> listMismatches() {
+  List<String> listMismatches() {
     return mismatches.values().stream().sorted().toList();
   }
 
@@ -59,16 +59,23 @@ public final class ReverificationWorker extends Reconciler {
       mismatches.clear();
       comparison = null;
       closeSessions();
-      return INTERVAL;
+      if (!CutoverMonitor.isCutoverPossible(epoch) || !isCopyVerified.getAsBoolean()) {
+        return IDLE_DELAY;
+      }
     }
     if (epoch.sealed() || orders.work().paused()) {
-      return INTERVAL;
+      closeSessions();
+      return IDLE_DELAY;
     }
     if (candidates.isEmpty()) {
       List<Candidate> unverified = listUnverifiedTables();
       mismatches.keySet().retainAll(unverified);
       unverified.stream().filter(each -> !mismatches.containsKey(each)).forEach(candidates::add);
-      return candidates.isEmpty() ? INTERVAL : Duration.ZERO;
+      if (candidates.isEmpty()) {
+        closeSessions();
+        return IDLE_DELAY;
+      }
+      return Duration.ZERO;
     }
     compareRound(orders, candidates.element());
     // A table that is invalidated all the time must not be scanned without a break.

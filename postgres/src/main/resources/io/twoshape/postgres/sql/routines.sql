@@ -27,4 +27,6 @@ ${view-defaults}
 
 ${column-properties}
 
+${probe}
+
 ${privileges}

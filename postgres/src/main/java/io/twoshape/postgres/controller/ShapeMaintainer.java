@@ -1,4 +1,4 @@
-package io.twoshape.postgres.steering;
+package io.twoshape.postgres.controller;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Epoch;
@@ -9,6 +9,7 @@ import io.twoshape.postgres.shape.ConversionChecks;
 import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.shape.ShapeRepairs;
 import io.twoshape.postgres.shape.ShapeScripts;
+import io.twoshape.postgres.shape.ViewFence;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.postgres.term.Orders;
@@ -26,8 +27,7 @@ import java.util.function.Consumer;
  * site has its own.
  */
 public final class ShapeMaintainer extends Reconciler {
-  private static final Duration INTERVAL = Duration.ofMillis(500);
-  private static final Duration STANDBY_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration FENCE_INTERVAL = Duration.ofMillis(500);
 
   private static final String REQUIRE_OWNERSHIP =
       """
@@ -53,18 +53,12 @@ public final class ShapeMaintainer extends Reconciler {
     if (epoch.sealed()
         || !(primary || epoch.replicating())
         || epoch.tables().stream().noneMatch(Table::hasTwoReadableShapes)) {
-      closeSessions();
-      return INTERVAL;
+      return IDLE_DELAY;
     }
-    if (primary) {
-      repairTables(getSession(site), epoch);
-      return INTERVAL;
-    }
-    // An open session would keep the owner from dropping an abandoned copy.
-    try (SqlSession session = getSession(site)) {
-      repairTables(session, epoch);
-    }
-    return STANDBY_INTERVAL;
+    SqlSession session = getSession(site);
+    repairTables(session, epoch);
+    // The removal of a view's fence waits for the table's lock, which no probe observes.
+    return ViewFence.hasFencedView(session, epoch) ? FENCE_INTERVAL : IDLE_DELAY;
   }
 
   private void repairTables(SqlSession session, Epoch epoch) {

@@ -1,4 +1,4 @@
-package io.twoshape.postgres.steering;
+package io.twoshape.postgres.controller;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Epoch;
@@ -10,8 +10,9 @@ import io.twoshape.postgres.shape.PlanTrial;
 import io.twoshape.postgres.shape.ReplicaSnapshots;
 import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.sql.SqlSession;
+import io.twoshape.postgres.term.GateRequest;
+import io.twoshape.postgres.term.Inspector;
 import io.twoshape.postgres.term.Orders;
-import io.twoshape.postgres.term.Reconciler;
 import io.twoshape.postgres.term.ShardTerm;
 import io.twoshape.postgres.work.ForeignKeyChecks;
 import java.time.Duration;
@@ -20,46 +21,45 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /** Keeps the lists of what would stop contract, so that the gates need no query. */
-public final class BlockerMonitor extends Reconciler {
+public final class BlockerMonitor extends Inspector<BlockerMonitor.Blockers> {
   private static final Duration INTERVAL = Duration.ofSeconds(1);
-  private static final Duration AGE_MAX = Duration.ofSeconds(10);
+
+  /** Some blockers end without DDL, such as a replica's old snapshot. */
+  private static final Duration STATUS_INTERVAL = Duration.ofSeconds(3);
 
   /** Each blocker names its database and its remedy. */
   public record Blockers(
       List<String> contract,
       List<String> boundFunctions,
-      Map<Integer, List<String>> discardByTableId,
-      long nanos) {}
-
-  private volatile @Nullable Blockers blockers;
-
-  public BlockerMonitor(ShardTerm term) {
-    super(term, AGE_MAX);
+      Map<Integer, List<String>> discardByTableId) {
+    boolean isEmpty() {
+      return contract.isEmpty() && discardByTableId.values().stream().allMatch(List::isEmpty);
+    }
   }
 
-  /** Returns empty unless the databases have been inspected recently. */
-  public Optional<Blockers> findBlockers() {
-    return Optional.ofNullable(blockers)
-        .filter(last -> System.nanoTime() - last.nanos() < AGE_MAX.toNanos());
+  BlockerMonitor(ShardTerm term) {
+    super(term, Duration.ofSeconds(10), GateRequest.Kind.TABLE_CHANGE);
   }
 
   @Override
-  protected Duration runStep(Orders orders) {
+  protected Duration computeDelay(Blockers blockers, boolean requested) {
+    return requested ? INTERVAL : blockers.isEmpty() ? IDLE_DELAY : STATUS_INTERVAL;
+  }
+
+  @Override
+  protected Optional<Blockers> inspectDatabases(Orders orders) {
     Epoch epoch = orders.epoch();
     boolean migrating = Transitions.isMigrating(epoch);
-    if (migrating
-        ? epoch.phase().compareTo(Phase.BACKFILL) < 0
-        : epoch.tables().stream().noneMatch(Table::isRolledBack)) {
-      blockers = null;
-      closeSessions();
-      return INTERVAL;
+    if (epoch.sealed()
+        || (migrating
+            ? epoch.phase().compareTo(Phase.BACKFILL) < 0
+            : epoch.tables().stream().noneMatch(Table::isRolledBack))) {
+      return Optional.empty();
     }
     Site primary = epoch.primarySite();
     SqlSession session = getSession(primary);
-    long startNanos = System.nanoTime();
     List<String> contract = new ArrayList<>();
     List<String> boundFunctions = new ArrayList<>();
     Table table = orders.findMigratingTable().orElse(null);
@@ -81,13 +81,11 @@ public final class BlockerMonitor extends Reconciler {
                       locateMessages(
                           primary, new PlanTrial(session, layout).listDiscardBlockers())));
     }
-    blockers =
+    return Optional.of(
         new Blockers(
             locateMessages(primary, contract),
             locateMessages(primary, boundFunctions),
-            discard,
-            startNanos);
-    return INTERVAL;
+            Map.copyOf(discard)));
   }
 
   private List<String> locateMessages(Site site, List<String> messages) {

@@ -1,4 +1,4 @@
-package io.twoshape.postgres.steering;
+package io.twoshape.postgres.controller;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Epoch;
@@ -17,9 +17,6 @@ import java.util.List;
  * its own.
  */
 public final class ContractUpgrader extends Reconciler {
-  private static final Duration INTERVAL = Duration.ofMillis(500);
-  private static final Duration IDLE_INTERVAL = Duration.ofDays(365);
-
   private final Site site;
   private boolean upgraded;
 
@@ -31,18 +28,16 @@ public final class ContractUpgrader extends Reconciler {
   @Override
   protected Duration runStep(Orders orders) {
     if (upgraded) {
-      return IDLE_INTERVAL;
+      return IDLE_DELAY;
     }
     Epoch epoch = orders.epoch();
     List<Table> tables = epoch.tables().stream().filter(ContractUpgrade::hasRetiredShape).toList();
     if (!tables.isEmpty()
         && !epoch.sealed()
         && (epoch.primarySite() == site || epoch.replicating())) {
-      try (SqlSession session = getSession(site)) {
-        upgraded = tryUpgradeTables(session, epoch, tables);
-      }
+      upgraded = tryUpgradeTables(getSession(site), epoch, tables);
     }
-    return INTERVAL;
+    return IDLE_DELAY;
   }
 
   /** Returns false while the database lacks {@code epoch}. */

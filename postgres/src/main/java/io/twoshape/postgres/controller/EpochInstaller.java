@@ -1,4 +1,4 @@
-package io.twoshape.postgres.steering;
+package io.twoshape.postgres.controller;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Epoch;
@@ -24,29 +24,46 @@ public final class EpochInstaller extends Reconciler {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final Duration REPORT_AGE_MAX = Duration.ofSeconds(3);
 
+  private static final String CONNECTION_EXCEPTION_CLASS = "08";
+
   /** Each step waits for the previous epoch, except one rollback or abort. */
   private static final int EPOCH_GAP_MAX = 2;
 
   /** The last epoch that the database has durably, and the request that this answers. */
-  public record Report(long epoch, long refreshId, Duration roundTrip, long nanos) {}
+  public record Report(long epoch, long refreshId, Duration roundTrip) {}
 
   private final Site site;
   private final ViewFence viewFence;
+  private final Runnable onConnectionLoss;
   private volatile @Nullable Report report;
+  private volatile long answerNanos = System.nanoTime();
   private boolean termStarted;
   private boolean retired;
   private Epoch installed = Epoch.INITIAL;
 
-  public EpochInstaller(ShardTerm term, Site site) {
+  /** {@code onConnectionLoss} runs whenever the server has reset or ignored a connection. */
+  EpochInstaller(ShardTerm term, Site site, Runnable onConnectionLoss) {
     super(term, Duration.ofSeconds(5));
     this.site = site;
+    this.onConnectionLoss = onConnectionLoss;
     viewFence = new ViewFence(term);
   }
 
   /** Returns empty unless the database has answered recently. */
   public Optional<Report> findReport() {
-    return Optional.ofNullable(report)
-        .filter(last -> System.nanoTime() - last.nanos() < REPORT_AGE_MAX.toNanos());
+    return Optional.ofNullable(report).filter(_ -> getSilence().compareTo(REPORT_AGE_MAX) < 0);
+  }
+
+  /** Returns the time since the database's last answer, or since the term began. */
+  Duration getSilence() {
+    return Duration.ofNanos(System.nanoTime() - answerNanos);
+  }
+
+  @Override
+  protected void onFailure(DatabaseException error) {
+    if (error.getSqlState().startsWith(CONNECTION_EXCEPTION_CLASS)) {
+      onConnectionLoss.run();
+    }
   }
 
   @Override
@@ -71,7 +88,7 @@ public final class EpochInstaller extends Reconciler {
       return POLL_INTERVAL;
     }
     if (primary) {
-      viewFence.installEpoch(getSession(site), epoch, () -> steerPrimary(epoch, inCutover));
+      viewFence.installEpoch(getSession(site), epoch, () -> installAtPrimary(epoch, inCutover));
     } else if (!getSession(site)
         .queryBoolean("SELECT twoshape.confirm_epoch(?, ?)", term.term(), epoch.number())) {
       return epoch.sealed() ? Duration.ofMillis(1) : POLL_INTERVAL;
@@ -99,7 +116,7 @@ public final class EpochInstaller extends Reconciler {
     }
     publishReport(orders, startNanos);
     boolean primary = epoch.primarySite() == site;
-    // A failover that has lost commits stops the steering below, but not the applications.
+    // A failover that has lost commits stops the steps below, but not the applications.
     if (primary && control.isPresent() && epoch.replicating() && !epoch.sealed()) {
       session.execute("SELECT twoshape.confirm_timeline(?)", epoch.primarySince());
     }
@@ -143,7 +160,7 @@ public final class EpochInstaller extends Reconciler {
     var _ = orders.findMigratingTable().map(table -> ShapeLayout.read(getSession(site), table));
   }
 
-  private void steerPrimary(Epoch epoch, boolean inCutover) {
+  private void installAtPrimary(Epoch epoch, boolean inCutover) {
     SqlSession session = getSession(site);
     if (epoch.sealed()) {
       session.execute("CALL twoshape.seal_database(?, ?)", term.term(), epoch.number());
@@ -178,10 +195,15 @@ public final class EpochInstaller extends Reconciler {
   }
 
   private void publishReport(Orders orders, long startNanos) {
-    long nanos = System.nanoTime();
+    Report last = findReport().orElse(null);
+    answerNanos = System.nanoTime();
     report =
         new Report(
-            installed.number(), orders.refreshId(), Duration.ofNanos(nanos - startNanos), nanos);
-    term.onChange().run();
+            installed.number(), orders.refreshId(), Duration.ofNanos(answerNanos - startNanos));
+    if (last == null
+        || last.epoch() != installed.number()
+        || last.refreshId() != orders.refreshId()) {
+      term.onChange().run();
+    }
   }
 }

@@ -1,4 +1,4 @@
-package io.twoshape.postgres.steering;
+package io.twoshape.postgres.controller;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ShapeUsage;

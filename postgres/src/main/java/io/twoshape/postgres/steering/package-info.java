@@ -1,5 +1,0 @@
-/** Installs epochs, and observes what the gates need. */
-@NullMarked
-package io.twoshape.postgres.steering;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,131 @@
+package io.twoshape.postgres.term;
+
+import com.google.common.collect.Maps;
+import io.twoshape.core.cluster.Site;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A thread that sleeps until a reconciler is due: its inputs differ from those of its last step, or
+ * that step's delay has passed. Each step runs on a virtual thread that ends with it, so a hung
+ * database delays only the steps that use it.
+ */
+public final class StepScheduler {
+  private static final Duration SESSION_IDLE_TIME_MAX = Duration.ofSeconds(2);
+
+  private static final class Entry {
+    final Reconciler reconciler;
+    final Supplier<?> inputs;
+    @Nullable Object lastInputs;
+    volatile long dueNanos = System.nanoTime();
+    volatile boolean running;
+
+    Entry(Reconciler reconciler, Supplier<?> inputs) {
+      this.reconciler = reconciler;
+      this.inputs = inputs;
+    }
+  }
+
+  private final List<Entry> entries = new ArrayList<>();
+  private final Map<Site, SessionPool> pools;
+  private final Runnable onWakeUp;
+  private final Semaphore wakeUps = new Semaphore(0);
+  private final Thread thread = Thread.ofVirtual().unstarted(this::scheduleSteps);
+  private volatile long deferralEndNanos = System.nanoTime();
+
+  /** {@code onWakeUp} runs on the scheduler's thread, after each step and each {@link #wakeUp}. */
+  public StepScheduler(ShardTerm term, Runnable onWakeUp) {
+    this.onWakeUp = onWakeUp;
+    pools = Maps.toMap(List.of(Site.values()), site -> new SessionPool(term, site));
+  }
+
+  /** Adds a reconciler that keeps its own sessions. {@code inputs} returns an immutable value. */
+  public void addReconciler(Reconciler reconciler, Supplier<?> inputs) {
+    entries.add(new Entry(reconciler, inputs));
+  }
+
+  /** Adds a reconciler that borrows its sessions for each step, and changes none of their state. */
+  public void addPooledReconciler(Reconciler reconciler, Supplier<?> inputs) {
+    reconciler.usePools(pools);
+    addReconciler(reconciler, inputs);
+  }
+
+  public List<Reconciler> listReconcilers() {
+    return entries.stream().map(entry -> entry.reconciler).toList();
+  }
+
+  public void start() {
+    thread.start();
+  }
+
+  public void stop() {
+    entries.forEach(entry -> entry.reconciler.stop());
+    thread.interrupt();
+  }
+
+  /** Makes the scheduler read the inputs again. */
+  public void wakeUp() {
+    wakeUps.release();
+  }
+
+  /** Starts no step for a change of inputs until {@code delay} has passed. */
+  public void deferChanges(Duration delay) {
+    deferralEndNanos = System.nanoTime() + delay.toNanos();
+  }
+
+  private void scheduleSteps() {
+    try {
+      while (true) {
+        wakeUps.drainPermits();
+        onWakeUp.run();
+        pools.values().forEach(pool -> pool.closeIdleSessions(SESSION_IDLE_TIME_MAX));
+        var _ = wakeUps.tryAcquire(startDueSteps(), TimeUnit.NANOSECONDS);
+      }
+    } catch (InterruptedException e) {
+      while (entries.stream().anyMatch(entry -> entry.running)) {
+        wakeUps.acquireUninterruptibly();
+      }
+      entries.forEach(entry -> entry.reconciler.closeSessions());
+      pools.values().forEach(pool -> pool.closeIdleSessions(Duration.ZERO));
+    }
+  }
+
+  /** Returns the nanoseconds until the next step is due. */
+  private long startDueSteps() {
+    long nowNanos = System.nanoTime();
+    long deferralNanos = deferralEndNanos - nowNanos;
+    long sleepNanos = deferralNanos > 0 ? deferralNanos : SESSION_IDLE_TIME_MAX.toNanos();
+    for (Entry entry : entries) {
+      if (entry.running) {
+        continue;
+      }
+      Object inputs = entry.inputs.get();
+      long remainingNanos = entry.dueNanos - nowNanos;
+      if (remainingNanos <= 0 || (deferralNanos <= 0 && !inputs.equals(entry.lastInputs))) {
+        entry.lastInputs = inputs;
+        entry.running = true;
+        Thread.startVirtualThread(() -> runStep(entry));
+      } else {
+        sleepNanos = Math.min(sleepNanos, remainingNanos);
+      }
+    }
+    return sleepNanos;
+  }
+
+  private void runStep(Entry entry) {
+    Duration delay = Reconciler.RETRY_DELAY;
+    try {
+      delay = entry.reconciler.tryStep();
+    } finally {
+      entry.dueNanos = System.nanoTime() + delay.toNanos();
+      entry.running = false;
+      wakeUp();
+    }
+  }
+}

@@ -1,0 +1,76 @@
+-- Tells the controller cheaply whether anything that its steps inspect may have changed.
+
+-- Any DDL on the application's objects changes a row of these catalogs. An id below 16384 is built in.
+CREATE OR REPLACE FUNCTION twoshape.probe_catalog() RETURNS text LANGUAGE plpgsql SET enable_seqscan = off SET jit = off AS $$
+BEGIN
+  RETURN (
+    SELECT sum(hashint8(id::text::bigint)) FROM (
+      SELECT xmin FROM pg_class WHERE oid >= 16384 AND relpersistence <> 't'
+      UNION ALL SELECT xmin FROM pg_attribute WHERE attrelid >= 16384 AND attnum > 0
+      UNION ALL SELECT xmin FROM pg_attrdef WHERE oid >= 16384
+      UNION ALL SELECT xmin FROM pg_constraint WHERE oid >= 16384
+      UNION ALL SELECT xmin FROM pg_description WHERE objoid >= 16384
+      UNION ALL SELECT xmin FROM pg_enum WHERE oid >= 16384
+      UNION ALL SELECT xmin FROM pg_index WHERE indexrelid >= 16384
+      UNION ALL SELECT xmin FROM pg_inherits WHERE inhrelid >= 16384
+      UNION ALL SELECT xmin FROM pg_namespace WHERE oid >= 2200 AND NOT nspname ^@ 'pg_'
+      UNION ALL SELECT xmin FROM pg_policy WHERE oid >= 16384
+      UNION ALL SELECT xmin FROM pg_proc WHERE oid >= 16384
+      UNION ALL SELECT xmin FROM pg_publication WHERE oid >= 16384
+      UNION ALL SELECT xmin FROM pg_publication_rel WHERE oid >= 16384
+      UNION ALL SELECT xmin FROM pg_rewrite WHERE oid >= 16384
+      UNION ALL SELECT xmin FROM pg_statistic_ext WHERE oid >= 16384
+      UNION ALL SELECT xmin FROM pg_subscription_rel WHERE srrelid >= 16384
+      UNION ALL SELECT xmin FROM pg_trigger WHERE oid >= 16384
+      UNION ALL SELECT xmin FROM pg_type WHERE oid >= 16384
+      UNION ALL SELECT xmin FROM pg_database WHERE datname = current_database()
+      UNION ALL SELECT xmin FROM pg_replication_origin WHERE roident > 0 AND NOT roname ^@ 'pg_') AS versions (id));
+END $$;
+
+-- The other catalogs rarely change, so their statistics suffice. A session reports those within 10 s.
+CREATE OR REPLACE FUNCTION twoshape.probe_catalog_statistics() RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN (
+    SELECT sum(pg_stat_get_tuples_inserted(id) + pg_stat_get_tuples_updated(id) + pg_stat_get_tuples_deleted(id))
+    FROM unnest('{pg_am, pg_amop, pg_amproc, pg_auth_members, pg_authid, pg_cast, pg_collation, pg_conversion,
+      pg_db_role_setting, pg_default_acl, pg_event_trigger, pg_extension, pg_foreign_data_wrapper, pg_foreign_server,
+      pg_foreign_table, pg_language, pg_largeobject_metadata, pg_opclass, pg_operator, pg_opfamily, pg_parameter_acl,
+      pg_replication_origin, pg_seclabel, pg_sequence, pg_transform, pg_ts_config, pg_ts_config_map, pg_ts_dict,
+      pg_ts_parser, pg_ts_template, pg_user_mapping}'::regclass[]) AS id);
+END $$;
+
+-- What the checks of a move read outside the catalogs.
+CREATE OR REPLACE FUNCTION twoshape.probe_stream() RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  database_id oid := (SELECT oid FROM pg_database WHERE datname = current_database());
+BEGIN
+  RETURN concat_ws(' ',
+    twoshape.has_marker_backlog(),
+    pg_sequence_last_value('twoshape.origin_version'),
+    ARRAY(SELECT verified_tables FROM twoshape.verified_tables ORDER BY table_id),
+    ARRAY(SELECT ROW(subname, subenabled, subpublications, subsynccommit, pg_stat_get_subscription_stats(oid))
+          FROM pg_subscription WHERE subdbid = database_id),
+    ARRAY(SELECT ROW(slot_name, invalidation_reason, slot_type = 'physical' AND active)
+          FROM pg_get_replication_slots() WHERE datoid = database_id OR slot_type = 'physical'),
+    ARRAY(SELECT gid FROM pg_prepared_xact() WHERE dbid = database_id),
+    ARRAY(SELECT DISTINCT ROW(usesysid, application_name)::text FROM pg_stat_get_activity(NULL)
+          WHERE datid = database_id AND backend_type = 'client backend' AND NOT application_name ^@ 'twoshape'
+            AND usesysid IN (SELECT oid FROM pg_roles WHERE rolsuper OR rolname = current_user)),
+    ARRAY(SELECT twoshape.list_lagging_replicas()
+          WHERE EXISTS (SELECT FROM pg_stat_get_wal_senders() WHERE pid NOT IN (
+            SELECT active_pid FROM pg_get_replication_slots() WHERE slot_type = 'logical' AND active))));
+END $$;
+
+-- It omits what changes with each batch or heartbeat.
+CREATE OR REPLACE FUNCTION twoshape.probe_database() RETURNS bigint LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN hashtextextended(concat_ws(' ',
+    twoshape.probe_catalog(),
+    twoshape.probe_catalog_statistics(),
+    (SELECT twoshape.probe_stream() FROM twoshape.control WHERE copy_id IS NOT NULL),
+    pg_postmaster_start_time(), pg_stat_get_bgwriter_stat_reset_time(), pg_conf_load_time(),
+    ARRAY(SELECT ROW(identity, term, epoch, is_serving, script_epoch, loss_fence_id, copy_id, copy_failure,
+                     lock_timeout_ms) FROM twoshape.control),
+    ARRAY(SELECT ROW(attempt, is_scanned, verification_id, lossy_count, verified_copy_id) FROM twoshape.progress),
+    (SELECT max(number) FROM twoshape.epochs)), 0);
+END $$;
