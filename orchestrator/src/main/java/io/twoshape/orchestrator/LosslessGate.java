@@ -12,6 +12,7 @@ import io.twoshape.orchestrator.log.Change;
 import io.twoshape.orchestrator.log.ControlState;
 import io.twoshape.orchestrator.log.Goal;
 import io.twoshape.orchestrator.log.WorkState;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -29,14 +30,21 @@ import org.jspecify.annotations.Nullable;
 final class LosslessGate {
   private static final String NAME = "lossless";
 
+  /** A new leader's gates are closed until the shards report, and a new fence needs a new count. */
+  private static final Duration INHERITED_FENCE_TIMEOUT = Duration.ofSeconds(10);
+
   private final LeaderContext context;
   private final ControlState state;
   private final ShardBarrier fenceReported;
+  private final long inheritedFenceId;
+  private final long termStartNanos;
 
   LosslessGate(LeaderContext context) {
     this.context = context;
     state = context.state();
     fenceReported = new ShardBarrier(context.getShardCount());
+    inheritedFenceId = state.getWork().lossFenceId();
+    termStartNanos = context.loop().nanoTime();
   }
 
   /** Returns whether the primary's {@code status} is the last to report the current fence. */
@@ -97,11 +105,18 @@ final class LosslessGate {
     WorkState work = state.getWork();
     GatedStep step = isCheckRequested() ? nextStep.get() : null;
     // A known loss is refused at once, not after a quiet period that may take an hour.
-    boolean fenceNeeded = step != null && (areOthersOpen(step.gates()) || countLossyRows() > 0);
+    boolean fenceNeeded =
+        step != null && (areOthersOpen(step.gates()) || countLossyRows() > 0 || isFenceInherited());
     if (fenceNeeded != (work.lossFenceId() != 0)) {
       return List.of(fenceNeeded ? work.startLossFence() : work.removeLossFence());
     }
     return List.of();
+  }
+
+  private boolean isFenceInherited() {
+    return inheritedFenceId != 0
+        && state.getWork().lossFenceId() == inheritedFenceId
+        && !context.loop().hasElapsed(INHERITED_FENCE_TIMEOUT, termStartNanos);
   }
 
   private boolean isCheckRequested() {

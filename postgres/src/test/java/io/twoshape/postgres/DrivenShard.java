@@ -198,7 +198,17 @@ final class DrivenShard implements AutoCloseable {
   }
 
   ShardStatus.Verification verifyRows() {
+    startVerification();
+    return finishVerification();
+  }
+
+  void startVerification() {
     assignWork(0, ++workId, 0);
+  }
+
+  /** Orders the last verification again, as a new term does, and waits for it. */
+  ShardStatus.Verification finishVerification() {
+    assignWork(0, workId, 0);
     awaitStatus(
         epoch.primarySite(),
         status ->
@@ -207,7 +217,16 @@ final class DrivenShard implements AutoCloseable {
   }
 
   long fenceLoss() {
+    startLossScan();
+    return finishLossScan();
+  }
+
+  void startLossScan() {
     assignWork(0, 0, ++workId);
+  }
+
+  long finishLossScan() {
+    assignWork(0, 0, workId);
     awaitStatus(epoch.primarySite(), status -> status.work().loss().fenceId() == workId);
     return getStatus(epoch.primarySite()).work().loss().lossyCount();
   }
@@ -230,10 +249,7 @@ final class DrivenShard implements AutoCloseable {
   }
 
   void awaitGates(Transition transition) {
-    waitUntil(
-        () ->
-            loop.call(() -> driver.pollFault(transition, epoch)).isEmpty()
-                && describeBlockers(transition).isEmpty());
+    waitUntil(() -> requestGates(transition).isEmpty());
     if (Transitions.applyTransition(epoch, transition).sealed()) {
       awaitStatus(
           epoch.primarySite().getOther(),
@@ -305,17 +321,21 @@ final class DrivenShard implements AutoCloseable {
     }
   }
 
+  /** Returns the reasons of the closed gates that status would show. */
   String describeBlockers(Transition transition) {
-    return loop
-        .call(
-            () ->
-                driver.listGates(
-                    new DatabaseDriver.GateQuery(
-                        transition,
-                        epoch,
-                        Transitions.applyTransition(epoch, transition),
-                        false,
-                        false)))
+    return loop.call(() -> describeClosedGates(transition));
+  }
+
+  /** Returns the reasons of the closed gates for a command that waits at them. */
+  String requestGates(Transition transition) {
+    return loop.call(
+        () -> driver.pollFault(transition, epoch).orElseGet(() -> describeClosedGates(transition)));
+  }
+
+  private String describeClosedGates(Transition transition) {
+    Epoch next = Transitions.applyTransition(epoch, transition);
+    return driver
+        .listGates(new DatabaseDriver.GateQuery(transition, epoch, next, false, false))
         .stream()
         .filter(gate -> !gate.open())
         .map(gate -> gate.reason())

@@ -138,7 +138,7 @@ public final class ShapeMaintainer extends Reconciler {
     if (bypass.isPresent()) {
       bypassedAttempt = attempt;
       runScript.accept(
-          "UPDATE twoshape.progress SET verification_id = 0 WHERE verification_id <> 0");
+          "DELETE FROM twoshape.checkpoints; UPDATE twoshape.progress SET verification_id = 0 WHERE verification_id <> 0");
       throw new DatabaseException(bypass.get());
     }
     runScript.accept(bypassedAttempt == attempt ? ShapeRepairs.RESTART_SCAN : "");

@@ -19,9 +19,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Advances one site's row of twoshape.heartbeats, and reads how far the other site's has come. */
 public final class HeartbeatWriter extends Reconciler {
-  /** The interval while the clients write many markers. */
+  /**
+   * A heartbeat follows each commit within this time, so that a standby which loses the commit sees
+   * a gap.
+   */
   private static final Duration INTERVAL_MIN = Duration.ofMillis(40);
 
+  /** The interval without commits. */
   private static final Duration INTERVAL_MAX = Duration.ofSeconds(1);
 
   /** The interval while no stream carries heartbeats, which then only delete markers. */
@@ -36,9 +40,6 @@ public final class HeartbeatWriter extends Reconciler {
   private static final long HIGH_LAG_MILLIS = 200;
 
   private static final long PEER_LAG_MILLIS_MAX = 2000;
-
-  /** The interval aims at this many markers per heartbeat, which keeps its transaction short. */
-  private static final int MARKER_COUNT_TARGET = 200;
 
   /** Past this count the oldest, which gives the lag, stays and only the newest is replaced. */
   private static final int PENDING_COUNT_MAX = 10_000;
@@ -57,7 +58,9 @@ public final class HeartbeatWriter extends Reconciler {
 
   private record Heartbeat(long nanos, long refreshId) {}
 
-  private record Result(long number, long markerCount, long peerNumber) {}
+  private record Result(long number, long peerNumber) {}
+
+  private record Wait(String stateVersion, long peerNumber, boolean hasCommit) {}
 
   private final Site site;
   private final BooleanSupplier isStreaming;
@@ -66,6 +69,7 @@ public final class HeartbeatWriter extends Reconciler {
   private Heartbeat lastWritten = new Heartbeat(System.nanoTime(), 0);
   private volatile long dueNanos = System.nanoTime();
   private @Nullable Lag confirmedLag;
+  private Wait lastWait = new Wait("", 0, false);
 
   /** {@code peer} returns the other site's writer. */
   public HeartbeatWriter(
@@ -117,9 +121,10 @@ public final class HeartbeatWriter extends Reconciler {
 
   @Override
   protected Duration runStep(Orders orders) {
+    boolean isPrimary = orders.epoch().primarySite() == site;
     if (!orders.epoch().replicating() || !isStreaming.getAsBoolean()) {
       forgetHeartbeats();
-      if (orders.epoch().replicating() && orders.epoch().primarySite() == site) {
+      if (orders.epoch().replicating() && isPrimary) {
         deleteMarkers();
         return CLEANUP_INTERVAL;
       }
@@ -128,6 +133,8 @@ public final class HeartbeatWriter extends Reconciler {
     }
     if (System.nanoTime() - dueNanos >= 0 || lastWritten.refreshId() != orders.refreshId()) {
       writeHeartbeat(orders.refreshId());
+    } else if (isPrimary) {
+      return awaitCommit();
     } else if (peer.get().computePendingMillis() >= POLL_MILLIS_MIN) {
       getSession(site)
           .queryRows(
@@ -136,7 +143,7 @@ public final class HeartbeatWriter extends Reconciler {
               site.toString())
           .forEach(peer.get()::confirmHeartbeat);
     }
-    long delayNanos = dueNanos - System.nanoTime();
+    long delayNanos = isPrimary ? INTERVAL_MIN.toNanos() : dueNanos - System.nanoTime();
     if (peer.get().hasPendingHeartbeat()) {
       // The measured lag exceeds the true one by an eighth at most.
       long pollMillis =
@@ -152,10 +159,10 @@ public final class HeartbeatWriter extends Reconciler {
             .queryRows(
                 """
                 WITH own AS (UPDATE twoshape.heartbeats SET number = number + 1 WHERE site = ? RETURNING *)
-                SELECT own.number, own.marker_count, peer.number
+                SELECT own.number, peer.number
                 FROM own JOIN twoshape.heartbeats AS peer ON peer.site <> own.site
                 """,
-                row -> new Result(row.getLong(1), row.getLong(2), row.getLong(3)),
+                row -> new Result(row.getLong(1), row.getLong(2)),
                 site.toString());
     if (results.isEmpty()) {
       throw new DatabaseException("twoshape.heartbeats lacks a row; " + MoveChecks.NEW_COPY);
@@ -163,15 +170,32 @@ public final class HeartbeatWriter extends Reconciler {
     Result result = results.getFirst();
     Heartbeat heartbeat = new Heartbeat(System.nanoTime(), refreshId);
     addPendingHeartbeat(result.number(), heartbeat);
-    dueNanos = heartbeat.nanos() + computeIntervalNanos(heartbeat, result.markerCount());
+    dueNanos = heartbeat.nanos() + INTERVAL_MAX.toNanos();
     lastWritten = heartbeat;
     peer.get().confirmHeartbeat(result.peerNumber());
   }
 
-  private long computeIntervalNanos(Heartbeat heartbeat, long markerCount) {
-    long markerNanos = (heartbeat.nanos() - lastWritten.nanos()) / Math.max(1, markerCount);
-    return Math.clamp(
-        MARKER_COUNT_TARGET * markerNanos, INTERVAL_MIN.toNanos(), INTERVAL_MAX.toNanos());
+  /** A wait in the server costs far less than a statement for each poll. */
+  private Duration awaitCommit() {
+    long earliestNanos = lastWritten.nanos() + INTERVAL_MIN.toNanos();
+    if (earliestNanos - System.nanoTime() > 0) {
+      return Duration.ofNanos(earliestNanos - System.nanoTime());
+    }
+    lastWait =
+        getSession(site)
+            .queryRows(
+                "SELECT * FROM twoshape.await_commit(?, ?, ?, ?)",
+                row -> new Wait(row.getString(1), row.getLong(2), row.getBoolean(3)),
+                site.toString(),
+                Math.clamp(1 - computeMillisSince(dueNanos), 0, POLL_MILLIS_MAX),
+                lastWait.stateVersion(),
+                lastWait.peerNumber())
+            .getFirst();
+    peer.get().confirmHeartbeat(lastWait.peerNumber());
+    if (lastWait.hasCommit()) {
+      dueNanos = System.nanoTime();
+    }
+    return Duration.ZERO;
   }
 
   /** Records that the other site has applied this site's heartbeat {@code number}. */

@@ -30,7 +30,8 @@ public final class BulkJobs {
     this.onReport = onReport;
     assignment = firstAssignment;
     ShardTerm term = new ShardTerm(shard, termNumber, () -> assignment.orders(), () -> {});
-    bulkWorker = new BulkWorker(term, () -> assignment.streaming());
+    bulkWorker =
+        new BulkWorker(term, () -> assignment.streaming(), () -> assignment.databaseVersion());
     queueWorker =
         new QueueWorker(term, bulkWorker::getProgress, () -> assignment.databaseVersion());
     reverification = new ReverificationWorker(term, this::isCopyVerified);

@@ -1,5 +1,6 @@
 package io.twoshape.postgres.work;
 
+import com.google.common.hash.Hashing;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.FailedRows;
 import io.twoshape.core.driver.ShardStatus;
@@ -21,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a shard's scans, one round per step: conversion, verification, and the purge's checks. */
@@ -42,14 +44,14 @@ final class BulkWorker extends Reconciler {
   private volatile ShardStatus.Verification verification = ShardStatus.Verification.NONE;
   private volatile ShardStatus.Loss fencedLoss = ShardStatus.Loss.NONE;
   private long nextRoundNanos = System.nanoTime();
-  private @Nullable RunKey runKey;
   private @Nullable VerificationRun run;
   private @Nullable ShapeLayout layout;
-  private final LayoutCache layouts = new LayoutCache();
+  private final LayoutCache layouts;
 
-  BulkWorker(ShardTerm term, BooleanSupplier isStreaming) {
+  BulkWorker(ShardTerm term, BooleanSupplier isStreaming, LongSupplier databaseVersion) {
     super(term, Duration.ofMinutes(5));
     this.isStreaming = isStreaming;
+    layouts = new LayoutCache(databaseVersion);
   }
 
   Progress getProgress() {
@@ -115,9 +117,6 @@ final class BulkWorker extends Reconciler {
     if (current == null && orders.findMigratingTable().isPresent()) {
       return INSTALLATION_INTERVAL;
     }
-    if (current != null && layout != null && !current.stored().equals(layout.stored())) {
-      run = null;
-    }
     layout = current;
     if (control.lossFenceId() != order.lossFenceId()) {
 
@@ -176,6 +175,7 @@ final class BulkWorker extends Reconciler {
       getSession(site)
           .execute(
               fence
+                  + "DELETE FROM twoshape.checkpoints; "
                   + "UPDATE twoshape.progress SET attempt = ?, last_key = '{}', is_scanned = ?, scanned_count = 0, lost_race_count = 0, verification_id = 0",
               current.migration().attempt(),
               !current.needsConversion());
@@ -258,12 +258,14 @@ final class BulkWorker extends Reconciler {
     VerificationRun current = continueRun(orders, key, false);
     String mismatch = current.getFindings().mismatch();
     if (!mismatch.isEmpty()) {
-      current.clearFindings();
+      current.clearMismatch();
       throw new DatabaseException(
           mismatch
               + "; contract has committed, so the only remedy now is to write the row's right values in the new shape");
     }
     if (current.isDone()) {
+      // The next such scan has the same key.
+      current.getCheckpoint().deleteScan(getSession(orders.epoch().primarySite()));
       run = null;
       getSession(orders.epoch().primarySite())
           .execute(
@@ -274,10 +276,20 @@ final class BulkWorker extends Reconciler {
 
   private VerificationRun continueRun(Orders orders, RunKey key, boolean comparesCopy)
       throws InterruptedException {
-    if (run == null || !key.equals(runKey)) {
+    Site site = orders.epoch().primarySite();
+    // Another plan or another definition of the table starts the scan again.
+    String shapes = layout == null ? "" : layout.migration().attempt() + " " + layout.stored();
+    Checkpoint checkpoint =
+        new Checkpoint(
+            "verification", key + " " + Hashing.sha256().hashUnencodedChars(shapes), term.term());
+    if (run == null || !run.getCheckpoint().equals(checkpoint)) {
       run =
-          new VerificationRun(orders.epoch().primarySite(), this::getSession, layout, comparesCopy);
-      runKey = key;
+          new VerificationRun(
+              site,
+              this::getSession,
+              checkpoint,
+              layout,
+              () -> comparesCopy ? TableComparison.listTables(getSession(site)) : List.of());
     }
     if (!run.isDone()) {
       run.runRound(createVerificationWorkers(orders));

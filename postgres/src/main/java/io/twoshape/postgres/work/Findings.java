@@ -4,6 +4,10 @@ package io.twoshape.postgres.work;
 record Findings(long checkedCount, long unparsedCount, long lossyCount, String mismatch) {
   static final Findings NONE = new Findings(0, 0, 0, "");
 
+  Findings withoutMismatch() {
+    return new Findings(checkedCount, unparsedCount, lossyCount, "");
+  }
+
   Findings add(Findings other) {
     return new Findings(
         checkedCount + other.checkedCount,

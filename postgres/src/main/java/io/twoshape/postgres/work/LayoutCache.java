@@ -3,25 +3,26 @@ package io.twoshape.postgres.work;
 import io.twoshape.core.schema.Table;
 import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.sql.SqlSession;
-import java.time.Duration;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 
-/**
- * One thread's copy of a layout. It expires, because the table's owner may change its other
- * columns.
- */
+/** One job's copy of a layout. It expires, because the table's owner may change other columns. */
 final class LayoutCache {
-  private static final Duration AGE_MAX = Duration.ofSeconds(1);
-
+  private final LongSupplier databaseVersion;
   private Optional<ShapeLayout> layout = Optional.empty();
-  private long readNanos;
+  private long readVersion;
+
+  /** See {@link WorkAssignment#databaseVersion}. */
+  LayoutCache(LongSupplier databaseVersion) {
+    this.databaseVersion = databaseVersion;
+  }
 
   /** See {@link ShapeLayout#findInstalled}. */
   Optional<ShapeLayout> findLayout(SqlSession session, Table table) {
-    if (layout.filter(last -> last.table().equals(table)).isEmpty()
-        || System.nanoTime() - readNanos > AGE_MAX.toNanos()) {
+    long version = databaseVersion.getAsLong();
+    if (layout.filter(last -> last.table().equals(table)).isEmpty() || version != readVersion) {
       layout = ShapeLayout.findInstalled(session, table);
-      readNanos = System.nanoTime();
+      readVersion = version;
     }
     return layout;
   }

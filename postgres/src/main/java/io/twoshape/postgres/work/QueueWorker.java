@@ -7,6 +7,7 @@ import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.schema.Table;
 import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.shape.Translation;
+import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.postgres.term.Orders;
 import io.twoshape.postgres.term.Reconciler;
@@ -27,14 +28,21 @@ final class QueueWorker extends Reconciler {
   /** The interval is this fraction of the time since the last entry. */
   private static final int IDLE_TIME_DIVISOR = 25;
 
-  /** Autovacuum comes only once a minute, and every poll would read the deleted entries. */
+  /** A statement that reads the whole queue is followed by a break of this many times its time. */
+  private static final int SCAN_BREAK_FACTOR = 10;
+
+  /** Autovacuum comes only once a minute, and some clients' writes read the whole queue. */
   private static final int VACUUM_ENTRY_COUNT = 5000;
 
   private final Supplier<Progress> progress;
   private final LongSupplier databaseVersion;
   private volatile Readiness readiness = Readiness.UNKNOWN;
-  private final LayoutCache layouts = new LayoutCache();
+  private final LayoutCache layouts;
+  private final QueueCursor cursor = new QueueCursor();
+  private List<Object> cursorScope = List.of();
   private int removedCount;
+  private long vacuumDueNanos = System.nanoTime();
+  private long readinessDueNanos = System.nanoTime();
   private List<String> constraintIds = List.of();
   private long constraintsVersion = -1;
   private long lastEntryNanos = System.nanoTime();
@@ -46,6 +54,7 @@ final class QueueWorker extends Reconciler {
   QueueWorker(ShardTerm term, Supplier<Progress> progress, LongSupplier databaseVersion) {
     super(term, Duration.ofMinutes(1));
     this.progress = progress;
+    layouts = new LayoutCache(databaseVersion);
     this.databaseVersion = databaseVersion;
   }
 
@@ -55,6 +64,16 @@ final class QueueWorker extends Reconciler {
 
   @Override
   protected Duration runStep(Orders orders) {
+    try {
+      return convertBatch(orders);
+    } catch (DatabaseException e) {
+      // A server that has failed over has other transaction ids.
+      cursor.rewind();
+      throw e;
+    }
+  }
+
+  private Duration convertBatch(Orders orders) {
     Epoch epoch = orders.epoch();
     Table table = orders.findMigratingTable().orElse(null);
     if (table == null) {
@@ -85,20 +104,24 @@ final class QueueWorker extends Reconciler {
     int entryCount =
         orders.work().paused() || !layout.needsConversion()
             ? 0
-            : converter.convertQueuedRows(session);
+            : converter.convertQueuedRows(session, readEntryIds(session, layout, epoch));
     removedCount += entryCount;
     lastEntryNanos = entryCount > 0 ? startNanos : lastEntryNanos;
-    if (removedCount > VACUUM_ENTRY_COUNT) {
+    if (removedCount > VACUUM_ENTRY_COUNT && startNanos - vacuumDueNanos >= 0) {
       removedCount = 0;
+      long vacuumStartNanos = System.nanoTime();
       session.execute("VACUUM (SKIP_LOCKED) twoshape.queue");
+      vacuumDueNanos = computeBreakEnd(vacuumStartNanos);
     }
-    if (epoch.phase() == Phase.EXPAND) {
+    if (epoch.phase() == Phase.EXPAND && startNanos - readinessDueNanos >= 0) {
+      long checkStartNanos = System.nanoTime();
       readiness =
           new Readiness(
               epoch.number(),
               scan.scanned()
                   ? checkReadiness(session, layout, epoch)
                   : scan.scannedCount() + " rows have been converted so far");
+      readinessDueNanos = computeBreakEnd(checkStartNanos);
     }
     if (entryCount > 1) {
       return Duration.ZERO;
@@ -112,6 +135,21 @@ final class QueueWorker extends Reconciler {
             ? computePollInterval()
             : IDLE_INTERVAL)
         .plusNanos(epoch.phase() == Phase.EXPAND ? 4 * (System.nanoTime() - startNanos) : 0);
+  }
+
+  private List<String> readEntryIds(SqlSession session, ShapeLayout current, Epoch epoch) {
+    List<String> keyNames = current.stored().listQueueKeyNames();
+    List<Object> scope = List.of(epoch.number(), keyNames);
+    if (!scope.equals(cursorScope)) {
+      cursor.rewind();
+      cursorScope = scope;
+    }
+    return cursor.readEntryIds(session, current.migration().attempt(), keyNames);
+  }
+
+  private static long computeBreakEnd(long startNanos) {
+    long nowNanos = System.nanoTime();
+    return nowNanos + SCAN_BREAK_FACTOR * (nowNanos - startNanos);
   }
 
   /** Polls slow down while nothing is queued, because an idle shard must cost little. */
@@ -141,6 +179,7 @@ final class QueueWorker extends Reconciler {
           term.formatFence(epoch)
               + "UPDATE twoshape.queue SET failure = NULL WHERE starts_with(failure, ?)",
           RowConverter.UPDATE_FAILURE);
+      cursor.rewind();
     }
     constraintIds = constraints;
     constraintsVersion = version;

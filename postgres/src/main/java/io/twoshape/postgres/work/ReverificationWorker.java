@@ -33,8 +33,7 @@ final class ReverificationWorker extends Reconciler {
   /** A table that differs is compared again only after its next change. */
   private final Map<Candidate, String> mismatches = new ConcurrentHashMap<>();
 
-  private @Nullable TableComparison comparison;
-  private List<String> lastKey = List.of();
+  private @Nullable VerificationRun run;
   private Site primarySite = Site.A;
 
   /** It works while {@code isCopyVerified}: a streaming copy has passed a full verification. */
@@ -57,7 +56,7 @@ final class ReverificationWorker extends Reconciler {
       primarySite = epoch.primarySite();
       candidates.clear();
       mismatches.clear();
-      comparison = null;
+      run = null;
       closeSessions();
       if (!CutoverMonitor.isCutoverPossible(epoch) || !isCopyVerified.getAsBoolean()) {
         return IDLE_DELAY;
@@ -83,12 +82,19 @@ final class ReverificationWorker extends Reconciler {
   }
 
   private void compareRound(Orders orders, Candidate candidate) throws InterruptedException {
-    if (comparison == null) {
-      comparison = new TableComparison(primarySite, this::getSession, candidate.primary().name());
+    if (run == null) {
+      run =
+          new VerificationRun(
+              primarySite,
+              this::getSession,
+              new Checkpoint("reverification", candidate.toString(), term.term()),
+              null,
+              () -> List.of(candidate.primary().name()));
     }
-    RangeWorkers.Round<Findings> round =
-        comparison.runRound(BulkWorker.createVerificationWorkers(orders), lastKey);
-    String mismatch = round.results().stream().reduce(Findings.NONE, Findings::add).mismatch();
+    if (!run.isDone()) {
+      run.runRound(BulkWorker.createVerificationWorkers(orders));
+    }
+    String mismatch = run.getFindings().mismatch();
     if (!mismatch.isEmpty()) {
       mismatches.put(
           candidate,
@@ -97,9 +103,9 @@ final class ReverificationWorker extends Reconciler {
                   primarySite.getOther(),
                   mismatch + "; " + describeRemedy(candidate.primary().name())));
     }
-    lastKey = round.end();
-    if (!mismatch.isEmpty() || lastKey.isEmpty()) {
-      comparison = null;
+    if (run.isDone()) {
+      run.getCheckpoint().deleteScan(getSession(primarySite));
+      run = null;
       candidates.remove();
     }
   }
@@ -127,6 +133,8 @@ final class ReverificationWorker extends Reconciler {
     Map<String, TableState> originals = readStates(primarySite);
     Map<String, TableState> copies = readStates(primarySite.getOther());
     return Sets.intersection(originals.keySet(), copies.keySet()).stream()
+        // A new term must start with the table that the last one was comparing.
+        .sorted()
         .map(
             name ->
                 new Candidate(

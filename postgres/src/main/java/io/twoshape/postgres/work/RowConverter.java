@@ -45,7 +45,6 @@ final class RowConverter {
    */
   private static final int ID_COLUMN_COUNT = 3;
 
-  private static final int QUEUE_BATCH_SIZE = 200;
   private static final String LOCK_NOT_AVAILABLE = "55P03";
   private static final String CHECK_VIOLATION = "23514";
   private static final String INVALID_XMIN = "0";
@@ -82,25 +81,26 @@ final class RowConverter {
     return new Counts(rows.size(), updateRows(session, rows));
   }
 
-  /** Converts some queued rows, and returns how many entries that removed. */
-  int convertQueuedRows(SqlSession session) {
+  /** Converts the rows of {@code entryIds}, and returns how many entries that removed. */
+  int convertQueuedRows(SqlSession session, List<String> entryIds) {
+    if (entryIds.isEmpty()) {
+      return 0;
+    }
     List<RowUpdate> rows =
         session.queryRows(
             """
             %s FROM (
               SELECT key, array_agg(DISTINCT id) AS ids, jsonb_object_agg(name, value ORDER BY value -> 0) FILTER (WHERE name IS NOT NULL) AS written_fields
-              FROM (SELECT * FROM twoshape.queue WHERE attempt = %s AND failure IS NULL AND %s LIMIT %s) AS entries
+              FROM (SELECT * FROM twoshape.queue WHERE id = ANY (?::uuid[])) AS entries
               LEFT JOIN jsonb_each(written_fields) AS translation (name, value) ON true GROUP BY key) AS queue
             LEFT JOIN LATERAL (SELECT xmin, * FROM %s WHERE %s OFFSET 0) AS t ON true
             """
                 .formatted(
                     formatSelectList("queue.written_fields", "queue.ids"),
-                    layout.migration().attempt(),
-                    layout.stored().formatEntryFilter(),
-                    QUEUE_BATCH_SIZE,
                     layout.stored().formatSource(),
                     layout.stored().formatKeyMatch("queue.key")),
-            this::refineRow);
+            this::refineRow,
+            entryIds);
     return rows.stream().mapToInt(row -> row.entryIds().size()).sum()
         - (int) updateRows(session, rows);
   }

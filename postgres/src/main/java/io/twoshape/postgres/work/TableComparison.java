@@ -1,5 +1,6 @@
 package io.twoshape.postgres.work;
 
+import com.google.common.hash.Hashing;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.postgres.catalog.CatalogTable;
 import io.twoshape.postgres.sql.DatabaseException;
@@ -7,6 +8,7 @@ import io.twoshape.postgres.sql.SqlSession;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +24,6 @@ final class TableComparison {
   private final String name;
   private final Map<Site, String> fingerprints = new EnumMap<>(Site.class);
   private @Nullable CatalogTable table;
-  private int partCount;
 
   TableComparison(Site primarySite, VerificationRun.Sessions sessions, String name) {
     this.primarySite = primarySite;
@@ -35,21 +36,28 @@ final class TableComparison {
     return session.queryTexts("SELECT table_name FROM twoshape.list_fingerprints() ORDER BY 1");
   }
 
-  /** Compares the rows after {@code start}, which is empty or the last round's end. */
-  RangeWorkers.Round<Findings> runRound(RangeWorkers workers, List<String> start)
+  /**
+   * Compares the rows after {@code cursor}, which is empty or a round's end, possibly of an earlier
+   * term. It starts again if that round had other fingerprints.
+   */
+  RangeWorkers.Round<Findings> runRound(RangeWorkers workers, List<String> cursor)
       throws InterruptedException {
-    boolean starting = table == null;
     try {
-      if (starting) {
+      if (table == null) {
         table = startComparison();
       }
       if (table == null) {
         return new RangeWorkers.Round<>(List.of(), List.of());
       }
+      String prefix = Hashing.sha256().hashUnencodedChars(fingerprints.toString()).toString();
+      boolean continues = !cursor.isEmpty() && cursor.getFirst().equals(prefix);
       RangeWorkers.Round<Findings> round =
-          compareRows(table, workers, starting ? List.of() : start);
-      if (round.end().isEmpty()
-          && round.results().stream().allMatch(findings -> findings.mismatch().isEmpty())) {
+          compareRows(table, workers, continues ? cursor.subList(1, cursor.size()) : List.of());
+      if (!round.end().isEmpty()) {
+        return new RangeWorkers.Round<>(
+            round.results(), Stream.concat(Stream.of(prefix), round.end().stream()).toList());
+      }
+      if (round.results().stream().allMatch(findings -> findings.mismatch().isEmpty())) {
         fingerprints.forEach(this::recordFingerprint);
       }
       return round;
@@ -82,13 +90,7 @@ final class TableComparison {
     }
     // A change from before the DDL could still overwrite what that has written at the standby.
     createVerifier(0).awaitReplication();
-    SqlSession primary = sessions.getSession(primarySite, 0);
-    CatalogTable current = CatalogTable.readTable(primary, name);
-    if (current.key().isEmpty()) {
-      long rowCount = primary.queryLong("SELECT count(*) FROM " + current.formatSource());
-      partCount = Math.toIntExact(rowCount / PART_ROW_COUNT + 1);
-    }
-    return current;
+    return CatalogTable.readTable(sessions.getSession(primarySite, 0), name);
   }
 
   private RangeWorkers.Round<Findings> compareRows(
@@ -101,9 +103,18 @@ final class TableComparison {
           (index, range) -> createVerifier(index).compareRange(range));
     }
     int partIndex = start.isEmpty() ? 0 : Integer.parseInt(start.getFirst());
+    int partCount = start.isEmpty() ? countParts(current) : Integer.parseInt(start.getLast());
     return new RangeWorkers.Round<>(
         List.of(createVerifier(0).comparePart(current, partIndex, partCount)),
-        partIndex + 1 == partCount ? List.of() : List.of(Integer.toString(partIndex + 1)));
+        partIndex + 1 == partCount
+            ? List.of()
+            : List.of(Integer.toString(partIndex + 1), Integer.toString(partCount)));
+  }
+
+  private int countParts(CatalogTable current) {
+    SqlSession primary = sessions.getSession(primarySite, 0);
+    long rowCount = primary.queryLong("SELECT count(*) FROM " + current.formatSource());
+    return Math.toIntExact(rowCount / PART_ROW_COUNT + 1);
   }
 
   private void recordFingerprint(Site site, String fingerprint) {

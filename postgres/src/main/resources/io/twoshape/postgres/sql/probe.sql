@@ -74,3 +74,31 @@ BEGIN
     ARRAY(SELECT ROW(attempt, is_scanned, verification_id, lossy_count, verified_copy_id) FROM twoshape.progress),
     (SELECT max(number) FROM twoshape.epochs)), 0);
 END $$;
+
+-- Returns when the primary has a replicated commit that no heartbeat follows, or when the other site's heartbeat arrives.
+-- A client's commit leaves a marker, and one of the driver's changes state_version.
+CREATE OR REPLACE FUNCTION twoshape.await_commit(
+  own_site text, timeout_ms bigint, INOUT state_version text, INOUT peer_number bigint, OUT has_commit boolean
+) LANGUAGE plpgsql SET enable_seqscan = off SET jit = off SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+  poll_interval constant interval := '40 ms';
+  deadline constant timestamptz := clock_timestamp() + timeout_ms * interval '1 ms';
+  known_version constant text := state_version;
+  known_number constant bigint := peer_number;
+  own twoshape.heartbeats;
+  last_snapshot text;
+BEGIN
+  LOOP
+    IF last_snapshot IS DISTINCT FROM pg_current_snapshot()::text THEN
+      last_snapshot := pg_current_snapshot()::text;
+      SELECT * INTO own FROM twoshape.heartbeats WHERE site = own_site;
+      SELECT number INTO peer_number FROM twoshape.heartbeats WHERE site <> own_site;
+      state_version := concat_ws(' ', (SELECT xmin FROM twoshape.progress), (SELECT max(number) FROM twoshape.epochs));
+      has_commit := state_version <> known_version
+        OR EXISTS (SELECT FROM twoshape.commit_markers WHERE site = own_site AND transaction_id > own.last_id)
+        OR EXISTS (SELECT FROM twoshape.commit_markers WHERE site = own_site AND transaction_id = ANY (own.running_ids));
+    END IF;
+    EXIT WHEN has_commit OR peer_number <> known_number OR clock_timestamp() >= deadline;
+    PERFORM pg_sleep_until(least(deadline, clock_timestamp() + poll_interval));
+  END LOOP;
+END $$;

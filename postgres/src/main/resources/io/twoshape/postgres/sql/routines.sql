@@ -27,6 +27,8 @@ ${view-defaults}
 
 ${column-properties}
 
+${queue}
+
 ${probe}
 
 ${privileges}

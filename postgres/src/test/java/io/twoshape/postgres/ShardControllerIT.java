@@ -1,0 +1,118 @@
+package io.twoshape.postgres;
+
+import static io.twoshape.postgres.MoveFixture.CUTOVER;
+import static io.twoshape.postgres.MoveFixture.NOTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.postgres.sql.SqlSession;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** What the controller does while nothing changes, and while a database hangs. */
+final class ShardControllerIT {
+  private static final String DRIVER_SESSIONS =
+      "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND application_name LIKE '% term %'";
+
+  private final DrivenShard shard = new DrivenShard();
+  @AutoClose private final MoveFixture move = new MoveFixture(shard);
+
+  ShardControllerIT() throws Exception {
+    shard.createTables(NOTES + "INSERT INTO notes VALUES (1)");
+  }
+
+  @Test
+  void idleShardInspectsNoCatalogAndKeepsFourSessions() {
+    for (Site site : Site.values()) {
+      move.runSql(site, "admin", "ALTER DATABASE $DATABASE SET track_functions = 'pl'");
+    }
+    shard.startNextTerm();
+    move.prepareCutover();
+    SqlSession admin = shard.connect(Site.A, "admin", "public");
+    admin.execute("SET application_name = 'twoshape test'");
+    String calls = "SELECT pg_stat_get_function_calls(?::regproc)";
+    shard.waitUntil(() -> admin.queryLong(calls, "twoshape.hash_catalog") > 0);
+    shard.waitUntil(
+        () -> {
+          long inspectionCount = admin.queryLong(calls, "twoshape.hash_catalog");
+          long probeCount = admin.queryLong(calls, "twoshape.probe_database");
+          shard.waitUntil(() -> admin.queryLong(calls, "twoshape.probe_database") > probeCount + 6);
+          return admin.queryLong(calls, "twoshape.hash_catalog") == inspectionCount
+              && admin.queryTexts(DRIVER_SESSIONS).size() <= 4
+              && shard.queryAsAdmin(Site.B, DRIVER_SESSIONS).size() <= 4;
+        });
+  }
+
+  @Test
+  void probeChangesWithWhatTheInspectionsRead() {
+    move.prepareCutover();
+    move.endTerm();
+    SqlSession driver = shard.connect(Site.A, "twoshape", "pg_catalog");
+    driver.execute("SET application_name = 'twoshape test'");
+    String probe = "SELECT twoshape.probe_database()";
+    for (String change :
+        List.of(
+            "ALTER TABLE notes ADD extra int",
+            "ALTER TABLE notes ALTER extra SET DEFAULT 1",
+            "ALTER TABLE notes DISABLE TRIGGER twoshape_fence",
+            "GRANT SELECT (extra) ON notes TO app",
+            "CREATE INDEX ON notes (extra)",
+            "CREATE FUNCTION f() RETURNS int RETURN 1",
+            "COMMENT ON FUNCTION f IS 'text'",
+            "CREATE SEQUENCE s",
+            "ALTER SEQUENCE s INCREMENT 2",
+            "CREATE TEXT SEARCH CONFIGURATION c (COPY = simple)",
+            "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO app",
+            "ALTER ROLE app IN DATABASE $DATABASE SET work_mem = '8MB'",
+            "REVOKE TEMPORARY ON DATABASE $DATABASE FROM PUBLIC",
+            "ALTER SUBSCRIPTION twoshape DISABLE",
+            "SELECT twoshape.invalidate_verification('notes'::regclass)",
+            "UPDATE twoshape.progress SET attempt = 0",
+            "UPDATE twoshape.control SET copy_failure = 'text'",
+            "SELECT twoshape.drop_slot('" + shard.shard.formatSlotName(Site.A) + "')")) {
+      move.awaitNoSession("application_name = 'test'");
+      long version = driver.queryLong(probe);
+      move.runSql(Site.A, "admin", change);
+      move.awaitNoSession("application_name = 'test'");
+      assertThat(driver.queryLong(probe)).as(change).isNotEqualTo(version);
+    }
+  }
+
+  @Test
+  void commandAcceptsNoInspectionFromBeforeItsRequest() {
+    shard.startMigration(MoveFixture.PLAN);
+    shard.advanceTo(Phase.READ_FLIP);
+    shard.waitUntil(() -> shard.describeBlockers().isEmpty());
+    assertThat(shard.requestGates(CUTOVER)).contains("have not been compared recently");
+    shard.awaitGates(CUTOVER);
+  }
+
+  @Test
+  void stuckStatementIsListedAndEndsWhenItsServerIsLost() throws Exception {
+    move.prepareCutover();
+    SqlSession locker = shard.connect(Site.B, "admin", "public");
+    locker.execute("BEGIN; LOCK notes");
+    shard.startVerification();
+    move.awaitProblem("a statement of BulkWorker has waited for over 10 s");
+
+    // As after a reboot, the old connections never answer, and new ones do.
+    List<String> pids = locker.queryTexts(DRIVER_SESSIONS);
+    sendSignal("-STOP", pids);
+    try {
+      locker.close();
+      assertThat(shard.finishVerification().checkedCount()).isEqualTo(1);
+    } finally {
+      sendSignal("-CONT", pids);
+    }
+  }
+
+  /** A session may have ended since it was listed, so the exit status does not matter. */
+  private static void sendSignal(String signal, List<String> pids) throws Exception {
+    List<String> command = new ArrayList<>(List.of("kill", signal));
+    command.addAll(pids);
+    var _ = new ProcessBuilder(command).start().waitFor();
+  }
+}
