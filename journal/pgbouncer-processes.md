@@ -19,4 +19,6 @@ Processes are found by sampling. Two consoles belong to one process if `SHOW CLI
 | Identify a process by its settings | Processes may share one configuration file |
 | Count listeners in `/proc/net/tcp` | It needs Linux and PgBouncer's network namespace, and gives no connection |
 
+**Result.** With two processes of PgBouncer 1.18, none of 30 writes failed after three switches. A side effect was a warning from pgJDBC about the console's version at every sample, which is now filtered.
+
 **Tests.** `PoolerIT`.

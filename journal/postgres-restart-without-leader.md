@@ -20,6 +20,9 @@ This costs the stream one restart, which the primary's restart causes anyway.
 | Wait until the standby streams from the confirmed server | After a host's reboot, its worker can wait on a dead socket for `wal_receiver_timeout` |
 | Keep `DELETE FROM twoshape.timeline` as the remedy | It checks nothing. `cluster confirm-primary` makes every check for which evidence can be read |
 
+**Result.** In one run of the same fault test, a node in recovery confirmed the primary before the first write, which succeeded at once.
+Without the worker's termination, `sealOfTheReplacedServerNeverArrivesAfterAConfirmation` shows the seal at the standby beside a confirmed old copy.
+
 **Limit.** If both databases and the answering control node are restored to before a cutover, nothing that they hold shows it. A standby without schema `twoshape`, as at the start of a copy, is no evidence, so the leader or the operator must confirm.
 
 **Tests.** `PrimaryConfirmationIT`, `PostgresOutagesIT.restartedPrimaryNeedsOneControlNodeOrTheOperator`, `AccessMonitorTest`.

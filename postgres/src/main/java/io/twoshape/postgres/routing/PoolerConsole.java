@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.logging.Logger;
 import java.util.stream.Collectors;
 
 /**
@@ -27,6 +28,15 @@ final class PoolerConsole implements AutoCloseable {
 
   /** The SQLSTATE codes with which PgBouncer refuses a command, and keeps the connection. */
   private static final Set<String> REFUSAL_STATES = Set.of("08P01", "F0000");
+
+  /** A strong reference, without which the logger and its filter could be collected. */
+  private static final Logger JDBC_LOG = Logger.getLogger("org.postgresql.jdbc.PgConnection");
+
+  static {
+    // pgJDBC takes PgBouncer's version for PostgreSQL's, and would warn at each connection.
+    JDBC_LOG.setFilter(
+        entry -> !String.valueOf(entry.getMessage()).startsWith("Unsupported Server Version"));
+  }
 
   private final SqlSession session;
 
