@@ -2,11 +2,14 @@ package io.twoshape.cli.bench;
 
 import io.twoshape.cli.CommandException;
 import io.twoshape.cli.DirectoryOption;
+import io.twoshape.postgres.sql.DatabaseUrl;
 import io.twoshape.testkit.report.GeneratorReport;
 import io.twoshape.testkit.scenario.Scenario;
 import io.twoshape.testkit.scenario.ScenarioFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -40,6 +43,13 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--scale-rows", paramLabel = "FACTOR", description = "Multiply the row count.")
   double rowFactor = 1;
 
+  @Option(
+      names = "--pgbouncer",
+      paramLabel = "URL",
+      description =
+          "With --dir on PostgreSQL, a PgBouncer that 'twoshape route' steers. Repeat it to spread the shards.")
+  List<String> pgbouncerUrls = new ArrayList<>();
+
   @Mixin DirectoryOption directory;
   @Mixin GeneratorOptions generator;
   @Mixin ReportOptions output;
@@ -56,10 +66,15 @@ public final class BenchCommand implements Callable<Integer> {
             || generator.historyFile == null)) {
       throw CommandException.forBadInput("--generator needs --dir, --report and --history");
     }
+    if (pgbouncerUrls.isEmpty() == (scenario.postgres() != null && directory.isSpecified())) {
+      throw CommandException.forBadInput(
+          "a PostgreSQL scenario with --dir needs --pgbouncer, and no other run takes it");
+    }
+    List<DatabaseUrl> pgbouncers = pgbouncerUrls.stream().map(DatabaseUrl::parse).toList();
     try (BenchSession session = new BenchSession(scenario, generator)) {
       GeneratorReport report =
           directory.isSpecified()
-              ? session.runOnRunningCluster(directory.getPath())
+              ? session.runOnRunningCluster(directory.getPath(), pgbouncers)
               : session.runOnNewCluster();
       return shared
           ? output.publishPartialReport(report)

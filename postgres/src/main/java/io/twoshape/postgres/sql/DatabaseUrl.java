@@ -176,7 +176,7 @@ public record DatabaseUrl(
   }
 
   /** Returns the parameters under pgJDBC's names. */
-  Map<String, String> getJdbcProperties() {
+  public Map<String, String> getJdbcProperties() {
     Map<String, String> properties = new TreeMap<>();
     parameters.forEach(
         (name, value) -> properties.put(Objects.requireNonNull(JDBC_NAMES.get(name)), value));

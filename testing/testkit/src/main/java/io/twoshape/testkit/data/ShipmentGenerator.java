@@ -9,6 +9,11 @@ import java.util.random.RandomGenerator;
 /** Generates rows of {@code examples/shipments.yaml}. It is immutable and thread-safe. */
 public final class ShipmentGenerator {
   public static final String TABLE = "shipments";
+
+  /** On PostgreSQL, the table of rows that refer to a shipment, and its column with that key. */
+  public static final String EVENT_TABLE = "shipment_events";
+
+  public static final String EVENT_COLUMN = "shipment_key";
   public static final String OLD_SHAPE = "v1";
   public static final String NEW_SHAPE = "v2";
   public static final int DEFAULT_ROW_BYTES_MIN = 200;

@@ -3,10 +3,12 @@ package io.twoshape.testkit.fault;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.server.ClusterException;
+import io.twoshape.server.Posix;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.launcher.LocalCluster;
 import io.twoshape.server.launcher.PortAllocator;
 import io.twoshape.server.operator.OperatorClient;
+import io.twoshape.testkit.database.ManagedProcess;
 import io.twoshape.testkit.scenario.Fault;
 import io.twoshape.testkit.scenario.Scenario;
 import java.time.Duration;
@@ -47,6 +49,16 @@ final class FaultActions {
       case CUT_LINK -> link.cutLink();
       case SLOW_LINK -> link.slowLink(slowLink);
     };
+  }
+
+  /** As above, for a kill, restart or freeze of a process that is not a node. */
+  Runnable injectFault(Fault.Kind kind, ManagedProcess process) {
+    if (kind == Fault.Kind.FREEZE) {
+      process.sendSignal(Posix.SIGSTOP);
+      return () -> process.sendSignal(Posix.SIGCONT);
+    }
+    process.kill();
+    return process::start;
   }
 
   // It only sends the signal, because a process can take longer to exit than a seal lasts.

@@ -4,6 +4,8 @@ import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.orchestrator.api.Status;
 import io.twoshape.server.launcher.LocalCluster;
 import io.twoshape.server.operator.OperatorClient;
+import io.twoshape.testkit.database.BenchDatabase;
+import io.twoshape.testkit.database.ManagedProcess;
 import io.twoshape.testkit.measure.RunClock;
 import io.twoshape.testkit.measure.RunLog;
 import io.twoshape.testkit.measure.RunRecorder;
@@ -17,6 +19,7 @@ import io.twoshape.testkit.workload.ToolClient;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntSupplier;
@@ -25,8 +28,14 @@ import java.util.random.RandomGenerator;
 /** Runs a step together with its faults, and then waits until the cluster has fully recovered. */
 public final class FaultInjector {
   private record ChosenFault(
-      String stepName, Fault fault, Fault.Kind kind, String targetName, IntSupplier nodeFinder) {}
+      String stepName,
+      Fault fault,
+      Fault.Kind kind,
+      String targetName,
+      IntSupplier nodeFinder,
+      Optional<ManagedProcess> process) {}
 
+  private final BenchDatabase database;
   private final LocalCluster cluster;
   private final OperatorClient operator;
   private final ToolClient probeClient;
@@ -35,13 +44,14 @@ public final class FaultInjector {
   private final RandomGenerator random;
 
   public FaultInjector(
-      LocalCluster cluster,
+      BenchDatabase database,
       OperatorClient operator,
       LinkControl link,
       ToolClient probeClient,
       RunRecorder recorder,
       long seed) {
-    this.cluster = cluster;
+    this.database = database;
+    cluster = database.getCluster();
     this.operator = operator;
     this.probeClient = probeClient;
     this.recorder = recorder;
@@ -84,17 +94,23 @@ public final class FaultInjector {
       String stepName, Fault fault, Status status, IntSupplier controlLeaderId) {
     Fault.Kind kind = fault.kinds().get(random.nextInt(fault.kinds().size()));
     if (!kind.needsTarget()) {
-      return new ChosenFault(stepName, fault, kind, "link", () -> NodeInfo.NO_NODE);
+      return new ChosenFault(
+          stepName, fault, kind, "link", () -> NodeInfo.NO_NODE, Optional.empty());
     }
     Fault.Target target = fault.targets().get(random.nextInt(fault.targets().size()));
     int shardCount = cluster.getDirectory().getConfig().shardCount();
     int shard = fault.shard() == null ? random.nextInt(shardCount) : fault.shard() % shardCount;
+    Optional<ManagedProcess> process = database.findProcess(target, shard, status.primarySite());
     return new ChosenFault(
         stepName,
         fault,
         kind,
         formatConstant(target),
-        () -> FaultTargets.findNodeId(target, shard, status, controlLeaderId));
+        () ->
+            process.isPresent()
+                ? NodeInfo.NO_NODE
+                : FaultTargets.findNodeId(target, shard, status, controlLeaderId),
+        process);
   }
 
   private void runFault(ChosenFault chosen, EpochWatch watch) {
@@ -110,7 +126,11 @@ public final class FaultInjector {
     }
     int nodeId = chosen.nodeFinder().getAsInt();
     RunClock.sleepFor(fault.delay());
-    Runnable undo = actions.injectFault(chosen.kind(), nodeId, fault.slowLink());
+    Runnable undo =
+        chosen
+            .process()
+            .map(process -> actions.injectFault(chosen.kind(), process))
+            .orElseGet(() -> actions.injectFault(chosen.kind(), nodeId, fault.slowLink()));
     long injectedMicros = RunClock.readMicros();
     try (var _ = new ExitGuard(undo)) {
       RunClock.sleepFor(chosen.kind() == Fault.Kind.RESTART ? Duration.ZERO : fault.duration());

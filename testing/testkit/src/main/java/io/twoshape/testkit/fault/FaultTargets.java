@@ -22,6 +22,7 @@ final class FaultTargets {
       case SOURCE_FOLLOWER -> findShardFollowerId(status, source, shard);
       case TARGET_LEADER -> ShardLeaders.findLeaderIds(status, source.getOther())[shard];
       case TARGET_FOLLOWER -> findShardFollowerId(status, source.getOther(), shard);
+      case PGBOUNCER, ROUTER -> throw new IllegalArgumentException(target + " is not a node");
     };
   }
 

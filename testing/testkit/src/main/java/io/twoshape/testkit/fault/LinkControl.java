@@ -5,6 +5,7 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.rpc.emulation.LinkConditions;
 import io.twoshape.server.config.NodeEntry;
 import io.twoshape.server.launcher.LocalCluster;
+import io.twoshape.testkit.database.BenchDatabase;
 import io.twoshape.testkit.measure.RunRecorder;
 import io.twoshape.testkit.scenario.Scenario;
 import java.time.Duration;
@@ -17,14 +18,16 @@ import java.util.stream.Stream;
 
 /** Layers temporary conditions over a cluster's emulated link. It is thread-safe. */
 public final class LinkControl {
+  private final BenchDatabase database;
   private final LocalCluster cluster;
   private final RunRecorder recorder;
   private final LinkConditions normal;
   private final List<UnaryOperator<LinkConditions>> overrides = new ArrayList<>();
 
-  public LinkControl(LocalCluster cluster, RunRecorder recorder) {
+  public LinkControl(BenchDatabase database, RunRecorder recorder) {
     this.recorder = recorder;
-    this.cluster = cluster;
+    this.database = database;
+    cluster = database.getCluster();
     normal = cluster.getDirectory().readLinkConditions();
   }
 
@@ -34,7 +37,7 @@ public final class LinkControl {
   public static LinkConditions convertLink(Scenario.Link link, int storeNodesPerSite) {
     return new LinkConditions(
         TimeUnit.MICROSECONDS.convert(link.roundTrip()),
-        (long) Math.ceil(link.replicationMbitPerSecond() * 1e6 / storeNodesPerSite),
+        (long) Math.ceil(link.replicationMbitPerSecond() * 1e6 / Math.max(1, storeNodesPerSite)),
         0,
         List.of());
   }
@@ -99,6 +102,7 @@ public final class LinkControl {
     for (UnaryOperator<LinkConditions> override : overrides) {
       conditions = override.apply(conditions);
     }
+    database.setLinkConditions(conditions);
     cluster.setLinkConditions(conditions).forEach(recorder::addFaultWarning);
   }
 

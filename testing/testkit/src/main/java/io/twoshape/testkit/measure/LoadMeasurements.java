@@ -14,6 +14,7 @@ import java.util.TreeMap;
  * @param stragglerOutcomes how the writes of frozen clients ended: an error code or {@link
  *     #APPLIED}
  * @param unansweredWriteOutcomes likewise, what became of the writes that timed out
+ * @param retries the attempts that SQL clients repeated, by their error
  */
 public record LoadMeasurements(
     LatencySeries reads,
@@ -26,7 +27,8 @@ public record LoadMeasurements(
     Map<ErrorCode, Long> writeRefusals,
     Map<ErrorCode, RequestFailures> failures,
     Map<String, Long> stragglerOutcomes,
-    Map<String, Long> unansweredWriteOutcomes) {
+    Map<String, Long> unansweredWriteOutcomes,
+    Map<String, Long> retries) {
   public static final String APPLIED = "APPLIED";
 
   public static LoadMeasurements createEmpty() {
@@ -40,6 +42,7 @@ public record LoadMeasurements(
         new EnumMap<>(ErrorCode.class),
         new EnumMap<>(ErrorCode.class),
         new EnumMap<>(ErrorCode.class),
+        new TreeMap<>(),
         new TreeMap<>(),
         new TreeMap<>());
   }
@@ -56,6 +59,7 @@ public record LoadMeasurements(
     other.failures.forEach((code, counts) -> failures.merge(code, counts, RequestFailures::add));
     other.unansweredWriteOutcomes.forEach(
         (outcome, count) -> unansweredWriteOutcomes.merge(outcome, count, Long::sum));
+    other.retries.forEach((cause, count) -> retries.merge(cause, count, Long::sum));
     other.stragglerOutcomes.forEach(
         (outcome, count) -> stragglerOutcomes.merge(outcome, count, Long::sum));
   }

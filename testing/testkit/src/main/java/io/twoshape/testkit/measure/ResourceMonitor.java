@@ -1,9 +1,13 @@
 package io.twoshape.testkit.measure;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.server.config.ConfigurationException;
 import io.twoshape.server.config.NodeEntry;
 import io.twoshape.server.launcher.LocalCluster;
+import io.twoshape.testkit.database.BenchDatabase;
+import io.twoshape.testkit.database.ManagedProcess;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,25 +32,39 @@ public final class ResourceMonitor {
   private record NodeProcess(NodeInfo.Role role, ProcessHandle handle) {}
 
   private final LocalCluster cluster;
+  private final List<ManagedProcess> managedProcesses;
   private final HeapMonitor heaps;
   // An exited process keeps its last reading, so that a restart does not lower the total.
   private final Map<NodeProcess, Double> cpuSeconds = new ConcurrentHashMap<>();
+  private final Table<ManagedProcess.Role, ProcessHandle, Double> managedCpuSeconds =
+      HashBasedTable.create();
   private final Map<Integer, RunLog.NodeResources> resourcesByNode = new TreeMap<>();
   private double nextSampleSeconds;
 
-  public ResourceMonitor(LocalCluster cluster, HeapMonitor heaps) {
-    this.cluster = cluster;
+  public ResourceMonitor(BenchDatabase database, HeapMonitor heaps) {
+    cluster = database.getCluster();
+    managedProcesses = database.listProcesses();
     this.heaps = heaps;
     sampleNodes(0);
   }
 
   /** Returns the CPU seconds used so far. */
-  public RunLog.CpuUsage measureCpu() {
+  public synchronized RunLog.CpuUsage measureCpu() {
+    for (ManagedProcess process : managedProcesses) {
+      process
+          .findProcess()
+          .ifPresent(
+              handle ->
+                  managedCpuSeconds
+                      .row(process.getRole())
+                      .merge(handle, ProcessTrees.readCpuSeconds(handle), Math::max));
+    }
     cpuSeconds.replaceAll(
         (process, previous) -> Math.max(previous, readCpuSeconds(process.handle())));
     return new RunLog.CpuUsage(
-        sumCpuSeconds(NodeInfo.Role.STORE),
+        sumCpuSeconds(NodeInfo.Role.STORE) + sumCpuSeconds(ManagedProcess.Role.SERVER),
         sumCpuSeconds(NodeInfo.Role.CONTROL),
+        sumCpuSeconds(ManagedProcess.Role.ROUTE),
         readCpuSeconds(ProcessHandle.current()));
   }
 
@@ -101,6 +119,10 @@ public final class ResourceMonitor {
         .filter(entry -> entry.getKey().role() == role)
         .mapToDouble(Map.Entry::getValue)
         .sum();
+  }
+
+  private double sumCpuSeconds(ManagedProcess.Role role) {
+    return managedCpuSeconds.row(role).values().stream().mapToDouble(Double::doubleValue).sum();
   }
 
   private static double readCpuSeconds(ProcessHandle process) {

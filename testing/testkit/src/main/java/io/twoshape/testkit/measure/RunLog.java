@@ -57,12 +57,13 @@ public record RunLog(
   public record StepRecord(String name, StepKind kind, Interval interval, CpuUsage cpuCores) {}
 
   /** CPU seconds, or cores once divided by a duration. Nodes on other machines count as 0. */
-  public record CpuUsage(double store, double control, double generator) {
+  public record CpuUsage(double store, double control, double route, double generator) {
     public CpuUsage computeCoresSince(CpuUsage earlier, double seconds) {
       double divisor = Math.max(seconds, 1e-3);
       return new CpuUsage(
           (store - earlier.store) / divisor,
           (control - earlier.control) / divisor,
+          (route - earlier.route) / divisor,
           (generator - earlier.generator) / divisor);
     }
   }
@@ -86,7 +87,7 @@ public record RunLog(
   /**
    * One injected fault.
    *
-   * @param nodeId 0 for a fault of the link
+   * @param nodeId 0 for a fault of the link, or of a process that is not a node
    * @param insideSwitch whether a probe sent after the injection still found the source sealed
    */
   public record FaultRecord(

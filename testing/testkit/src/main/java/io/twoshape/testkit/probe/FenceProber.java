@@ -5,7 +5,6 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.row.Mutation;
-import io.twoshape.core.row.Row;
 import io.twoshape.orchestrator.api.Status;
 import io.twoshape.testkit.data.ShipmentGenerator;
 import io.twoshape.testkit.measure.RunClock;
@@ -91,8 +90,10 @@ public final class FenceProber {
   private void sendProbe(Event.Probe probe) {
     long sequence = ++probeCount;
     String key = workload.keys().getPrefix() + "probe-" + sequence;
-    Mutation mutation =
-        new Mutation(Mutation.Kind.PUT, key, Row.of("status", "probe"), Mutation.ANY_VERSION);
+    sender.prepareWrite(probe, key).ifPresent(mutation -> sendWrite(probe, mutation));
+  }
+
+  private void sendWrite(Event.Probe probe, Mutation mutation) {
     long sentMicros = RunClock.readMicros();
     outstandingCount++;
     sender.sendWrite(

@@ -47,6 +47,7 @@ public record BenchReport(
     Map<ErrorCode, Long> readRefusals,
     Map<ErrorCode, RequestFailures> requestFailures,
     Map<String, Long> unansweredWriteOutcomes,
+    Map<String, Long> retries,
     CheckReport check,
     List<StepReport> steps,
     List<CutoverReport> switches,

@@ -25,7 +25,7 @@ public record GeneratorReport(
     int generatorCount,
     @Nullable RunLog run,
     LoadMeasurements measurements) {
-  public static final int FORMAT_VERSION = 2;
+  public static final int FORMAT_VERSION = 3;
 
   /** Reads one report from each generator of a run, and returns them in the generators' order. */
   public static List<GeneratorReport> readAll(List<Path> files) throws IOException {

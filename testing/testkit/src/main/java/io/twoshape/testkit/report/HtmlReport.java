@@ -120,7 +120,14 @@ public final class HtmlReport {
                 fault.insideSwitch()));
     addTable(
         "Steps",
-        List.of("At (s)", "Step", "Seconds", "Store cores", "Control cores", "Generator cores"),
+        List.of(
+            "At (s)",
+            "Step",
+            "Seconds",
+            "Store cores",
+            "Control cores",
+            "Route cores",
+            "Generator cores"),
         report.steps(),
         step ->
             List.of(
@@ -129,6 +136,7 @@ public final class HtmlReport {
                 step.seconds(),
                 step.cpuCores().store(),
                 step.cpuCores().control(),
+                step.cpuCores().route(),
                 step.cpuCores().generator()));
     addTable(
         "Latency per window (ms)",

@@ -107,6 +107,7 @@ public final class ReportBuilder {
         measurements.readRefusals(),
         measurements.failures(),
         measurements.unansweredWriteOutcomes(),
+        measurements.retries(),
         check,
         run.steps().stream().map(this::describeStep).toList(),
         switches,

@@ -56,7 +56,7 @@ public final class ReportSummary {
     RunLog.Parameters run = report.parameters();
     figures.put(
         "Scenario",
-        "%s, seed %d: %,d rows, %d shards on %d store nodes, %d clients"
+        "%s, seed %d: %,d rows, %d shards on %d servers, %d clients"
             .formatted(
                 run.scenario(),
                 run.seed(),
@@ -171,8 +171,9 @@ public final class ReportSummary {
                     "Baseline CPU cores",
                     report.nodes().isEmpty()
                         ? "generator %.1f".formatted(cores.generator())
-                        : "store %.1f, control %.1f, generator %.1f"
-                            .formatted(cores.store(), cores.control(), cores.generator())));
+                        : "store %.1f, control %.1f, route %.1f, generator %.1f"
+                            .formatted(
+                                cores.store(), cores.control(), cores.route(), cores.generator())));
     report.nodes().stream()
         .max(Comparator.comparingLong(RunLog.NodeResources::peakRssMib))
         .ifPresent(
@@ -187,6 +188,16 @@ public final class ReportSummary {
       figures.put(
           "Unanswered writes", "resolved afterwards as " + report.unansweredWriteOutcomes());
     }
+    report.retries().entrySet().stream()
+        .max(Map.Entry.comparingByValue())
+        .ifPresent(
+            commonest ->
+                figures.put(
+                    "Retried attempts",
+                    "%,d; the most frequent cause: %s"
+                        .formatted(
+                            report.retries().values().stream().mapToLong(Long::longValue).sum(),
+                            commonest.getKey())));
     if (!report.faults().isEmpty()) {
       figures.put(
           "Faults",

@@ -72,9 +72,10 @@ final class StoreWorkloadClient implements WorkloadClient {
   }
 
   @Override
-  public void scanPage(String shape, int shard, String afterKey, Consumer<ScanResult> onResult) {
+  public void scanPage(
+      String table, String shape, int shard, String afterKey, Consumer<ScanResult> onResult) {
     router.scan(
-        ShipmentGenerator.TABLE,
+        table,
         shape,
         shard,
         new Operation.Scan(afterKey, Limits.BATCH_ROW_COUNT_MAX, false),

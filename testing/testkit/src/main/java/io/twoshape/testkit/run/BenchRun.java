@@ -9,10 +9,10 @@ import io.twoshape.server.config.ClusterConfig;
 import io.twoshape.server.config.ClusterDirectory;
 import io.twoshape.server.launcher.LocalCluster;
 import io.twoshape.testkit.data.ShipmentGenerator;
+import io.twoshape.testkit.database.BenchDatabase;
 import io.twoshape.testkit.fault.LinkControl;
 import io.twoshape.testkit.measure.RunListener;
 import io.twoshape.testkit.report.GeneratorReport;
-import io.twoshape.testkit.rowstore.StoreConnector;
 import io.twoshape.testkit.scenario.Scenario;
 import io.twoshape.testkit.workload.ClientLoops;
 import io.twoshape.testkit.workload.GeneratorShare;
@@ -34,15 +34,16 @@ public final class BenchRun {
 
   /** Runs {@code scenario} on a running cluster and writes the history file. */
   public static GeneratorReport runScenario(
-      Scenario scenario, RunOptions options, LocalCluster cluster, RunListener listener)
+      Scenario scenario, RunOptions options, BenchDatabase database, RunListener listener)
       throws IOException {
+    LocalCluster cluster = database.getCluster();
     ClusterDirectory directory = cluster.getDirectory();
     GeneratorShare share = options.share();
     KeySpace keys = new KeySpace(options.seed(), scenario.rows().count(), share);
     String planText = TextFiles.read(options.planFile());
     HistoryHeader header =
         new HistoryHeader(
-            TextFiles.read(options.schemaFile()),
+            database.readSchemaText(),
             List.of(planText),
             TimeUnit.MICROSECONDS.convert(options.clockError()));
     Optional<List<Integer>> clientCores = findClientCores(directory.getConfig());
@@ -52,7 +53,7 @@ public final class BenchRun {
             ? options.loopCount()
             : LoadGenerator.computeLoopCount(scenario, share, coreCount);
     int rowLoopCount = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4);
-    WorkloadConnector connector = new StoreConnector(directory);
+    WorkloadConnector connector = database.prepareRun(scenario);
     // Probes and bulk transfers have their own loops, so that they and the load do not delay each
     // other.
     try (ClientLoops probeLoop = new ClientLoops(connector, "probe", 1)) {
@@ -66,12 +67,12 @@ public final class BenchRun {
         Workload workload = createWorkload(scenario, options, cluster, keys, history);
         RunContext context =
             new RunContext(
-                cluster,
+                database,
                 workload,
                 loadLoops,
                 probeClient,
                 new RowLoader(connectRowClients(rowLoops), workload, listener),
-                new RowAuditor(connectRowClients(rowLoops), workload, listener),
+                new RowAuditor(database, connectRowClients(rowLoops), workload, listener),
                 progress,
                 listener);
         return share.isCoordinator()

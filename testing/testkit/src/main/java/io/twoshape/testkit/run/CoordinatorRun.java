@@ -1,9 +1,10 @@
 package io.twoshape.testkit.run;
 
-import io.twoshape.core.cluster.NodeInfo;
+import com.google.common.base.Throwables;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.server.ClusterException;
 import io.twoshape.server.operator.OperatorClient;
+import io.twoshape.testkit.database.BenchDatabase;
 import io.twoshape.testkit.fault.NodeFaults;
 import io.twoshape.testkit.measure.LoadMeasurements;
 import io.twoshape.testkit.measure.RunClock;
@@ -36,8 +37,13 @@ final class CoordinatorRun {
 
   GeneratorReport coordinateRun(Command.Start startCommand) {
     long startMicros = RunClock.readMicros();
-    context.loadRows();
-    progress.awaitFollowers(ProgressRows.LOADED);
+    RunRecorder loadRecorder = new RunRecorder(listener, startMicros);
+    if (!runOrRecordFailure(loadRecorder, this::loadRows)) {
+      double seconds = loadRecorder.measureElapsedSeconds();
+      return context.createReport(
+          loadRecorder.buildLog(describeParameters(), seconds, seconds, 0),
+          LoadMeasurements.createEmpty());
+    }
     double loadSeconds = RunClock.measureSecondsSince(startMicros);
     saveDisks();
 
@@ -48,12 +54,13 @@ final class CoordinatorRun {
     runOrRecordFailure(
         recorder, () -> new StepRunner(context, startCommand, load, recorder).runSteps());
     progress.publishStage(ProgressRows.STOPPING);
-    LoadMeasurements measurements = load.stopLoad();
+    LoadMeasurements measurements = LoadMeasurements.createEmpty();
+    runOrRecordFailure(recorder, () -> measurements.addAll(load.stopLoad()));
     double durationSeconds = recorder.measureElapsedSeconds();
 
     runOrRecordFailure(recorder, this::coordinateAudit);
     progress.publishStage(ProgressRows.FINISHED);
-    OperatorClient operator = new OperatorClient(context.cluster().getDirectory());
+    OperatorClient operator = new OperatorClient(context.getCluster().getDirectory());
     runOrRecordFailure(recorder, () -> recorder.setControlHistory(operator.getHistory()));
     return context.createReport(
         recorder.buildLog(
@@ -64,11 +71,18 @@ final class CoordinatorRun {
         measurements);
   }
 
+  private void loadRows() {
+    context.loadRows();
+    progress.awaitFollowers(ProgressRows.LOADED);
+    context.database().finishLoading();
+  }
+
   private void coordinateAudit() {
     progress.awaitFollowers(ProgressRows.STOPPING);
     long startMicros = RunClock.readMicros();
     progress.publishStage(ProgressRows.AUDITING);
-    Map<Integer, String> shapesByAuditId = context.auditor().auditReadableShapes();
+    Map<Integer, BenchDatabase.TableShape> shapesByAuditId =
+        context.auditor().auditReadableShapes();
     progress.awaitFollowers(ProgressRows.FINISHED);
     shapesByAuditId.forEach(
         (auditId, shape) -> context.auditor().completeAudit(auditId, shape, startMicros));
@@ -79,22 +93,26 @@ final class CoordinatorRun {
     if (workload.scenario().hasFault(kind -> kind == Fault.Kind.RESTORE_DISK)) {
       listener.onStageStarted("save every node's disk", "");
       context
-          .cluster()
+          .getCluster()
           .getDirectory()
           .getConfig()
           .nodes()
-          .forEach(node -> new NodeFaults(context.cluster()).saveDisk(node.id()));
-      context.cluster().awaitReady(Duration.ofMinutes(3));
+          .forEach(node -> new NodeFaults(context.getCluster()).saveDisk(node.id()));
+      context.getCluster().awaitReady(Duration.ofMinutes(3));
     }
   }
 
   // The history up to a failure is still checked and reported.
-  private static void runOrRecordFailure(RunRecorder recorder, Runnable stage) {
+  private static boolean runOrRecordFailure(RunRecorder recorder, Runnable stage) {
     try {
       stage.run();
+      return true;
     } catch (ClusterException e) {
       recorder.recordFailure(String.valueOf(e.getMessage()));
+    } catch (RuntimeException e) {
+      recorder.recordFailure(Throwables.getStackTraceAsString(e));
     }
+    return false;
   }
 
   private RunLog.Parameters describeParameters() {
@@ -105,7 +123,7 @@ final class CoordinatorRun {
         scenario.rows().count(),
         scenario.clients().count(),
         workload.shardCount(),
-        context.cluster().getDirectory().getConfig().selectNodes(NodeInfo.Role.STORE).size(),
+        context.database().countServers(),
         scenario.load().writesPerSecond(),
         scenario.load().readsPerSecond(),
         workload.roundTrip().toNanos() / 1e6,

@@ -18,14 +18,12 @@ import io.twoshape.testkit.probe.GateWatch;
 import io.twoshape.testkit.scenario.Scenario;
 import io.twoshape.testkit.workload.ToolClient;
 import io.twoshape.testkit.workload.Workload;
-import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the operator's commands, and records each in the history. */
 final class MigrationOperator {
-  private static final Duration COMMAND_TIMEOUT = Duration.ofHours(1);
 
   private final OperatorClient operator;
   private final Command.Start startCommand;
@@ -177,7 +175,7 @@ final class MigrationOperator {
     return operator
         .execute(
             command,
-            COMMAND_TIMEOUT,
+            workload.scenario().stepTimeout(),
             waiting -> listener.onProgress(Double.NaN, "waiting: " + waiting.blocker()))
         .epoch();
   }

@@ -17,8 +17,10 @@ final class Preconditions {
 
   static void requireRunnable(Scenario scenario, ClusterConfig config, Epoch epoch) {
     Table table = epoch.findTable(ShipmentGenerator.TABLE);
-    if (table == null
-        || !table.shape().name().equals(ShipmentGenerator.OLD_SHAPE)
+    // A cluster on PostgreSQL learns of a table with its first migration.
+    if ((table == null
+            ? scenario.postgres() == null
+            : !table.shape().name().equals(ShipmentGenerator.OLD_SHAPE))
         || epoch.phase() != Phase.BASELINE
         || epoch.primarySite() != Site.A) {
       throw new ClusterException(

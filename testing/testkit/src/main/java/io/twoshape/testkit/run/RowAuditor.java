@@ -2,9 +2,8 @@ package io.twoshape.testkit.run;
 
 import io.twoshape.checker.history.Event;
 import io.twoshape.core.row.VersionedRow;
-import io.twoshape.core.schema.Shape;
-import io.twoshape.core.schema.Table;
-import io.twoshape.testkit.data.ShipmentGenerator;
+import io.twoshape.testkit.database.BenchDatabase;
+import io.twoshape.testkit.database.BenchDatabase.TableShape;
 import io.twoshape.testkit.measure.RunClock;
 import io.twoshape.testkit.measure.RunListener;
 import io.twoshape.testkit.task.TaskGroup;
@@ -14,7 +13,6 @@ import io.twoshape.testkit.workload.Workload;
 import io.twoshape.testkit.workload.WorkloadClient;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -27,13 +25,16 @@ final class RowAuditor {
 
   private static final int PARALLELISM = 2 * Runtime.getRuntime().availableProcessors();
 
+  private final BenchDatabase database;
   private final List<ToolClient> clients;
   private final Workload workload;
   private final RunListener listener;
   private final int rowCount;
   private final int rangeCountPerShard;
 
-  RowAuditor(List<ToolClient> clients, Workload workload, RunListener listener) {
+  RowAuditor(
+      BenchDatabase database, List<ToolClient> clients, Workload workload, RunListener listener) {
+    this.database = database;
     this.clients = clients;
     this.workload = workload;
     this.listener = listener;
@@ -42,7 +43,7 @@ final class RowAuditor {
   }
 
   /** Scans the run's keys in the shards of {@code share}. */
-  void auditRows(int auditId, String shape, GeneratorShare share) {
+  void auditRows(int auditId, TableShape shape, GeneratorShare share) {
     RowProgress progress = new RowProgress(listener, rowCount, share);
     Consumer<List<VersionedRow>> onRows =
         rows -> {
@@ -63,45 +64,49 @@ final class RowAuditor {
   }
 
   /** Scans this generator's shards in every readable shape. Steps use the lower audit ids. */
-  Map<Integer, String> auditReadableShapes() {
-    Table table =
-        Objects.requireNonNull(clients.getFirst().fetchEpoch().findTable(ShipmentGenerator.TABLE));
-    Map<Integer, String> shapesByAuditId = new TreeMap<>();
-    for (Shape shape : table.getReadableShapes()) {
+  Map<Integer, TableShape> auditReadableShapes() {
+
+    Map<Integer, TableShape> shapesByAuditId = new TreeMap<>();
+    for (TableShape shape : database.listReadableShapes(clients.getFirst().fetchEpoch())) {
       int auditId = workload.scenario().steps().size() + shapesByAuditId.size();
-      listener.onStageStarted("audit every row in shape " + shape.name(), "");
-      auditRows(auditId, shape.name(), workload.share());
-      shapesByAuditId.put(auditId, shape.name());
+      listener.onStageStarted(
+          "audit every row of " + shape.table() + " in shape " + shape.shape(), "");
+      auditRows(auditId, shape, workload.share());
+      shapesByAuditId.put(auditId, shape);
     }
     return shapesByAuditId;
   }
 
   /** Declares that every shard has been scanned since {@code startMicros}, by any generator. */
-  void completeAudit(int auditId, String shape, long startMicros) {
+  void completeAudit(int auditId, TableShape shape, long startMicros) {
     workload
         .history()
         .record(
             new Event.Audit(
-                auditId, ShipmentGenerator.TABLE, shape, startMicros, RunClock.readMicros()));
+                auditId, shape.table(), shape.shape(), startMicros, RunClock.readMicros()));
   }
 
-  private void recordRow(int auditId, String shape, VersionedRow row) {
+  private void recordRow(int auditId, TableShape shape, VersionedRow row) {
     workload
         .history()
         .record(
             new Event.AuditRow(
-                auditId, ShipmentGenerator.TABLE, shape, row.key(), row.version(), row.columns()));
+                auditId, shape.table(), shape.shape(), row.key(), row.version(), row.columns()));
   }
 
   private void scanRange(
-      ToolClient client, String shape, int shard, int range, Consumer<List<VersionedRow>> onRows) {
+      ToolClient client,
+      TableShape shape,
+      int shard,
+      int range,
+      Consumer<List<VersionedRow>> onRows) {
     Predicate<String> isInRange =
         range == rangeCountPerShard - 1
             ? key -> key.startsWith(workload.keys().getPrefix())
             : isAtMost(formatRangeEnd(range));
     String afterKey = range == 0 ? workload.keys().getPrefix() : formatRangeEnd(range - 1);
     while (afterKey != null && isInRange.test(afterKey)) {
-      WorkloadClient.Page page = client.scanPage(shape, shard, afterKey);
+      WorkloadClient.Page page = client.scanPage(shape.table(), shape.shape(), shard, afterKey);
       onRows.accept(page.rows().stream().filter(row -> isInRange.test(row.key())).toList());
       afterKey = page.resumeAfterKey();
     }

@@ -1,6 +1,7 @@
 package io.twoshape.testkit.run;
 
 import io.twoshape.server.launcher.LocalCluster;
+import io.twoshape.testkit.database.BenchDatabase;
 import io.twoshape.testkit.measure.LoadMeasurements;
 import io.twoshape.testkit.measure.RunListener;
 import io.twoshape.testkit.measure.RunLog;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The open resources of one generator process. */
 record RunContext(
-    LocalCluster cluster,
+    BenchDatabase database,
     Workload workload,
     ClientLoops loops,
     ToolClient probeClient,
@@ -20,6 +21,10 @@ record RunContext(
     RowAuditor auditor,
     ProgressRows progress,
     RunListener listener) {
+
+  LocalCluster getCluster() {
+    return database.getCluster();
+  }
 
   void loadRows() {
     listener.onStageStarted(

@@ -15,6 +15,5 @@ public record RunOptions(
     GeneratorShare share,
     int loopCount,
     Duration clockError,
-    Path schemaFile,
     Path planFile,
     Path historyFile) {}

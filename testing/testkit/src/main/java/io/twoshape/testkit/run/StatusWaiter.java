@@ -9,12 +9,11 @@ import io.twoshape.testkit.scenario.Action;
 import java.time.Duration;
 
 /** Polls the control leader's status until it shows a condition, and reports the progress. */
-record StatusWaiter(OperatorClient operator, RunListener listener) {
-  private static final Duration TASK_TIMEOUT = Duration.ofHours(1);
+record StatusWaiter(OperatorClient operator, Duration taskTimeout, RunListener listener) {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   void awaitTask(Action.Await await) {
-    Deadline deadline = Deadline.after(TASK_TIMEOUT);
+    Deadline deadline = Deadline.after(taskTimeout);
     while (true) {
       Status.BackgroundWork work = operator.getStatusSummary().work();
       Status.Progress progress =

@@ -3,6 +3,9 @@ package io.twoshape.testkit.run;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.server.ClusterException;
 import io.twoshape.server.operator.OperatorClient;
+import io.twoshape.testkit.data.ShipmentGenerator;
+import io.twoshape.testkit.database.BenchDatabase;
+import io.twoshape.testkit.database.ManagedProcess;
 import io.twoshape.testkit.fault.ColdRestart;
 import io.twoshape.testkit.fault.FaultInjector;
 import io.twoshape.testkit.fault.LinkControl;
@@ -52,7 +55,7 @@ final class StepRunner {
     this.load = load;
     this.recorder = recorder;
     scenario = context.workload().scenario();
-    operatorClient = new OperatorClient(context.cluster().getDirectory());
+    operatorClient = new OperatorClient(context.getCluster().getDirectory());
     operator =
         new MigrationOperator(
             operatorClient,
@@ -62,18 +65,18 @@ final class StepRunner {
             context.probeClient(),
             recorder,
             context.listener());
-    waiter = new StatusWaiter(operatorClient, context.listener());
-    link = new LinkControl(context.cluster(), recorder);
+    waiter = new StatusWaiter(operatorClient, scenario.stepTimeout(), context.listener());
+    link = new LinkControl(context.database(), recorder);
     faults =
         new FaultInjector(
-            context.cluster(),
+            context.database(),
             operatorClient,
             link,
             context.probeClient(),
             recorder,
             context.workload().seed());
-    heaps = new HeapMonitor(context.cluster().getDirectory(), scenario.heapSampleInterval());
-    resources = new ResourceMonitor(context.cluster(), heaps);
+    heaps = new HeapMonitor(context.getCluster().getDirectory(), scenario.heapSampleInterval());
+    resources = new ResourceMonitor(context.database(), heaps);
     localNodeIds = resources.getResources().stream().map(RunLog.NodeResources::id).toList();
   }
 
@@ -110,13 +113,19 @@ final class StepRunner {
   }
 
   private void runStep(int index, ScenarioStep step) {
-    long startMicros = RunClock.readMicros();
     context.listener().onStageStarted(step.name(), step.note());
     RunLog.CpuUsage cpuBefore = resources.measureCpu();
-    faults.runWithFaults(step, () -> runAction(index, step.action()));
+    long startMicros = RunClock.readMicros();
+    try {
+      faults.runWithFaults(step, () -> runAction(index, step.action()));
+    } finally {
+      recordStep(step, recorder.measureInterval(startMicros), cpuBefore);
+    }
     requireProcessesHealthy();
+  }
+
+  private void recordStep(ScenarioStep step, Interval interval, RunLog.CpuUsage cpuBefore) {
     RunLog.CpuUsage cpuAfter = resources.measureCpu();
-    Interval interval = recorder.measureInterval(startMicros);
     recorder.addStep(
         new RunLog.StepRecord(
             step.name(),
@@ -136,12 +145,14 @@ final class StepRunner {
       case Action.LaggedCutover injection -> injectLag(injection);
       case Action.ControlWindows windows -> runControlWindows(windows);
       case Action.RestartSite restart ->
-          new ColdRestart(context.cluster()).restartSite(restart.site(), recorder);
+          new ColdRestart(context.getCluster()).restartSite(restart.site(), recorder);
       case Action.RunCommand run -> operator.runCommand(run.command());
       case Action.Audit audit -> {
         long startMicros = RunClock.readMicros();
-        context.auditor().auditRows(index, audit.shape(), GeneratorShare.WHOLE);
-        context.auditor().completeAudit(index, audit.shape(), startMicros);
+        BenchDatabase.TableShape shape =
+            new BenchDatabase.TableShape(ShipmentGenerator.TABLE, audit.shape());
+        context.auditor().auditRows(index, shape, GeneratorShare.WHOLE);
+        context.auditor().completeAudit(index, shape, startMicros);
       }
       case Action.ClientAction clientAction -> {
         sleepWithProgress(load.computeDelay(clientAction));
@@ -220,11 +231,16 @@ final class StepRunner {
   // Every injected fault is undone by now, so a missing process has crashed.
   private void requireProcessesHealthy() {
     context.loops().requireHealthy();
+    for (ManagedProcess process : context.database().listProcesses()) {
+      if (process.findProcess().isEmpty()) {
+        throw new ClusterException("a process has exited; see " + process.getLogFile());
+      }
+    }
     for (int nodeId : localNodeIds) {
-      if (!context.cluster().isRunning(nodeId)) {
+      if (!context.getCluster().isRunning(nodeId)) {
         throw new ClusterException(
             "node %d has exited; see %s"
-                .formatted(nodeId, context.cluster().getDirectory().getLogFile(nodeId)));
+                .formatted(nodeId, context.getCluster().getDirectory().getLogFile(nodeId)));
       }
     }
   }

@@ -39,6 +39,10 @@ public record Fault(
       return this != CUT_LINK && this != SLOW_LINK;
     }
 
+    boolean worksOnPostgres() {
+      return this == KILL || this == FREEZE || this == RESTART || !needsTarget();
+    }
+
     public boolean needsLinkEmulation() {
       return this == ISOLATE || !needsTarget();
     }
@@ -57,7 +61,19 @@ public record Fault(
     SOURCE_LEADER,
     SOURCE_FOLLOWER,
     TARGET_LEADER,
-    TARGET_FOLLOWER
+    TARGET_FOLLOWER,
+    PGBOUNCER,
+    ROUTER;
+
+    public boolean isControlNode() {
+      return this == CONTROL_LEADER || this == CONTROL_FOLLOWER;
+    }
+
+    boolean existsOn(boolean postgres) {
+      return postgres
+          ? this != SOURCE_FOLLOWER && this != TARGET_FOLLOWER
+          : this != PGBOUNCER && this != ROUTER;
+    }
   }
 
   /** The event that starts the delay. */

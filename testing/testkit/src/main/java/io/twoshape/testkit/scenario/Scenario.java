@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param pauseLimit the longest write pause that the checker accepts
  * @param expectedFailures the codes with which requests may fail without failing the run
  * @param heapSampleInterval how often each node's live heap is read; 0 for never
+ * @param stepTimeout how long one command or task of a step may take
+ * @param postgres null for a run on the row store
  * @param decideAt where each cutover is decided; null for the default
  */
 public record Scenario(
@@ -28,6 +30,8 @@ public record Scenario(
     Duration pauseLimit,
     List<ErrorCode> expectedFailures,
     Duration heapSampleInterval,
+    Duration stepTimeout,
+    @Nullable PostgresSetup postgres,
     @Nullable DecisionSite decideAt,
     List<ScenarioStep> steps) {
 
@@ -94,6 +98,8 @@ public record Scenario(
         pauseLimit,
         expectedFailures,
         heapSampleInterval,
+        stepTimeout,
+        postgres,
         decideAt,
         steps);
   }

@@ -6,6 +6,7 @@ import io.twoshape.orchestrator.api.DecisionSite;
 import io.twoshape.plan.input.InvalidInputException;
 import io.twoshape.plan.input.TextFiles;
 import io.twoshape.plan.input.YamlNode;
+import io.twoshape.postgres.PostgresProvider;
 import io.twoshape.server.config.NodeSettings;
 import io.twoshape.server.config.TopologyFile;
 import io.twoshape.testkit.data.ShipmentGenerator;
@@ -67,9 +68,12 @@ public final class ScenarioFile {
                 "pause_limit",
                 "expected_failures",
                 "heap_sample_interval",
+                "step_timeout",
+                "postgres",
                 "decide_at",
                 "steps");
-    Scenario.ClusterSize cluster = parseCluster(getSection(root, "cluster"));
+    boolean usesPostgres = root.find("postgres").isPresent();
+    Scenario.ClusterSize cluster = parseCluster(getSection(root, "cluster"), usesPostgres);
     Scenario.Link link =
         parseLink(
             getSection(root, "link").allowKeys("round_trip", "replication_mbit_per_second"),
@@ -79,7 +83,7 @@ public final class ScenarioFile {
         cluster,
         link,
         parseRows(root.get("rows"), file),
-        parseClients(getSection(root, "clients")),
+        parseClients(getSection(root, "clients"), usesPostgres),
         parseLoad(root.get("load")),
         parseCutoverWindow(getSection(root, "cutover_window")),
         root.getDuration("pause_limit", Duration.ofSeconds(2)),
@@ -87,8 +91,13 @@ public final class ScenarioFile {
             .map(code -> code.asEnum(ErrorCode.class))
             .toList(),
         root.getDuration("heap_sample_interval", Duration.ZERO),
+        getPositiveDuration(root, "step_timeout", Duration.ofHours(1)),
+        root.find("postgres")
+            .map(node -> PostgresSetup.parse(node, cluster.shardCount()))
+            .orElse(null),
         root.find("decide_at").map(site -> site.asEnum(DecisionSite.class)).orElse(null),
-        new StepParser(new FaultParser(cluster.shardCount(), link)).parseSteps(root.get("steps")));
+        new StepParser(new FaultParser(cluster.shardCount(), link, usesPostgres))
+            .parseSteps(root.get("steps")));
   }
 
   static Scenario.Link parseLink(YamlNode node, Scenario.Link defaults) {
@@ -102,7 +111,10 @@ public final class ScenarioFile {
     return parent.find(key).orElse(EMPTY_SECTION);
   }
 
-  private static Scenario.ClusterSize parseCluster(YamlNode node) {
+  private static Scenario.ClusterSize parseCluster(YamlNode node, boolean usesPostgres) {
+    if (usesPostgres) {
+      node.allowKeys("shards", "control_nodes_per_site", "settings");
+    }
     node.allowKeys(
         "shards", "nodes_per_site", "control_nodes_per_site", "replication_factor", "settings");
     int replicationFactor = node.getInt("replication_factor", 3, 3, 5);
@@ -114,7 +126,9 @@ public final class ScenarioFile {
         node.getInt("nodes_per_site", replicationFactor, replicationFactor, 200),
         node.getInt("control_nodes_per_site", 3, 1, 5),
         replicationFactor,
-        TopologyFile.readSettings(getSection(node, "settings"), NodeSettings.DEFAULT));
+        TopologyFile.readSettings(
+            getSection(node, "settings"),
+            usesPostgres ? new PostgresProvider().getDefaultSettings() : NodeSettings.DEFAULT));
   }
 
   private static Scenario.Rows parseRows(YamlNode node, Path scenarioFile) {
@@ -150,7 +164,10 @@ public final class ScenarioFile {
     }
   }
 
-  private static Scenario.Clients parseClients(YamlNode node) {
+  private static Scenario.Clients parseClients(YamlNode node, boolean usesPostgres) {
+    if (usesPostgres) {
+      node.allowKeys("count", "timeout");
+    }
     node.allowKeys("count", "site_b_share", "timeout");
     return new Scenario.Clients(
         node.getInt("count", 20, 1, 10_000),

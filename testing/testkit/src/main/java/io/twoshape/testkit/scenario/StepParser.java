@@ -51,7 +51,8 @@ final class StepParser {
     PAUSE,
     RESUME,
     VERIFY,
-    DETACH
+    DETACH,
+    CLEANUP
   }
 
   private final FaultParser faultParser;
@@ -180,6 +181,7 @@ final class StepParser {
       case RESUME -> new Command.Resume();
       case VERIFY -> new Command.Verify();
       case DETACH -> new Command.Detach();
+      case CLEANUP -> new Command.Cleanup(null);
     };
   }
 

@@ -51,8 +51,10 @@ final class AppServer {
     client.readRow(read.shape, key, read);
   }
 
-  void sendWrite(Mutation mutation, boolean newShape, long intendedMicros) {
-    PendingWrite write = new PendingWrite(mutation, newShape, intendedMicros, false);
+  /** With an {@code eventKey}, the write is a transaction that also stores that event. */
+  void sendWrite(
+      Mutation mutation, @Nullable String eventKey, boolean newShape, long intendedMicros) {
+    PendingWrite write = new PendingWrite(mutation, eventKey, newShape, intendedMicros, false);
     startRequest(write);
     write.submitWrite();
   }
@@ -64,9 +66,12 @@ final class AppServer {
   void freezeWithWrite(Mutation mutation) {
     runWhenIdle(
         () -> {
-          PendingWrite write = new PendingWrite(mutation, false, RunClock.readMicros(), true);
-          startRequest(write);
-          client.freezeBefore(write::submitWrite);
+          outstandingCount++;
+          // The history has the time at which it is sent, so the checker knows the phase.
+          client.freezeBefore(
+              () ->
+                  new PendingWrite(mutation, null, false, RunClock.readMicros(), true)
+                      .submitWrite());
         });
   }
 
@@ -127,6 +132,18 @@ final class AppServer {
       finishRequest();
     }
 
+    // Saving such a row back would race with its refinement.
+    @Override
+    public void onUnrefinedRow(long version, Row columns, EpochSummary epoch) {
+      onRow(version, columns, epoch);
+      lastRead = null;
+    }
+
+    @Override
+    public void onRetry(WorkloadClient.FailedAttempt attempt) {
+      recorder.countRetry(attempt);
+    }
+
     @Override
     public void onRefusal(ErrorCode code, String message, EpochSummary epoch) {
       recorder.recordRefusedRead(this, key, code, message, epoch);
@@ -136,16 +153,44 @@ final class AppServer {
 
   private final class PendingWrite extends TimedRequest implements WorkloadClient.WriteListener {
     private final Mutation mutation;
+    private final @Nullable String eventKey;
     private final boolean frozen;
 
-    PendingWrite(Mutation mutation, boolean newShape, long intendedMicros, boolean frozen) {
+    PendingWrite(
+        Mutation mutation,
+        @Nullable String eventKey,
+        boolean newShape,
+        long intendedMicros,
+        boolean frozen) {
       super(index, newShape, intendedMicros);
       this.mutation = mutation;
+      this.eventKey = eventKey;
       this.frozen = frozen;
     }
 
     void submitWrite() {
-      client.writeRows(shape, List.of(mutation), this);
+      if (eventKey == null) {
+        client.writeRows(shape, List.of(mutation), this);
+      } else {
+        client.writeWithEvent(shape, mutation, eventKey, this);
+      }
+    }
+
+    /** An attempt that may have applied is a write of its own in the history. */
+    @Override
+    public void onRetry(WorkloadClient.FailedAttempt attempt) {
+      recorder.countRetry(attempt);
+      if (attempt.mayHaveApplied()) {
+        recorder.recordWrite(
+            this, mutation, frozen, attempt.completedMicros(), new Outcome.Unanswered(), null);
+        recordEvent(attempt.completedMicros(), new Outcome.Unanswered());
+      }
+    }
+
+    private void recordEvent(long completedMicros, Outcome outcome) {
+      if (eventKey != null && !(outcome instanceof Outcome.Refused)) {
+        recorder.recordEvent(this, eventKey, mutation.key(), completedMicros, outcome);
+      }
     }
 
     @Override
@@ -156,6 +201,7 @@ final class AppServer {
         WorkloadClient.@Nullable UnansweredWrite unanswered) {
       long completedMicros = RunClock.readMicros();
       recorder.recordWrite(this, mutation, frozen, completedMicros, outcome, unanswered);
+      recordEvent(completedMicros, outcome);
       // The write of a frozen app server counts toward no latency.
       if (!frozen) {
         recorder.measureWrite(this, mutation, completedMicros, outcome, message, epoch);

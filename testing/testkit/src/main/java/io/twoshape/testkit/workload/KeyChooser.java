@@ -42,7 +42,7 @@ final class KeyChooser {
 
   String chooseKey(long elapsedMicros) {
     return switch (distributions.sample()) {
-      case UNIFORM -> keys.formatRowKey(random.nextLong(keys.estimateRowCount()));
+      case UNIFORM -> chooseUniformKey();
       case ZIPF -> formatRank(zipfRanks.sample());
       case LATEST -> keys.formatRowKey(keys.estimateRowCount() - zipfRanks.sample());
       case HOT_SET ->
@@ -54,6 +54,10 @@ final class KeyChooser {
               ? formatRank(0)
               : hotShardKeys.get(random.nextInt(hotShardKeys.size()));
     };
+  }
+
+  String chooseUniformKey() {
+    return keys.formatRowKey(random.nextLong(keys.estimateRowCount()));
   }
 
   private String formatRank(long rank) {

@@ -11,11 +11,14 @@ import java.util.stream.Stream;
  * cluster alone. It is thread-safe.
  */
 public final class KeySpace {
+  private static final String PROGRESS_PREFIX = "bench-";
+
   private final long seed;
   private final String prefix;
   private final int loadedCount;
   private final GeneratorShare share;
   private final AtomicLong insertCount = new AtomicLong();
+  private final AtomicLong eventCount = new AtomicLong();
 
   public KeySpace(long seed, int loadedCount, GeneratorShare share) {
     this.seed = seed;
@@ -35,7 +38,16 @@ public final class KeySpace {
 
   /** Returns the key of a generator's progress row, which is outside {@link #getPrefix}. */
   public String formatProgressKey(int generatorIndex) {
-    return "bench-" + seed + "-generator-" + (generatorIndex + 1);
+    return PROGRESS_PREFIX + seed + "-generator-" + (generatorIndex + 1);
+  }
+
+  public static boolean isProgressKey(String key) {
+    return key.startsWith(PROGRESS_PREFIX);
+  }
+
+  /** Returns the key of an event that no generator has written. */
+  String allocateEventKey() {
+    return prefix + "event-" + (eventCount.getAndIncrement() * share.count() + share.index());
   }
 
   /** Returns the keys of loaded rows that {@code shard} owns. */

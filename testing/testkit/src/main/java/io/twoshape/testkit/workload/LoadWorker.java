@@ -5,6 +5,7 @@ import io.twoshape.testkit.measure.LoadMeasurements;
 import io.twoshape.testkit.measure.RunClock;
 import io.twoshape.testkit.scenario.Action;
 import io.twoshape.testkit.scenario.LoadProfile;
+import io.twoshape.testkit.scenario.PostgresSetup;
 import io.twoshape.testkit.scenario.Scenario;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,6 +27,8 @@ final class LoadWorker {
   private final int loopIndex;
   private final Scenario.Clients clients;
   private final LoadProfile profile;
+  private final KeySpace keys;
+  private final double transactionShare;
   private final long startMicros;
   private final RandomGenerator random;
   private final KeyChooser keyChooser;
@@ -52,6 +55,9 @@ final class LoadWorker {
     this.startMicros = startMicros;
     clients = workload.scenario().clients();
     profile = workload.scenario().load();
+    keys = workload.keys();
+    PostgresSetup postgres = workload.scenario().postgres();
+    transactionShare = postgres == null ? 0 : postgres.transactionShare();
     activeClientCount = clients.count();
     rateFactor = workload.scenario().getInitialRateFactor();
     random =
@@ -156,9 +162,17 @@ final class LoadWorker {
     long intendedMicros = startMicros + elapsedMicros;
     AppServer server = activeServers.get(random.nextInt(activeServers.size()));
     boolean newShape = versions.isNewVersion(server.getIndex(), clients.count(), tickMicros);
-    if (random.nextDouble() * profile.getRequestsPerSecond() < profile.writesPerSecond()) {
+    double draw = random.nextDouble() * profile.getRequestsPerSecond();
+    if (draw < transactionShare * profile.writesPerSecond()) {
+      server.sendWrite(
+          mutations.generateTransactionalMutation(newShape, elapsedMicros),
+          keys.allocateEventKey(),
+          newShape,
+          intendedMicros);
+    } else if (draw < profile.writesPerSecond()) {
       server.sendWrite(
           mutations.generateMutation(newShape, server.takeLastRead(newShape), elapsedMicros),
+          null,
           newShape,
           intendedMicros);
     } else {

@@ -73,6 +73,21 @@ final class MutationGenerator {
     };
   }
 
+  /**
+   * Returns the write of a transaction, which is never a delete. Its key is new or uniform: the
+   * transaction holds the row's lock for two round trips, which a hot row could not sustain.
+   */
+  Mutation generateTransactionalMutation(boolean newShape, long elapsedMicros) {
+    Mutation drawn = generateMutation(newShape, null, elapsedMicros);
+    if (drawn.expectedVersion() == Mutation.ABSENT) {
+      return drawn;
+    }
+    Mutation write =
+        drawn.kind() == Mutation.Kind.DELETE ? generateStatusPatch(elapsedMicros) : drawn;
+    return new Mutation(
+        write.kind(), keyChooser.chooseUniformKey(), write.columns(), Mutation.ANY_VERSION);
+  }
+
   Mutation generateAddressPatch(boolean newShape, long elapsedMicros) {
     Row columns =
         newShape

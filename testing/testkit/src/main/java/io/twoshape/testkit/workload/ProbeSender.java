@@ -4,6 +4,7 @@ import io.twoshape.checker.history.Event;
 import io.twoshape.checker.history.Outcome;
 import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.row.Mutation;
+import io.twoshape.core.row.Row;
 import io.twoshape.orchestrator.api.Status;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -16,6 +17,13 @@ import java.util.function.Consumer;
 public interface ProbeSender {
   /** Directs all further probes at the nodes that lead in {@code status}. It is called first. */
   void selectTargets(Status status);
+
+  /** Returns a write whose key starts with {@code keyPrefix}, or empty to omit {@code probe}. */
+  default Optional<Mutation> prepareWrite(Event.Probe probe, String keyPrefix) {
+    return Optional.of(
+        new Mutation(
+            Mutation.Kind.PUT, keyPrefix, Row.of("status", "probe"), Mutation.ANY_VERSION));
+  }
 
   /**
    * Sends {@code mutation} in the new shape to the probe's site, with the probe's epoch. Without a

@@ -10,6 +10,7 @@ import io.twoshape.core.row.ErrorCode;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.Row;
 import io.twoshape.protocol.ShardMap;
+import io.twoshape.testkit.data.ShipmentGenerator;
 import io.twoshape.testkit.measure.LatencySeries;
 import io.twoshape.testkit.measure.LoadMeasurements;
 import io.twoshape.testkit.measure.RequestFailures;
@@ -109,6 +110,38 @@ final class RequestRecorder {
     if (frozen) {
       countOutcome(measurements.stragglerOutcomes(), outcome);
     }
+  }
+
+  /** Records the second row of a transaction. The first row's write accounts for the pause. */
+  void recordEvent(
+      TimedRequest request,
+      String eventKey,
+      String shipmentKey,
+      long completedMicros,
+      Outcome outcome) {
+    history.record(
+        new Event.Write(
+            request.clientIndex,
+            request.intendedMicros,
+            request.sentMicros,
+            completedMicros,
+            ShipmentGenerator.EVENT_TABLE,
+            ShipmentGenerator.OLD_SHAPE,
+            new Mutation(
+                Mutation.Kind.PUT,
+                eventKey,
+                Row.of(ShipmentGenerator.EVENT_COLUMN, shipmentKey),
+                Mutation.ANY_VERSION),
+            outcome,
+            true,
+            null));
+  }
+
+  void countRetry(WorkloadClient.FailedAttempt attempt) {
+    // Ports and shard numbers would give one cause many names.
+    measurements
+        .retries()
+        .merge(attempt.cause().replaceAll("(?<=\\w[:a-z])\\d+", "N"), 1L, Long::sum);
   }
 
   /** Records a write's latency, and counts its refusal. */

@@ -69,9 +69,9 @@ public final class ToolClient {
                 (outcome, message, _, _) -> onResult.accept(new WriteResult(outcome, message))));
   }
 
-  public WorkloadClient.Page scanPage(String shape, int shard, String afterKey) {
+  public WorkloadClient.Page scanPage(String table, String shape, int shard, String afterKey) {
     WorkloadClient.ScanResult result =
-        awaitReply(onResult -> client.scanPage(shape, shard, afterKey, onResult));
+        awaitReply(onResult -> client.scanPage(table, shape, shard, afterKey, onResult));
     return switch (result) {
       case WorkloadClient.Page page -> page;
       case WorkloadClient.ScanFailure failure ->
@@ -81,7 +81,7 @@ public final class ToolClient {
 
   public Epoch fetchEpoch() {
     Optional<Epoch> epoch = awaitReply(client::fetchEpoch);
-    return epoch.orElseThrow(() -> new ClusterException("no store node answers"));
+    return epoch.orElseThrow(() -> new ClusterException("no node answers"));
   }
 
   public EpochSummary getKnownEpoch() {

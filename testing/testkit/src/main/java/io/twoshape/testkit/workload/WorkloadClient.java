@@ -18,16 +18,33 @@ import org.jspecify.annotations.Nullable;
  * retried until the client's timeout, and calls back exactly once.
  */
 public interface WorkloadClient {
+  /**
+   * An attempt that failed, and that the client repeats.
+   *
+   * @param mayHaveApplied whether it was a write whose outcome the client cannot learn
+   */
+  record FailedAttempt(long completedMicros, boolean mayHaveApplied, String cause) {}
+
+  /** Receives the failed attempts of a client whose database cannot recognize a retry. */
+  interface RetryListener {
+    default void onRetry(FailedAttempt attempt) {}
+  }
+
   /** Receives the end of a read, with the epoch that served it or else the newest one known. */
-  interface ReadListener {
+  interface ReadListener extends RetryListener {
     void onRow(long version, Row columns, EpochSummary epoch);
+
+    /** The row awaits its refinement, which will give it {@code columns}. */
+    default void onUnrefinedRow(long version, Row columns, EpochSummary epoch) {
+      onRow(version, columns, epoch);
+    }
 
     /** An absent row is NOT_FOUND, and a timeout is UNAVAILABLE. */
     void onRefusal(ErrorCode code, String message, EpochSummary epoch);
   }
 
   /** Receives the end of a write. */
-  interface WriteListener {
+  interface WriteListener extends RetryListener {
     /**
      * Reports the outcome that the history records.
      *
@@ -56,10 +73,19 @@ public interface WorkloadClient {
   /** Applies {@code mutations}, which belong to one shard, atomically and at most once. */
   void writeRows(String shape, List<Mutation> mutations, WriteListener listener);
 
+  /**
+   * Applies {@code mutation} and, if that finds its row, stores an event in the same transaction.
+   */
+  default void writeWithEvent(
+      String shape, Mutation mutation, String eventKey, WriteListener listener) {
+    throw new UnsupportedOperationException("this database has no transactions over two tables");
+  }
+
   /** Reports the outcome of {@code write}, and prevents it from applying later. */
   void resolveWrite(UnansweredWrite write, WriteListener listener);
 
-  void scanPage(String shape, int shard, String afterKey, Consumer<ScanResult> onResult);
+  void scanPage(
+      String table, String shape, int shard, String afterKey, Consumer<ScanResult> onResult);
 
   /** Fetches the current epoch with its tables. The result is empty after the timeout. */
   void fetchEpoch(Consumer<Optional<Epoch>> onResult);

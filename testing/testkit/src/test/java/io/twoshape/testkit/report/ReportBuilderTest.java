@@ -247,7 +247,7 @@ class ReportBuilderTest {
   private static RunLog.StepRecord createStep(
       StepKind kind, double startSeconds, double endSeconds) {
     return new RunLog.StepRecord(
-        kind.name(), kind, new Interval(startSeconds, endSeconds), new RunLog.CpuUsage(1, 0, 1));
+        kind.name(), kind, new Interval(startSeconds, endSeconds), new RunLog.CpuUsage(1, 0, 0, 1));
   }
 
   private static RunLog.StatusSample createSample(double seconds, boolean copied, long lagMillis) {

@@ -1,0 +1,48 @@
+package io.twoshape.testkit.measure;
+
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Reads the CPU time of process trees from {@code /proc}. */
+final class ProcessTrees {
+  private static final double TICKS_PER_SECOND = 100;
+
+  /** The index of utime after the command's name. stime, cutime and cstime follow it. */
+  private static final int USER_TIME_INDEX = 11;
+
+  private ProcessTrees() {}
+
+  /** Counts {@code root}, its children, and those that have exited. Without /proc it returns 0. */
+  static double readCpuSeconds(ProcessHandle root) {
+    String pid = Long.toString(root.pid());
+    long ticks = readTicks(pid);
+    for (String child : splitWords(readFile(Path.of("/proc", pid, "task", pid, "children")))) {
+      ticks += readTicks(child);
+    }
+    return ticks / TICKS_PER_SECOND;
+  }
+
+  private static long readTicks(String pid) {
+    String stat = readFile(Path.of("/proc", pid, "stat"));
+    return splitWords(stat.substring(stat.lastIndexOf(')') + 1)).stream()
+        .skip(USER_TIME_INDEX)
+        .limit(4)
+        .mapToLong(Long::parseLong)
+        .sum();
+  }
+
+  private static List<String> splitWords(String text) {
+    return Splitter.on(' ').trimResults().omitEmptyStrings().splitToList(text);
+  }
+
+  private static String readFile(Path file) {
+    try {
+      return Files.readString(file);
+    } catch (IOException _) {
+      return "";
+    }
+  }
+}

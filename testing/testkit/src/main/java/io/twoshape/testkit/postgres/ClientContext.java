@@ -1,0 +1,104 @@
+package io.twoshape.testkit.postgres;
+
+import io.twoshape.checker.history.Outcome;
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.row.Row;
+import io.twoshape.plan.Plan;
+import io.twoshape.plan.operation.Direction;
+import io.twoshape.plan.operation.PlanOperation;
+import io.twoshape.postgres.sql.DatabaseUrl;
+import io.twoshape.postgres.term.Shard;
+import io.twoshape.protocol.ShardMap;
+import io.twoshape.server.operator.OperatorClient;
+import io.twoshape.testkit.scenario.PostgresSetup;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What all clients of one generator share. It is thread-safe. */
+final class ClientContext {
+  private static final String UNPARSED_COLUMN = "address_unparsed";
+
+  final PostgresSetup setup;
+  final List<Shard> shards;
+  final OperatorClient operator;
+
+  private final Route route;
+  private final Logins logins;
+  private final Set<String> serverNamesOfSiteB;
+  private final PlanOperation split;
+  private volatile Site lastSite = Site.A;
+
+  ClientContext(
+      PostgresSetup setup,
+      List<Shard> shards,
+      OperatorClient operator,
+      Route route,
+      Logins logins,
+      Set<String> serverNamesOfSiteB,
+      Plan plan) {
+    this.setup = setup;
+    this.shards = shards;
+    this.operator = operator;
+    this.route = route;
+    this.logins = logins;
+    this.serverNamesOfSiteB = serverNamesOfSiteB;
+    split = plan.operations().getFirst();
+  }
+
+  int computeShard(String key) {
+    return ShardMap.computeShard(key, shards.size());
+  }
+
+  ClientSession createRoutedSession(int shard, String role) {
+    return new ClientSession(logins, route.getUrl(shard, role), setup.jdbcSettings());
+  }
+
+  /** Returns a session of the new version that bypasses the route. */
+  ClientSession createDirectSession(int shard, Site site) {
+    DatabaseUrl url = shards.get(shard).getUrl(site);
+    return new ClientSession(
+        logins,
+        new DatabaseUrl(url.addresses(), url.database(), Logins.NEW_VERSION_ROLE, url.parameters()),
+        Map.of());
+  }
+
+  Outcome.Acknowledged convertReply(Statements.Reply reply) {
+    return new Outcome.Acknowledged(
+        reply.version(), Outcome.Acknowledged.UNKNOWN_EPOCH, recordSite(reply));
+  }
+
+  /** Returns the site that gave {@code reply}, and keeps it for {@link #getLastSite}. */
+  Site recordSite(Statements.Reply reply) {
+    Site site = serverNamesOfSiteB.contains(reply.serverName()) ? Site.B : Site.A;
+    if (site != lastSite) {
+      lastSite = site;
+    }
+    return site;
+  }
+
+  Site getLastSite() {
+    return lastSite;
+  }
+
+  /** Returns {@code row} as its refinement will leave it, or empty if none will change it. */
+  Optional<Row> predictRefinement(Row row) {
+    Object text = row.get(UNPARSED_COLUMN);
+    if (text == null) {
+      return Optional.empty();
+    }
+    @Nullable Object[] values = split.translate(Direction.UP, new Object[] {text});
+    List<String> names = split.getOutputNames(Direction.UP);
+    Row.Builder refined = row.toBuilder();
+    for (int index = 0; index < values.length; index++) {
+      // A field beside unparsed text is wrong, and must reach the checker.
+      if (index < values.length - 1 && row.get(names.get(index)) != null) {
+        return Optional.empty();
+      }
+      refined.set(names.get(index), values[index]);
+    }
+    return Optional.of(refined.build()).filter(result -> result.get(UNPARSED_COLUMN) == null);
+  }
+}

@@ -1,0 +1,11 @@
+package io.twoshape.testkit.postgres.local;
+
+import io.twoshape.server.launcher.LocalCluster;
+import io.twoshape.testkit.postgres.Route;
+import java.io.IOException;
+
+/** A route whose processes run on this machine. Another kind of route is another implementation. */
+interface LocalRoute extends Route {
+  /** Starts the route's processes. The caller kills them, also if this method fails. */
+  void start(LocalCluster cluster) throws IOException;
+}

@@ -1,0 +1,73 @@
+package io.twoshape.testkit.postgres.local;
+
+import io.twoshape.server.ClusterException;
+import io.twoshape.server.Deadline;
+import io.twoshape.server.disk.UncheckedIo;
+import io.twoshape.testkit.database.ManagedProcess;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A PgBouncer or a router. It is thread-safe. */
+final class RouteProcess implements ManagedProcess {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+
+  private final ProcessBuilder builder;
+  private final Path logFile;
+  private final Pattern readyLine;
+  private volatile @Nullable Process process;
+
+  /** The process serves requests once its output matches {@code readyLine}. */
+  RouteProcess(ProcessBuilder builder, Path logFile, String readyLine) {
+    this.logFile = logFile;
+    this.readyLine = Pattern.compile(readyLine);
+    this.builder =
+        builder
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
+  }
+
+  @Override
+  public Role getRole() {
+    return Role.ROUTE;
+  }
+
+  @Override
+  public Path getLogFile() {
+    return logFile;
+  }
+
+  @Override
+  public Optional<ProcessHandle> findProcess() {
+    return Optional.ofNullable(process).filter(Process::isAlive).map(Process::toHandle);
+  }
+
+  @Override
+  public void kill() {
+    Optional.ofNullable(process).ifPresent(running -> running.destroyForcibly().onExit().join());
+  }
+
+  @Override
+  public void start() {
+    int logOffset = readLog().length();
+    Process started = UncheckedIo.call(builder::start);
+    process = started;
+    Deadline deadline = Deadline.after(START_TIMEOUT);
+    while (!readyLine.matcher(readLog()).find(logOffset)) {
+      if (!started.isAlive()) {
+        throw new ClusterException("a process has exited: " + readLog().substring(logOffset));
+      }
+      deadline.sleepOrFail(Duration.ofMillis(50), "a process is not ready; see " + logFile);
+    }
+  }
+
+  private String readLog() {
+    return Files.exists(logFile)
+        ? UncheckedIo.call(() -> Files.readString(logFile, StandardCharsets.ISO_8859_1))
+        : "";
+  }
+}

@@ -1,0 +1,53 @@
+package io.twoshape.testkit.scenario;
+
+import io.twoshape.plan.input.YamlNode;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The {@code postgres} section of a scenario.
+ *
+ * @param connectionsPerShard the pool of each client, for each shard and application version
+ * @param transactionShare the share of the writes that are transactions over two tables
+ */
+public record PostgresSetup(
+    int serversPerSite,
+    Map<String, String> serverSettings,
+    int pgbouncerCount,
+    int poolSize,
+    Map<String, String> pgbouncerSettings,
+    int connectionsPerShard,
+    Map<String, String> jdbcSettings,
+    double transactionShare) {
+  public static final String DATABASE_NAME = "postgres";
+
+  static PostgresSetup parse(YamlNode node, int shardCount) {
+    node.allowKeys(
+        "servers_per_site",
+        "server_settings",
+        "pgbouncers",
+        "pool_size",
+        "pgbouncer_settings",
+        "connections_per_shard",
+        "jdbc_settings",
+        "transaction_share");
+    return new PostgresSetup(
+        node.getInt("servers_per_site", 1, 1, shardCount),
+        parseSettings(node, "server_settings"),
+        node.getInt("pgbouncers", 1, 1, shardCount),
+        node.getInt("pool_size", 20, 1, 10_000),
+        parseSettings(node, "pgbouncer_settings"),
+        node.getInt("connections_per_shard", 4, 1, 1000),
+        parseSettings(node, "jdbc_settings"),
+        node.getDouble("transaction_share", 0.2, 0, 1));
+  }
+
+  private static Map<String, String> parseSettings(YamlNode parent, String key) {
+    Map<String, String> settings = new TreeMap<>();
+    parent
+        .find(key)
+        .ifPresent(
+            node -> node.getKeys().forEach(name -> settings.put(name, node.get(name).asText())));
+    return settings;
+  }
+}
