@@ -89,6 +89,7 @@ final class StatusBuilder {
         nodes,
         context.shards().getShapeUsage(),
         context.shards().getTraffic(),
+        context.driver().listStatistics(),
         listProblems());
   }
 

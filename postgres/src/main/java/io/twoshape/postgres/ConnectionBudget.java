@@ -9,7 +9,7 @@ import java.util.List;
 
 /** Checks that the driver's connections would not displace the application's. */
 final class ConnectionBudget {
-  /** The connections of one shard at the default priority, including one for a command. */
+  /** The connections of a busy shard at the default priority, including one for a command. */
   static final int SHAPE_CONNECTION_COUNT = 9;
 
   /** This applies to both sites, because each is the primary in turn. */

@@ -4,6 +4,7 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ClusterManager;
 import io.twoshape.core.driver.DatabaseDriver;
 import io.twoshape.core.driver.DatabaseProbe;
+import io.twoshape.core.driver.DatabaseStatistics;
 import io.twoshape.core.driver.Gate;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.driver.ShardDriver;
@@ -212,6 +213,11 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
   public ShardHealth getHealth(Site site, int shard) {
     boolean lost = !reports.isEmpty() && reports.get(shard).isLost(site, lostTimeout);
     return new ShardHealth(List.of(), 0, null, null, null, lost);
+  }
+
+  @Override
+  public List<DatabaseStatistics> listStatistics() {
+    return reports.stream().flatMap(report -> report.listStatistics().stream()).toList();
   }
 
   @Override

@@ -7,6 +7,7 @@ import com.google.common.collect.Maps;
 import com.google.common.io.Resources;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.DatabaseDriver;
+import io.twoshape.core.driver.DatabaseStatistics;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.driver.WorkOrder;
 import io.twoshape.core.driver.WorkPriority;
@@ -238,6 +239,13 @@ final class DrivenShard implements AutoCloseable {
 
   List<String> listProblems() {
     return loop.call(() -> driver.listProblems(epoch));
+  }
+
+  DatabaseStatistics getStatistics(Site site) {
+    return loop.call(() -> driver.listStatistics()).stream()
+        .filter(statistics -> statistics.site() == site)
+        .findFirst()
+        .orElseThrow();
   }
 
   boolean isLost(Site site) {

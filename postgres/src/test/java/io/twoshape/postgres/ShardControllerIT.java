@@ -5,10 +5,13 @@ import static io.twoshape.postgres.MoveFixture.NOTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.DatabaseStatistics;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -107,6 +110,30 @@ final class ShardControllerIT {
     } finally {
       sendSignal("-CONT", pids);
     }
+  }
+
+  @Test
+  void statisticsShowTheTrafficAndTheWalThatASlotRetains() {
+    shard.waitUntil(() -> Objects.equals(shard.getStatistics(Site.A).rowsWrittenPerSecond(), 0L));
+    assertThat(shard.getStatistics(Site.A).retainedWalBytes()).isNull();
+    move.prepareCutover();
+    move.runSql(Site.B, "admin", "ALTER SUBSCRIPTION twoshape DISABLE");
+    shard.waitUntil(
+        () -> {
+          move.runSql(Site.A, "app", "UPDATE notes SET note = repeat(random()::text, 50)");
+          DatabaseStatistics statistics = shard.getStatistics(Site.A);
+          return Stream.of(statistics.rowsWrittenPerSecond(), statistics.rowsReadPerSecond())
+              .allMatch(rate -> rate != null && rate > 0);
+        });
+    move.runSql(
+        Site.A, "app", "SELECT pg_logical_emit_message(true, 'test', repeat('x', 5000000))");
+    shard.waitUntil(
+        () ->
+            Objects.requireNonNullElse(shard.getStatistics(Site.A).retainedWalBytes(), 0L)
+                > 5_000_000);
+    // The server's max_slot_wal_keep_size is 1 GB, which it rounds up to a segment.
+    assertThat(shard.getStatistics(Site.A).remainingWalBytes())
+        .isBetween(1L, (1L << 30) + (16 << 20));
   }
 
   /** A session may have ended since it was listed, so the exit status does not matter. */

@@ -2,6 +2,8 @@ package io.twoshape.cli.operator;
 
 import io.twoshape.cli.ProgressBar;
 import io.twoshape.core.cluster.NodeInfo;
+import io.twoshape.core.driver.ByteSizes;
+import io.twoshape.core.driver.DatabaseStatistics;
 import io.twoshape.core.driver.DiskStatus;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.driver.WorkPriority;
@@ -18,6 +20,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -68,6 +72,9 @@ final class StatusText {
     if (hasStoreNodes(status)) {
       addDisks(summary, status);
     }
+    if (!status.databases().isEmpty()) {
+      addDatabases(summary, status);
+    }
     addWork(summary, status.work());
     Status.MigrationInfo migration = status.migration();
     if (migration != null) {
@@ -78,6 +85,35 @@ final class StatusText {
     }
     GatedStep next = status.nextStep();
     return summary + (next == null ? "" : "\nNext: " + formatStep(next)) + formatProblems(status);
+  }
+
+  private static void addDatabases(TextTable summary, Status status) {
+    summary.addRow(
+        "Writes", formatRate(status.sumPrimaryDatabases(DatabaseStatistics::rowsWrittenPerSecond)));
+    summary.addRow(
+        "Reads", formatRate(status.sumPrimaryDatabases(DatabaseStatistics::rowsReadPerSecond)));
+    status.databases().stream()
+        .filter(database -> database.retainedWalBytes() != null)
+        .max(Comparator.comparing(database -> Objects.requireNonNull(database.retainedWalBytes())))
+        .ifPresent(database -> summary.addRow("Retained WAL", describeRetainedWal(database)));
+  }
+
+  private static String formatRate(Optional<Long> rowsPerSecond) {
+    return rowsPerSecond.map(rate -> "%,d rows/s".formatted(rate)).orElse("no data");
+  }
+
+  private static String describeRetainedWal(DatabaseStatistics database) {
+    Long remainingBytes = database.remainingWalBytes();
+    return "up to %s, for shard %d at site %s%s"
+        .formatted(
+            ByteSizes.formatBytes(Objects.requireNonNull(database.retainedWalBytes())),
+            database.shard(),
+            database.site(),
+            remainingBytes != null
+                ? "; its slot is lost after "
+                    + ByteSizes.formatBytes(Math.max(0.0, remainingBytes.doubleValue()))
+                    + " more"
+                : "");
   }
 
   private static void addOldShape(TextTable summary, Status.MigrationInfo migration) {

@@ -126,7 +126,7 @@ class MonitoringIT {
         .toList();
   }
 
-  private static String scrapeMetrics(NodeEntry node, String token) throws IOException {
+  static String scrapeMetrics(NodeEntry node, String token) throws IOException {
     URLConnection connection =
         URI.create(node.httpUrl() + "/metrics").toURL().openConnection(Proxy.NO_PROXY);
     connection.setReadTimeout((int) TestCluster.TIMEOUT.toMillis());

@@ -46,6 +46,11 @@ public interface DatabaseDriver {
 
   ShardHealth getHealth(Site site, int shard);
 
+  /** Returns an entry for each database in use, or none if twoshape counts requests itself. */
+  default List<DatabaseStatistics> listStatistics() {
+    return List.of();
+  }
+
   /** Returns the database's own conditions for a step. */
   List<Gate> listGates(GateQuery query);
 

@@ -2,6 +2,7 @@ package io.twoshape.orchestrator.api;
 
 import io.twoshape.core.cluster.NodeInfo;
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.DatabaseStatistics;
 import io.twoshape.core.driver.DiskStatus;
 import io.twoshape.core.driver.ShapeUsage;
 import io.twoshape.core.driver.ShardStatus;
@@ -10,6 +11,9 @@ import io.twoshape.core.driver.WorkPriority;
 import io.twoshape.core.epoch.Phase;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param coveredOutageSeconds the further outage time of a node or of the link that every live
  *     node's log covers, or {@link #UNKNOWN} without writes
  * @param appServers who used which shape of a migrating table, and how long ago
+ * @param databases what PostgreSQL's servers have counted; {@code traffic} is then empty
  * @param problems what needs an operator, such as a stopped shard or an untranslatable row
  */
 public record Status(
@@ -47,9 +52,22 @@ public record Status(
     List<NodeHealth> nodes,
     List<ShapeUsage> appServers,
     TrafficTotals traffic,
+    List<DatabaseStatistics> databases,
     List<String> problems) {
   /** Stands for a lag, count or ETA that is not known. */
   public static final long UNKNOWN = -1;
+
+  /** Returns the sum over the primary site's databases, or empty unless each has that value. */
+  public Optional<Long> sumPrimaryDatabases(Function<DatabaseStatistics, @Nullable Long> getValue) {
+    List<@Nullable Long> values =
+        databases.stream()
+            .filter(each -> each.site() == primarySite)
+            .<@Nullable Long>map(getValue)
+            .toList();
+    return values.stream().anyMatch(Objects::isNull)
+        ? Optional.empty()
+        : values.stream().map(Objects::requireNonNull).reduce(Long::sum);
+  }
 
   /**
    * A migration. The shape names are equal for a site-only plan.

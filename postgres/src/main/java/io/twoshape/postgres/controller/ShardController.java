@@ -40,7 +40,10 @@ public final class ShardController {
   private static final Duration DEAD_SOCKET_WAIT_TIME = Duration.ofSeconds(1);
 
   private record SiteSteps(
-      EpochInstaller installer, HeartbeatWriter heartbeat, ChangeProbe probe) {}
+      EpochInstaller installer,
+      HeartbeatWriter heartbeat,
+      ChangeProbe probe,
+      StatisticsMonitor statistics) {}
 
   private final ShardTerm term;
   private final StepScheduler scheduler;
@@ -93,13 +96,15 @@ public final class ShardController {
         new HeartbeatWriter(
             term, site, this::isStreaming, () -> getSteps(site.getOther()).heartbeat());
     ChangeProbe probe = new ChangeProbe(term, site);
+    StatisticsMonitor statistics = new StatisticsMonitor(term, site);
     sites.put(
         site,
         new SiteSteps(
             new EpochInstaller(
                 installerTerm, site, () -> cancelStepsAt(site, DEAD_SOCKET_WAIT_TIME)),
             heartbeat,
-            probe));
+            probe,
+            statistics));
 
     // A shared session would add its waits to the measured lag.
     scheduler.addReconciler(
@@ -111,6 +116,7 @@ public final class ShardController {
                 isStreaming(),
                 heartbeat.hasPendingHeartbeat(),
                 isStreaming() && getSteps(site.getOther()).heartbeat().hasPendingHeartbeat()));
+    scheduler.addPooledReconciler(statistics, () -> getEpoch().replicating());
     scheduler.addPooledReconciler(probe, this::getEpoch);
     scheduler.addPooledReconciler(new StreamMonitor(term, site), this::getEpoch);
     scheduler.addPooledReconciler(new ContractUpgrader(term, site), this::getDatabaseInputs);
@@ -171,7 +177,8 @@ public final class ShardController {
     return new ShardReport.SiteReport(
         site.installer().findReport(),
         site.installer().getSilence(),
-        site.heartbeat().measureLag(current.refreshId()));
+        site.heartbeat().measureLag(current.refreshId()),
+        site.statistics().getStatistics());
   }
 
   /** A detached site may be switched off, which is no problem. */

@@ -1,6 +1,7 @@
 package io.twoshape.postgres.controller;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.DatabaseStatistics;
 import io.twoshape.core.driver.ShardStatus;
 import io.twoshape.core.driver.ShardStatus.Replication;
 import io.twoshape.core.epoch.Epoch;
@@ -44,7 +45,10 @@ public record ShardReport(
    * @param lag that of the stream from this database
    */
   public record SiteReport(
-      Optional<EpochInstaller.Report> installation, Duration silence, HeartbeatWriter.Lag lag) {}
+      Optional<EpochInstaller.Report> installation,
+      Duration silence,
+      HeartbeatWriter.Lag lag,
+      DatabaseStatistics statistics) {}
 
   public Optional<EpochInstaller.Report> findInstallation(Site site) {
     return findSite(site).flatMap(SiteReport::installation);
@@ -77,6 +81,14 @@ public record ShardReport(
   public boolean isLost(Site site, Duration timeout) {
     return findSite(site).map(report -> report.silence().compareTo(timeout) > 0).orElse(true)
         || (site != epoch.primarySite() && standbyUnusable);
+  }
+
+  /** A detached site has none. */
+  public List<DatabaseStatistics> listStatistics() {
+    return sites.values().stream()
+        .map(SiteReport::statistics)
+        .filter(statistics -> epoch.replicating() || statistics.site() == epoch.primarySite())
+        .toList();
   }
 
   private Optional<SiteReport> findSite(Site site) {

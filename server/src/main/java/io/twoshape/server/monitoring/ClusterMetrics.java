@@ -1,9 +1,11 @@
 package io.twoshape.server.monitoring;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.DatabaseStatistics;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.Status;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,7 @@ record ClusterMetrics(@Nullable Status status) implements MetricSource {
     if (status != null) {
       addMigrationMetrics(metrics, status);
       addWorkMetrics(metrics, status.work());
+      status.databases().forEach(database -> addDatabaseMetrics(metrics, database));
       for (Site site : Site.values()) {
         addSiteMetrics(metrics, status, site);
       }
@@ -44,6 +47,30 @@ record ClusterMetrics(@Nullable Status status) implements MetricSource {
         "switches.held",
         "Cutovers that waited for lag to fall.",
         status.switches().heldByLagCount());
+  }
+
+  /** A value that is not measured has no series. */
+  private static void addDatabaseMetrics(MetricSet metrics, DatabaseStatistics database) {
+    String[] tags = {
+      "site", database.site().toString(), "shard", Integer.toString(database.shard())
+    };
+    Optional.ofNullable(database.rowsReadPerSecond())
+        .ifPresent(
+            rate -> metrics.addGauge("database.read.rate", "Rows read per second.", rate, tags));
+    Optional.ofNullable(database.rowsWrittenPerSecond())
+        .ifPresent(
+            rate ->
+                metrics.addGauge("database.write.rate", "Rows written per second.", rate, tags));
+    Optional.ofNullable(database.retainedWalBytes())
+        .ifPresent(
+            bytes ->
+                metrics.addGauge(
+                    "wal.retained.bytes", "WAL kept for the other site.", bytes, tags));
+    Optional.ofNullable(database.remainingWalBytes())
+        .ifPresent(
+            bytes ->
+                metrics.addGauge(
+                    "wal.remaining.bytes", "Further WAL until the slot is lost.", bytes, tags));
   }
 
   private static void addWorkMetrics(MetricSet metrics, Status.BackgroundWork work) {

@@ -35,7 +35,11 @@ export function renderCharts({ status, epochs }, samples) {
   ]);
 }
 
-function listTrafficSeries({ traffic }) {
+function listTrafficSeries({ traffic, databases }) {
+  // PostgreSQL does not count requests by shape.
+  if (databases.length > 0) {
+    return [{ label: "requests", className: "series-0", getValue: () => null }];
+  }
   const getLabel = ({ table, shape }) => `${table} ${shape}`;
   const sumRates = (rates, getRate) =>
     Math.round(rates.reduce((sum, rate) => sum + getRate(rate), 0));

@@ -27,15 +27,27 @@ export function renderOverview(status) {
   setContent("phases", ...steps);
 }
 
+// PostgreSQL's servers count rows, and the row store counts requests.
+function describeRate(status, sample, requestField, rowField) {
+  const countsRows = status.databases.length > 0;
+  const rates = countsRows
+    ? status.databases.filter(({ site }) => site === status.primary_site).map((db) => db[rowField])
+    : sample?.shapes.map((rate) => rate[requestField]);
+  return rates?.every(Number.isFinite)
+    ? [
+        formatCount(Math.round(rates.reduce((sum, rate) => sum + rate, 0))),
+        countsRows ? "rows per second" : "per second",
+      ]
+    : ["no data", ""];
+}
+
 export function renderSummary(status, sample, stoppedShardCount) {
-  const formatRate = (kind) =>
-    formatCount(Math.round(sample?.shapes.reduce((sum, rate) => sum + rate[kind], 0) ?? 0));
   const { switches, work } = status;
   const figures = [
     ["Epoch", status.epoch, status.active ? "active" : "pending"],
     ["Primary", formatSite(status.primary_site), describeReplication(status)],
-    ["Writes", formatRate("writes"), "per second"],
-    ["Reads", formatRate("reads"), "per second"],
+    ["Writes", ...describeRate(status, sample, "writes", "rows_written_per_second")],
+    ["Reads", ...describeRate(status, sample, "reads", "rows_read_per_second")],
     stoppedShardCount > 0
       ? ["Rows", "unknown", "shards are down"]
       : ["Rows", formatCount(work.row_count), `~${formatBytes(work.estimated_bytes)}`],
