@@ -3,7 +3,7 @@ name: postgres-large-shard
 cluster: {shards: 1}
 postgres:
   server_settings: {shared_buffers: 16GB, max_wal_size: 4GB, max_slot_wal_keep_size: 8GB}
-  pool_size: 200
+  pool_size: 300
   connections_per_shard: 8
 link: {round_trip: 30ms, replication_mbit_per_second: 2000}
 rows: {count: 31_000_000, bytes_min: 200, bytes_max: 400}

@@ -6,8 +6,9 @@ postgres:
   servers_per_site: 4
   server_settings: {shared_buffers: 3GB, max_wal_size: 2GB, max_slot_wal_keep_size: 8GB}
   pgbouncers: 4
-  # A request to the remote site holds its connection for 30 ms, so a shard needs about 150.
-  pool_size: 200
+  # A request to the remote site holds its connection for 30 ms, so a shard needs about 170,
+  # and more to catch up after a pause.
+  pool_size: 300
   connections_per_shard: 8
 link: {round_trip: 30ms, replication_mbit_per_second: 2000}
 rows: {count: 10_000_000, bytes_min: 200, bytes_max: 400}

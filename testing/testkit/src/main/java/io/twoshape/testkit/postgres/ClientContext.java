@@ -11,15 +11,28 @@ import io.twoshape.postgres.term.Shard;
 import io.twoshape.protocol.ShardMap;
 import io.twoshape.server.operator.OperatorClient;
 import io.twoshape.testkit.scenario.PostgresSetup;
+import io.twoshape.testkit.scenario.Scenario;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** What all clients of one generator share. It is thread-safe. */
 final class ClientContext {
   private static final String UNPARSED_COLUMN = "address_unparsed";
+
+  /** A pause of this length finds enough threads, so the load's loops need not create them then. */
+  private static final double PRESTARTED_LOAD_SECONDS = 0.15;
+
+  private static final int PRESTARTED_THREAD_COUNT_MAX = 3000;
+
+  /** Platform threads take half the CPU time of virtual ones. See journal/postgres-bench.md. */
+  final ThreadPoolExecutor requestThreads;
 
   final PostgresSetup setup;
   final List<Shard> shards;
@@ -32,14 +45,28 @@ final class ClientContext {
   private volatile Site lastSite = Site.A;
 
   ClientContext(
-      PostgresSetup setup,
+      Scenario scenario,
       List<Shard> shards,
       OperatorClient operator,
       Route route,
       Logins logins,
       Set<String> serverNamesOfSiteB,
       Plan plan) {
-    this.setup = setup;
+    setup = Objects.requireNonNull(scenario.postgres());
+    int threadCount =
+        (int)
+            Math.min(
+                scenario.load().getRequestsPerSecond() * PRESTARTED_LOAD_SECONDS,
+                PRESTARTED_THREAD_COUNT_MAX);
+    requestThreads =
+        new ThreadPoolExecutor(
+            threadCount,
+            Integer.MAX_VALUE,
+            1,
+            TimeUnit.MINUTES,
+            new SynchronousQueue<>(),
+            Thread.ofPlatform().daemon().name("sql").factory());
+    requestThreads.prestartAllCoreThreads();
     this.shards = shards;
     this.operator = operator;
     this.route = route;

@@ -27,7 +27,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -81,13 +80,7 @@ public class PostgresDatabase implements BenchDatabase {
     awaitRoute();
     ClientContext context =
         new ClientContext(
-            Objects.requireNonNull(scenario.postgres()),
-            shards,
-            operator,
-            route,
-            logins,
-            serverNamesOfSiteB,
-            Plan.load(planFile));
+            scenario, shards, operator, route, logins, serverNamesOfSiteB, Plan.load(planFile));
     return (loop, _, site, timeout, onFailure) -> {
       PostgresWorkloadClient client = new PostgresWorkloadClient(context, loop, timeout, onFailure);
       if (site != null) {

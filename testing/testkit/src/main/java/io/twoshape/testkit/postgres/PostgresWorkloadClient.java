@@ -290,6 +290,7 @@ final class PostgresWorkloadClient implements WorkloadClient {
             shard ->
                 new SessionPool(
                     loop,
+                    context.requestThreads,
                     context.setup.connectionsPerShard(),
                     () -> context.createRoutedSession(shard, role),
                     onFailure))

@@ -46,9 +46,10 @@ class ScenarioFileTest {
         .isEqualTo(1);
   }
 
-  @Test
-  void mainJobHas21Cutovers() {
-    assertThat(ScenarioFile.load(SCENARIOS.resolve("dovetail-local.yaml")).steps())
+  @ParameterizedTest
+  @CsvSource({"dovetail-local", "postgres-local", "postgres-64-shards", "postgres-dovetail"})
+  void mainJobHas21Cutovers(String name) {
+    assertThat(ScenarioFile.load(SCENARIOS.resolve(name + ".yaml")).steps())
         .extracting(ScenarioStep::action)
         .filteredOn(
             action ->
@@ -120,6 +121,26 @@ class ScenarioFileTest {
     assertThatThrownBy(() -> loadScenario("rows: {count: 10}\nsteps:\n  - wait: 1s\n  - " + step))
         .isInstanceOf(InvalidInputException.class)
         .hasMessageContainingAll("scenario.yaml:6: ", expectedMessage);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      postgres: {}                    | {kind: wipe, target: source-leader}   | 'wipe' is not available on PostgreSQL
+      postgres: {}                    | {kind: kill, target: source-follower} | 'source-follower' is not available
+      pause_limit: 1s                 | {kind: kill, target: router}          | 'router' is not available on the row store
+      postgres: {servers_per_site: 9} | {kind: cut-link}                      | servers_per_site
+      """)
+  void whatTheDatabaseLacksIsRefused(String section, String fault, String expectedMessage) {
+    assertThatThrownBy(
+            () ->
+                loadScenario(
+                    "rows: {count: 10}\n%s\nsteps: [{wait: 1s, faults: [%s]}]"
+                        .formatted(section, fault)))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining(expectedMessage);
   }
 
   private Scenario loadScenario(String body) throws IOException {
