@@ -195,10 +195,11 @@ final class Gates {
         quietMillis >= requiredMillis,
         String.format(
             Locale.ROOT,
-            "shape %s is known to be unused for %.1f s of the required %.1f s%s",
+            "shape %s is known to be unused for %.1f s of the required %.1f s%s%s",
             shape.name(),
             quietMillis / 1000.0,
             requiredMillis / 1000.0,
+            context.shards().describeUsageEvidence().map(text -> " (" + text + ")").orElse(""),
             quietMillis >= requiredMillis
                 ? ""
                 : describeAppServers(step.getTable().name(), shape.name(), requiredMillis)));
@@ -216,7 +217,7 @@ final class Gates {
             .sorted()
             .toList();
     if (names.isEmpty()) {
-      return "; no app server is known to use it, but time without reports from a store node does not count";
+      return "; no app server is known to use it, but time without usage data does not count";
     }
     int listedCount = Math.min(names.size(), LISTED_APP_SERVER_COUNT_MAX);
     return "; it was used by "

@@ -147,6 +147,11 @@ final class PostgresDriver implements DatabaseDriver, ShardDriver {
   }
 
   @Override
+  public Optional<String> describeUsageEvidence() {
+    return Optional.of(usage.describeEvidence());
+  }
+
+  @Override
   public List<ShapeUsage> getShapeUsage() {
     return usage.listUsages();
   }

@@ -2,527 +2,276 @@ package io.twoshape.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Comparators;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.driver.ShapeUsage;
-import io.twoshape.core.driver.WorkOrder;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.expectedfailure.ExpectedFailure;
-import io.twoshape.postgres.controller.UsageMonitor;
 import io.twoshape.postgres.sql.SqlSession;
-import io.twoshape.postgres.term.Orders;
-import io.twoshape.postgres.term.ShardTerm;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.SQLException;
-import java.sql.Statement;
-import java.time.Duration;
+import io.twoshape.postgres.usage.UsageSample;
+import io.twoshape.postgres.usage.UsageSampler;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.BiConsumer;
-import java.util.function.IntFunction;
+import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.SoftAssertions;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** What the gate shape-quiet sees. */
+/** What the gate shape-quiet sees of writes, and of reads without pg_stat_statements. */
 final class ShapeUsageIT extends ShapeFixture {
-  private static final String IS_COUNTED =
-      "SELECT pg_stat_get_xact_numscans('twoshape.source_reads'::regclass) > 0";
+  private static final String NEW_PATH = "t_v2, public";
+  private static final String RENAME_PLAN =
+      HEADER + "  - rename_column: {from: weight, to: mass}\n";
   private static final String WRITTEN_SHAPES =
       """
       SELECT concat_ws(' ', CASE WHEN pg_stat_get_xact_numscans('twoshape.source_writes'::regclass) > 0 THEN 'v1' END,
                             CASE WHEN pg_stat_get_xact_numscans('twoshape.target_writes'::regclass) > 0 THEN 'v2' END)
       """;
 
-  private final List<List<ShapeUsage>> samples = new CopyOnWriteArrayList<>();
-  private volatile Runnable afterSample = () -> {};
-  private final UsageMonitor monitor =
-      new UsageMonitor(
-          new ShardTerm(
-              shard.shard,
-              shard.getTerm(),
-              () -> new Orders(shard.getEpoch(), WorkOrder.NONE, 0),
-              () -> {}),
-          this::addSample);
+  private final UsageSampler sampler = new UsageSampler();
+  private final SoftAssertions softly = new SoftAssertions();
+  @AutoClose private final SqlSession driver = shard.connect(Site.A, "twoshape", "public");
 
   ShapeUsageIT() throws Exception {}
 
-  @AfterEach
-  void stopMonitor() {
-    monitor.stop();
-  }
-
   @Test
-  void statementsOnAPartitionUseTheOldShape() {
-    migrateTo(Phase.DUAL_SHAPE, PARTITIONED_TABLE, SAME_NAME_PLAN);
-    owner.execute("BEGIN; SELECT FROM t_low");
-    assertThat(sampleUsage(newApp, "INSERT INTO t_low (id, weight) VALUES (2, 5)"))
-        .allMatch(usage -> usage.shape().equals("v1"))
-        .anyMatch(usage -> usage.writeCount() == 1)
-        .anyMatch(usage -> usage.readCount() == 1);
-  }
-
-  @Test
-  void foreignKeyChecksAndOtherViewsUseNoShape() {
-    migrateTo(
-        Phase.DUAL_SHAPE,
-        WEIGHT_TABLE
-            + "; CREATE TABLE events (id int REFERENCES t); CREATE VIEW notes AS SELECT note FROM t",
-        GRAMS_PLAN);
-    owner.execute("BEGIN; INSERT INTO events VALUES (1)");
-    oldApp.execute("BEGIN; TABLE notes");
-    assertThat(sampleUsage(newApp, "UPDATE t SET grams = 1"))
-        .extracting(ShapeUsage::shape)
-        .containsOnly("v2");
-  }
-
-  @Test
-  void readIsCountedOnlyIfTheQueryHasTheTableAsARelation() {
+  void writeCountsForTheColumnsThatItAssignsWhateverItsText() {
     migrateTo(
         Phase.DUAL_SHAPE,
         WEIGHT_TABLE
             + """
-            ; CREATE TABLE events (id int REFERENCES t, topic text); CREATE VIEW report AS SELECT id, note AS t FROM t;
-            CREATE TABLE parents (id int PRIMARY KEY); INSERT INTO parents VALUES (1); ALTER TABLE t ADD parent_id int REFERENCES parents ON DELETE CASCADE
-            """,
-        GRAMS_PLAN);
-    assertThat(
-            List.of(
-                "INSERT INTO events VALUES (1, 't')",
-                "DELETE FROM parents",
-                "WITH r AS (SELECT * FROM report) SELECT id, t FROM r",
-                "SELECT count(*) AS t FROM report",
-                "SELECT id, t FROM report ORDER BY id, t",
-                "SELECT extract(year FROM now()), t, 1 FROM report",
-                "SELECT substring('a' FROM 1), t, 1 FROM report",
-                "SELECT (SELECT 1 FROM events LIMIT 1), t, 1 FROM report",
-                "SELECT FROM report WHERE concat(id, t) IS DISTINCT FROM t",
-                "SELECT t FROM report GROUP BY t ORDER BY count(*), t",
-                "SELECT FROM report JOIN report AS other USING (t)",
-                "WITH t AS (TABLE report) SELECT id FROM t",
-                "WITH a AS (SELECT), t (n) AS (SELECT id FROM report), b AS (TABLE t) TABLE b",
-                "DO 'BEGIN PERFORM extract(year FROM now()), t, 1 FROM report; END'",
-                "SELECT 'from t' FROM report /* from t */ -- from t"))
-        .noneMatch(this::isCountedAsRead);
-    assertThat(
-            List.of(
-                "TABLE t",
-                "SELECT 1 FROM ONLY \"public\".\"t\" x",
-                "SELECT FROM (SELECT FROM events ORDER BY id) AS e, t",
-                "SELECT FROM events JOIN t USING (id)",
-                "SELECT id FROM events GROUP BY id UNION SELECT id FROM t",
-                "DELETE FROM events USING t",
-                "WITH t AS (TABLE t) TABLE t",
-                "WITH t AS (SELECT) SELECT FROM t AS a, public.t",
-                "SELECT FROM (WITH t AS (SELECT) TABLE t) AS a, t",
-                "WITH t AS (SELECT) TABLE t; TABLE t",
-                "SELECT now()::timestamp with time zone, t FROM t",
-                "SELECT FROM unnest(ARRAY[1, 2]) WITH ORDINALITY AS \"select\", t",
-                "SELECT FROM events AS a JOIN events AS b USING (id), (t JOIN parents USING (id))",
-                "SELECT extract(year FROM (SELECT now() FROM t))",
-                "DO $$ BEGIN PERFORM trim(' (' || note) FROM t; END $$",
-                "SELECT id / 1000. FROM t",
-                "SELECT id AS distinct FROM t",
-                "SELECT FROM events AS \"Ship where x\", t",
-                "DO $$ BEGIN PERFORM FROM events a JOIN events b ON a.id::text = 'a; b', t; END $$",
-                "SELECT id AS \"it's\" FROM t WHERE note = ''",
-                "SELECT $$it's$$ FROM t WHERE note = ''",
-                "SELECT E'\\'' -- it's\nFROM /* it's */ t WHERE note = ''",
-                "DO 'BEGIN PERFORM FROM t; END'",
-                "DO $$ DECLARE r record; BEGIN FOR r IN SELECT id FROM t LOOP END LOOP; END $$",
-                "SET LOCAL application_name = pg_cron; TABLE t"))
-        .allMatch(this::isCountedAsRead);
-  }
-
-  @Test
-  void writeCountsForTheRelationThatItReaches() {
-    migrateTo(
-        Phase.DUAL_SHAPE,
-        WEIGHT_TABLE
-            + """
-            ; CREATE TABLE parents (id int PRIMARY KEY); INSERT INTO parents VALUES (1); ALTER TABLE t ADD parent_id int REFERENCES parents ON DELETE CASCADE;
-            CREATE VIEW notes AS SELECT note FROM t; GRANT TRUNCATE ON t TO app
+            ; CREATE TABLE parents (id int PRIMARY KEY); INSERT INTO parents VALUES (1);
+            ALTER TABLE t ADD parent_id int DEFAULT 1 REFERENCES parents ON DELETE CASCADE;
+            CREATE VIEW notes AS SELECT note FROM t; CREATE TABLE events (id int)
             """,
         GRAMS_PLAN);
     owner.execute(
         """
-        CREATE VIEW new_notes AS SELECT note FROM t_v2.t; GRANT ALL ON new_notes TO app;
-        CREATE FUNCTION clear_old() RETURNS void LANGUAGE sql AS 'UPDATE public.t SET note = NULL';
-        CREATE FUNCTION clear_new() RETURNS void LANGUAGE sql AS 'UPDATE t_v2.t SET note = NULL';
-        CREATE FUNCTION clear_bound() RETURNS void BEGIN ATOMIC UPDATE t SET note = NULL; END
-        """);
-    String newPath = "t_v2, public";
-    SoftAssertions softly = new SoftAssertions();
-    for (String searchPath : List.of("public", "public, t_v2", newPath)) {
-      BiConsumer<String, List<String>> expectShapes =
-          (expected, statements) ->
-              statements.forEach(
-                  sql ->
-                      softly
-                          .assertThat(queryWrittenShapes(searchPath, sql))
-                          .as("%s with %s", sql, searchPath)
-                          .isEqualTo(expected));
-      expectShapes.accept(
-          "v1",
-          List.of(
-              "UPDATE public.t SET weight = 1",
-              "DELETE FROM ONLY \"public\" . \"t\"",
-              "PREPARE add_row AS INSERT INTO PUBLIC.T (id) VALUES (2); EXECUTE add_row",
-              "DO $$ BEGIN UPDATE \"public\".\"t\" SET weight = 1; END $$",
-              "DO $$ BEGIN EXECUTE 'UPDATE public.t SET weight = 1'; END $$",
-              "SELECT clear_old()",
-              "TRUNCATE public.t"));
-      expectShapes.accept(
-          "v2",
-          List.of(
-              "INSERT INTO t_v2.t (id, grams) VALUES (2, 1000) RETURNING t.id",
-              "UPDATE \"t_v2\".\"t\" SET note = 'from t' WHERE \"t_v2\".\"t\".\"id\" = 1",
-              "PREPARE remove_rows AS DELETE FROM t_v2.t; EXECUTE remove_rows",
-              "DO $$ BEGIN UPDATE t_v2.t SET grams = 1000; END $$",
-              "SELECT clear_new()",
-              "UPDATE new_notes SET note = NULL"));
-      expectShapes.accept(
-          "v1 v2",
-          List.of(
-              "UPDATE public.t SET weight = 1; UPDATE t_v2.t SET grams = 1000",
-              "UPDATE t_v2.t SET grams = 1000; UPDATE public.t SET weight = 1"));
-      expectShapes.accept(
-          searchPath.equals(newPath) ? "v2" : "v1",
-          List.of(
-              "UPDATE t SET note = 't_v2.t public.t' -- t_v2.t public.t",
-              "DELETE FROM t USING public.parents",
-              "UPDATE notes SET note = NULL",
-              "SELECT clear_bound()"));
-      expectShapes.accept(
-          searchPath.equals(newPath) ? "v2" : "v1 v2",
-          List.of("UPDATE t_v2.t SET grams = 1000; DELETE FROM t"));
-      expectShapes.accept("", List.of("DELETE FROM parents"));
-    }
-    softly.assertAll();
-    assertThat(
-            shard.queryAsAdmin(
-                Site.A,
-                "SET search_path = t_v2, public; COPY public.t FROM '/dev/null'; "
-                    + WRITTEN_SHAPES))
-        .containsExactly("v1");
-
-    owner.execute("REVOKE USAGE ON SCHEMA t_v2 FROM PUBLIC");
-    assertThat(queryWrittenShapes("public", "UPDATE notes SET note = NULL")).isEqualTo("v1");
-  }
-
-  @Test
-  void readCountsForTheRelationThatItReaches() {
-    migrateTo(
-        Phase.DUAL_SHAPE, WEIGHT_TABLE + "; CREATE TABLE events (id int REFERENCES t)", GRAMS_PLAN);
-    String newPath = "SET LOCAL search_path = t_v2, public; ";
-    assertThat(
-            List.of(
-                newPath + "SELECT weight FROM public.t",
-                newPath + "DO 'BEGIN PERFORM FROM \"public\".\"t\"; END'",
-                "SET LOCAL search_path = public, t_v2; TABLE t",
-                "SELECT FROM t JOIN t_v2.t AS other USING (id)"))
-        .allMatch(this::isCountedAsRead);
-    assertThat(
-            List.of(
-                newPath + "SELECT 'from public.t' FROM t, public.events",
-                newPath + "INSERT INTO public.events VALUES (1)",
-                newPath + "UPDATE t SET grams = 1000; INSERT INTO t (id) VALUES (2); DELETE FROM t",
-                "SELECT t.grams FROM \"t_v2\".\"t\" FOR UPDATE OF t",
-                "DO 'BEGIN UPDATE t_v2.t SET grams = 1000; END'"))
-        .noneMatch(this::isCountedAsRead);
-  }
-
-  @Test
-  void longTextIsNotScannedForEachOfItsStatements() throws SQLException {
-    migrateTo(
-        Phase.DUAL_SHAPE,
-        WEIGHT_TABLE
-            + """
-            ; CREATE FUNCTION import_rows(row_count int) RETURNS void LANGUAGE plpgsql SET plan_cache_mode = force_custom_plan AS $$ BEGIN
-              FOR row_id IN 2..row_count + 1 LOOP
-                UPDATE t SET note = NULL WHERE id = row_id;
-                IF NOT EXISTS (SELECT FROM t WHERE id = row_id) THEN DELETE FROM t WHERE id = row_id; END IF;
-              END LOOP;
-            END $$
-            """,
-        GRAMS_PLAN);
-    String longComment = "/* " + "execute the order ".repeat(50_000) + "*/ ";
-    String update = "UPDATE t SET note = NULL WHERE id = 2;";
-    List<IntFunction<String>> formatters =
-        List.of(
-            count -> "SELECT import_rows(" + count + ")",
-            update::repeat,
-            "UPDATE t_v2.t SET note = NULL WHERE id = 2; COMMIT;"::repeat);
-    SoftAssertions softly = new SoftAssertions();
-    for (String searchPath : List.of("public", "t_v2, public")) {
-      for (IntFunction<String> formatter : formatters) {
-        Duration separateTime =
-            measureQuery(searchPath, formatter.apply(500))
-                .plus(measureQuery(searchPath, longComment + formatter.apply(1)));
-        Duration limit = separateTime.multipliedBy(10).plusSeconds(1);
-        softly
-            .assertThat(measureFastestQuery(searchPath, longComment + formatter.apply(500), limit))
-            .as("%s with %s", formatter.apply(1), searchPath)
-            .isLessThan(limit);
-      }
-    }
-    softly.assertAll();
-  }
-
-  @Test
-  void nestedStatementsTextIsNotCopiedForEachRow() throws SQLException {
-    migrateTo(Phase.DUAL_SHAPE, WEIGHT_TABLE.replace("bigint", "bigint DEFAULT 1"), GRAMS_PLAN);
-    String comment = " /* " + "x".repeat(1_000_000) + " */ ";
-    String procedure =
-        """
-        CREATE PROCEDURE %s(last_id int) LANGUAGE plpgsql AS $$ BEGIN
-          INSERT %2$s INTO t (id, grams) SELECT generate_series(2, last_id), 1000; UPDATE %2$s t SET grams = 2000; DELETE FROM t WHERE id > 1;
+        CREATE FUNCTION clear_old() RETURNS void LANGUAGE sql AS 'UPDATE public.t SET weight = NULL';
+        CREATE FUNCTION clear_new() RETURNS void LANGUAGE sql AS 'UPDATE t_v2.t SET grams = NULL';
+        CREATE FUNCTION clear_named() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          EXECUTE 'UPDATE ' || TG_ARGV[0] || ' SET weight = NULL'; RETURN NULL;
         END $$;
-        """;
-    owner.execute(
-        procedure.formatted("write_short", "") + procedure.formatted("write_long", comment));
-    Duration separateTime =
-        measureQuery("t_v2, public", "CALL write_short(20000); CALL write_long(2)");
-    Duration limit = separateTime.multipliedBy(4).plusSeconds(2);
-    assertThat(measureFastestQuery("t_v2, public", "CALL write_long(20000)", limit))
-        .isLessThan(limit);
-  }
-
-  /** Other processes only add time, so a run that exceeds {@code limit} is measured again. */
-  private Duration measureFastestQuery(String searchPath, String sql, Duration limit)
-      throws SQLException {
-    Duration fastest = measureQuery(searchPath, sql);
-    for (int run = 1; run < 3 && fastest.compareTo(limit) >= 0; run++) {
-      fastest = Comparators.min(fastest, measureQuery(searchPath, sql));
+        CREATE TRIGGER clear_named AFTER INSERT ON events EXECUTE FUNCTION clear_named('public.t')
+        """);
+    String[] oldWrites = {
+      "UPDATE public.t SET weight = weight",
+      "UPDATE public.t SET weight = 1, " + findStoredGrams() + " = 7",
+      "PREPARE add_row AS INSERT INTO PUBLIC.T (id) VALUES (2); /* shop */ EXECUTE add_row",
+      "INSERT INTO public.t (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET weight = 1",
+      "MERGE INTO public.t USING parents ON true WHEN MATCHED THEN UPDATE SET weight = 1",
+      "DO $$ BEGIN EXECUTE 'UPDATE public.t SET weight = 1'; END $$",
+      "DO $$ BEGIN WITH padding AS (SELECT '%s') UPDATE public.t SET weight = 1; END $$"
+          .formatted("x".repeat(10_000)),
+      "SELECT clear_old()",
+      "INSERT INTO events VALUES (1)"
+    };
+    expectShapes("v1", "public", oldWrites);
+    expectShapes("v1", "public, t_v2", oldWrites);
+    expectShapes("v1 v2", NEW_PATH, oldWrites);
+    for (String searchPath : List.of("public", "public, t_v2", NEW_PATH)) {
+      expectShapes(
+          "v2",
+          searchPath,
+          "INSERT INTO t_v2.t (id) VALUES (2) RETURNING t.id",
+          "UPDATE \"t_v2\".\"t\" SET grams = 1000, note = 'weight from public.t'",
+          "DO $$ BEGIN UPDATE t_v2.t SET grams = 1000; END $$",
+          "SELECT clear_new()");
+      expectShapes(
+          "v1 v2", searchPath, "UPDATE public.t SET weight = 1; UPDATE t_v2.t SET grams = 2000");
     }
-    return fastest;
-  }
-
-  /** The simple protocol sends all statements of {@code sql} as one text. */
-  private Duration measureQuery(String searchPath, String sql) throws SQLException {
-    String url = "jdbc:postgresql://" + shard.shard.getUrl(Site.A) + "?preferQueryMode=simple";
-    try (Connection connection = DriverManager.getConnection(url, "app", TestServer.PASSWORD);
-        Statement statement = connection.createStatement()) {
-      statement.execute("SET synchronous_commit = off; SET search_path = " + searchPath);
-      long startNanos = System.nanoTime();
-      statement.execute(sql);
-      return Duration.ofNanos(System.nanoTime() - startNanos);
-    }
+    expectShapes("v2", NEW_PATH, "UPDATE t SET note = NULL", "DELETE FROM t");
+    // Contract fails none of these.
+    expectShapes(
+        "",
+        "public",
+        "UPDATE t SET note = 'weight'",
+        "UPDATE notes SET note = NULL",
+        "DELETE FROM t",
+        "DELETE FROM parents");
+    softly.assertAll();
+    assertThat(shard.queryAsAdmin(Site.A, "COPY t (id) FROM PROGRAM 'echo 2'; " + WRITTEN_SHAPES))
+        .containsExactly("v1");
   }
 
   @Test
-  void queryInAParallelWorkerIsJudgedWithoutTheCache() {
-    migrateTo(
-        Phase.DUAL_SHAPE,
-        WEIGHT_TABLE
-            + "; CREATE FUNCTION count_rows() RETURNS bigint LANGUAGE plpgsql STABLE PARALLEL SAFE AS 'BEGIN RETURN (SELECT count(*) FROM t); END'",
-        GRAMS_PLAN);
-    newApp.execute(
-        "SELECT set_config(name, 'on', false) FROM pg_settings WHERE name IN ('debug_parallel_query', 'force_parallel_mode')");
-    assertThat(newApp.queryLong("SELECT count_rows()")).isEqualTo(1);
+  void writeOfAPartitionUsesTheOldShapeButAMoveBetweenPartitionsDoesNot() {
+    migrateTo(Phase.DUAL_SHAPE, PARTITIONED_TABLE, SAME_NAME_PLAN);
+    expectShapes(
+        "v1",
+        NEW_PATH,
+        "INSERT INTO t_low (id, weight) VALUES (2, 5)",
+        "UPDATE t_low SET weight = 1");
+    expectShapes("v2", NEW_PATH, "UPDATE t SET id = 101");
+    softly.assertAll();
   }
 
   @Test
-  void triggerThatNamesItsTableDynamicallyHasTheShapeOfItsSession() {
-    migrateTo(
-        Phase.DUAL_SHAPE,
-        WEIGHT_TABLE
-            + """
-            ; CREATE FUNCTION clear_notes() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-              EXECUTE 'UPDATE ' || TG_RELID::regclass || ' SET note = NULL'; RETURN NULL;
-            END $$;
-            CREATE TRIGGER clear_notes AFTER INSERT ON t FOR EACH ROW EXECUTE FUNCTION clear_notes()
-            """,
-        GRAMS_PLAN);
-    String insert = "INSERT INTO t (id) VALUES (2)";
-    assertThat(queryWrittenShapes("t_v2, public", insert)).isEqualTo("v2");
-    assertThat(queryWrittenShapes("public", insert)).isEqualTo("v1");
-    assertThat(isCountedAsRead("SET LOCAL search_path = t_v2, public; " + insert)).isFalse();
+  void writeOfARenamedColumnCountsUnlessItUsesTheView() {
+    migrateTo(Phase.DUAL_SHAPE, WEIGHT_TABLE, RENAME_PLAN);
+    expectShapes("v1", "public", "UPDATE t SET weight = 1", "INSERT INTO t VALUES (2, 1)");
+    expectShapes("v2", NEW_PATH, "UPDATE t SET mass = 1", "INSERT INTO t VALUES (2, 1)");
+    expectShapes("", "public", "UPDATE t_v2.t SET mass = 1");
+    owner.execute("REVOKE USAGE ON SCHEMA t_v2 FROM PUBLIC");
+    expectShapes("v1", "public", "UPDATE t SET weight = 1");
+    softly.assertAll();
   }
 
   @Test
-  void executeIsFoundAnywhereInTheText() {
-    migrateTo(Phase.DUAL_SHAPE, WEIGHT_TABLE, GRAMS_PLAN);
-    for (String sql : List.of("/* shop */ EXECUTE Clear_Notes", "EXECUTE \"p-1\"")) {
-      try (SqlSession session = shard.connect(Site.A, "app", "t_v2, public")) {
-        session.execute("PREPARE clear_notes AS UPDATE public.t SET note = NULL");
-        session.execute("PREPARE \"p-1\" AS UPDATE public.t SET note = NULL");
-        session.execute("BEGIN; " + sql);
-        assertThat(session.queryTexts(WRITTEN_SHAPES)).as(sql).containsExactly("v1");
-        session.execute("ROLLBACK");
-      }
-    }
-  }
-
-  private String queryWrittenShapes(String searchPath, String sql) {
-    try (SqlSession session = shard.connect(Site.A, "app", searchPath)) {
-      return session.callAndRollBack(
-          () -> {
-            session.execute(sql);
-            return session.queryTexts(WRITTEN_SHAPES).getFirst();
-          });
-    }
-  }
-
-  @Test
-  void executeOfAPreparedReadIsCounted() {
-    migrateTo(Phase.EXPAND, WEIGHT_TABLE, GRAMS_PLAN);
-    assertThat(isCountedAsRead("PREPARE read_rows AS TABLE t; EXECUTE read_rows")).isTrue();
-  }
-
-  /** A new session has no cached plans and no pending statistics. */
-  private boolean isCountedAsRead(String sql) {
-    try (SqlSession session = shard.connect(Site.A, "app", "public")) {
-      session.execute("BEGIN; " + sql);
-      return session.queryBoolean(IS_COUNTED);
-    }
-  }
-
-  @Test
-  void writesToARolledBackTableDoNotCountForTheMigratingOne() {
+  void writesAreReportedOnlyForTheMigratingTable() {
     migrateTo(
         Phase.EXPAND,
         "CREATE TABLE u (id int PRIMARY KEY, weight bigint)",
         GRAMS_PLAN.replace("table: t", "table: u"));
     shard.rollBackTo(Phase.BASELINE);
     migrateTo(Phase.DUAL_SHAPE, WEIGHT_TABLE, GRAMS_PLAN);
-    assertThat(sampleUsage(newApp, "INSERT INTO u VALUES (1, 1); UPDATE t SET grams = 1"))
-        .extracting(ShapeUsage::shape)
-        .containsOnly("v2");
+    var _ = takeSample();
+
+    newApp.execute(
+        "INSERT INTO u VALUES (1, 1); UPDATE u SET weight = 2; UPDATE t SET grams = 1000; SELECT pg_stat_force_next_flush()");
+    newApp.execute("SELECT");
+
+    assertThat(takeSample().usages())
+        .containsExactly(new ShapeUsage("all writers", "t", "v2", 0, 0, 1, 0));
   }
 
   @Test
-  void readBetweenTwoSamplesIsSeenAlsoWithACachedPlan() {
-    migrateTo(Phase.EXPAND, WEIGHT_TABLE, GRAMS_PLAN);
-
-    assertThat(sampleUsage(oldApp, "SELECT grams FROM t_v2.t"))
-        .noneMatch(usage -> usage.shape().equals("v1"));
-    String read = "SELECT weight, pg_stat_force_next_flush() FROM t";
-    // pgJDBC prepares a statement on the server at its fifth execution.
-    for (int index = 0; index < 10; index++) {
-      oldApp.execute(read);
+  void lastStatementOfASessionCountsOnceIfItNamesTheTableAndAnOldColumn() {
+    migrateTo(
+        Phase.EXPAND,
+        PARTITIONED_TABLE + "; CREATE TABLE parcels (id int REFERENCES t, weight int)",
+        GRAMS_PLAN);
+    var _ = takeSample();
+    for (String sql :
+        List.of(
+            "SELECT weight FROM t",
+            "SELECT FROM ONLY \"public\".\"t\" x WHERE x.\"weight\" > 0",
+            "SELECT WEIGHT FROM T_LOW",
+            "SELECT E'\\'' -- it's\nFROM /* it's */ t ORDER BY weight",
+            "SELECT FROM t JOIN t_v2.t AS other ON t.weight = other.grams")) {
+      softly.assertThat(listShapes(oldApp, sql)).as(sql).containsExactly("v1");
+      softly.assertThat(takeSample().usages()).as("after " + sql).isEmpty();
     }
-    int sampleCount = samples.size();
-    shard.waitUntil(() -> samples.size() >= sampleCount + 2);
-    assertThat(hasCountedRead()).as("the usage after a read").isTrue();
-
-    samples.clear();
-    shard.waitUntil(() -> !oldApp.queryTexts(read).isEmpty() && hasCountedRead());
+    for (String sql :
+        List.of(
+            "SELECT id FROM t",
+            "SELECT weight FROM parcels",
+            "SELECT id AS weight FROM t WHERE address = 'weight' /* weight */",
+            "INSERT INTO parcels VALUES (1)")) {
+      softly.assertThat(listShapes(oldApp, sql)).as(sql).isEmpty();
+    }
+    softly.assertThat(listShapes(newApp, "SELECT grams FROM t")).containsExactly("v2");
+    softly.assertThat(listShapes(oldApp, "SELECT id FROM t_v2.t")).containsExactly("v2");
+    softly.assertAll();
   }
 
   @Test
-  void readInAnSqlFunctionIsCounted() {
-    migrateTo(
-        Phase.EXPAND,
-        WEIGHT_TABLE
-            + """
-            ; CREATE VIEW notes AS SELECT note FROM t;
-            CREATE FUNCTION get_weight() RETURNS bigint LANGUAGE sql AS 'SELECT weight FROM t';
-            CREATE FUNCTION get_nested() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN get_weight(); END';
-            CREATE FUNCTION list_inlined() RETURNS SETOF bigint LANGUAGE sql STABLE AS 'SELECT weight FROM t';
-            CREATE FUNCTION get_note() RETURNS text LANGUAGE sql AS 'SELECT note FROM notes -- not from t';
-            CREATE FUNCTION get_bound() RETURNS text RETURN (SELECT note FROM t)
-            """,
-        GRAMS_PLAN);
-    assertThat(
-            List.of("SELECT get_weight()", "SELECT get_nested()", "SELECT * FROM List_Inlined()"))
-        .allMatch(this::isCountedAsRead);
-    assertThat(List.of("SELECT get_note()", "SELECT get_bound()")).noneMatch(this::isCountedAsRead);
-    afterSample = () -> oldApp.execute("SELECT get_weight(), pg_stat_force_next_flush()");
-    assertThat(sampleUsage(newApp, "SELECT")).as("the usage after a read").isNotEmpty();
-  }
-
-  @Test
-  @ExpectedFailure("whether a read of a partition is counted")
-  void readOfAPartitionIsCounted() {
-    migrateTo(Phase.EXPAND, PARTITIONED_TABLE, GRAMS_PLAN);
-    assertThat(isCountedAsRead("TABLE t_low"))
-        .as("whether a read of a partition is counted")
-        .isTrue();
-  }
-
-  @Test
-  @ExpectedFailure("the count after a COPY")
-  void copyOfTheTableIsCounted() {
+  void readerIsShownWithItsRoleAndWithoutLiterals() {
     migrateTo(Phase.EXPAND, WEIGHT_TABLE, GRAMS_PLAN);
-    assertThat(shard.queryAsAdmin(Site.A, "COPY public.t TO '/dev/null'; " + IS_COUNTED))
-        .as("the count after a COPY")
-        .containsExactly("t");
+    var _ = takeSample();
+    oldApp.execute("SELECT weight FROM t WHERE note = 'secret' AND id = 77 -- secret");
+
+    UsageSample sample = takeSample();
+
+    assertThat(sample.hasStatistics()).isFalse();
+    assertThat(sample.usages())
+        .extracting(ShapeUsage::clientName)
+        .singleElement()
+        .asString()
+        .startsWith("app@127.0.0.1")
+        .endsWith(": SELECT weight FROM t WHERE note = ? AND id = ?");
   }
 
   @Test
-  @ExpectedFailure("whether a column of the table's name is counted")
-  void columnOfTheTablesNameIsNoReadInAFunctionWithALongerLiteral() {
+  void reusedNameIsJudgedByLocks() {
     migrateTo(
-        Phase.EXPAND, WEIGHT_TABLE + "; CREATE VIEW report AS SELECT note AS t FROM t", GRAMS_PLAN);
-    assertThat(
-            isCountedAsRead(
-                "DO $$ BEGIN PERFORM extract(year FROM now()), t, 'a b' FROM report; END $$"))
-        .as("whether a column of the table's name is counted")
-        .isFalse();
+        Phase.DUAL_SHAPE,
+        PARTITIONED_TABLE
+            + "; CREATE TABLE events (id int REFERENCES t); CREATE VIEW addresses AS SELECT address FROM t",
+        SAME_NAME_PLAN);
+    var _ = takeSample();
+    assertThat(listShapes(newApp, "BEGIN; SELECT weight FROM t")).containsOnly("v2");
+    owner.execute("BEGIN; INSERT INTO events VALUES (1)");
+    assertThat(listShapes(oldApp, "BEGIN; TABLE addresses")).containsOnly("v2");
+    assertThat(listShapes(oldApp, "ROLLBACK; BEGIN; SELECT FROM t_low")).contains("v1");
   }
 
   @Test
-  @ExpectedFailure("whether an inlined read is counted")
-  void qualifiedReadInAnInlinedFunctionIsCountedWithTheNewSearchPath() {
-    migrateTo(
-        Phase.EXPAND,
-        WEIGHT_TABLE
-            + "; CREATE FUNCTION list_ids() RETURNS SETOF int STABLE LANGUAGE sql AS 'SELECT id FROM public.t'",
-        GRAMS_PLAN);
-    assertThat(isCountedAsRead("SET LOCAL search_path = t_v2, public; SELECT FROM list_ids()"))
-        .as("whether an inlined read is counted")
-        .isTrue();
-  }
-
-  @Test
-  @ExpectedFailure("the shapes of a trigger's dynamic write")
-  void dynamicWriteOfATriggerCountsForTheTableThatItQualifies() {
+  void parallelQueryOfTheNewShapeIsNoUseOfTheOld() {
     migrateTo(
         Phase.DUAL_SHAPE,
         WEIGHT_TABLE
             + """
-            ; CREATE FUNCTION clear_notes() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'UPDATE ' || TG_ARGV[0] || ' SET note = NULL'; RETURN NULL; END $$;
-            CREATE TABLE events (id int)
+            ; CREATE TABLE barrier ();
+            CREATE FUNCTION pass_barrier(bigint) RETURNS bigint LANGUAGE plpgsql PARALLEL SAFE
+            AS 'BEGIN RETURN (SELECT count(*) FROM public.barrier); END'
             """,
-        GRAMS_PLAN);
-    owner.execute(
-        "CREATE TRIGGER clear_notes AFTER INSERT ON events EXECUTE FUNCTION clear_notes('public.t')");
-    assertThat(queryWrittenShapes("t_v2, public", "INSERT INTO events VALUES (1)"))
-        .as("the shapes of a trigger's dynamic write")
-        .isEqualTo("v1");
+        SAME_NAME_PLAN);
+    newApp.execute("SET debug_parallel_query = on");
+    owner.execute("BEGIN; LOCK barrier");
+    CompletableFuture<Void> query =
+        CompletableFuture.runAsync(() -> newApp.execute("SELECT pass_barrier(weight) FROM t"));
+    awaitCondition(
+        "EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND leader_pid IS NOT NULL AND wait_event_type = 'Lock')");
+
+    List<ShapeUsage> usages = takeSample().usages();
+
+    owner.execute("ROLLBACK");
+    query.join();
+    assertThat(usages).extracting(ShapeUsage::shape).containsOnly("v2");
   }
 
   @Test
-  @ExpectedFailure("the shapes of a function's long statement")
-  void qualifiedNameCountsAtTheEndOfALongStatementOfAFunction() {
+  void sessionThatTheDriverCannotSeeHoldsContract() {
+    migrateTo(Phase.EXPAND, WEIGHT_TABLE, GRAMS_PLAN);
+    oldApp.execute("SELECT");
+
+    assertThat(new UsageSampler().takeSample(owner, shard.getEpoch()).usages())
+        .filteredOn(usage -> usage.shape().equals("v1"))
+        .anyMatch(usage -> usage.clientName().contains("pg_read_all_stats"));
+  }
+
+  @Test
+  void onlyAReusedNameAddsAFunctionToThePlanner() {
     migrateTo(Phase.DUAL_SHAPE, WEIGHT_TABLE, GRAMS_PLAN);
-    String sql =
-        "DO $$ BEGIN WITH padding AS (SELECT '%s') UPDATE public.t SET note = NULL; END $$"
-            .formatted("x".repeat(10_000));
-    assertThat(queryWrittenShapes("t_v2, public", sql))
-        .as("the shapes of a function's long statement")
-        .isEqualTo("v1");
+    assertThat(owner.queryLong("SELECT count(*) FROM pg_statistic_ext")).isZero();
   }
 
-  private boolean hasCountedRead() {
-    return samples.stream()
-        .flatMap(List::stream)
-        .anyMatch(usage -> usage.clientName().equals("all readers") && usage.shape().equals("v1"));
+  @Test
+  @ExpectedFailure("the shapes after a read between two samples")
+  void readBetweenTwoSamplesIsSeen() {
+    migrateTo(Phase.EXPAND, WEIGHT_TABLE, GRAMS_PLAN);
+    var _ = takeSample();
+    oldApp.execute("SELECT weight FROM t");
+    assertThat(listShapes(oldApp, "SELECT"))
+        .as("the shapes after a read between two samples")
+        .contains("v1");
   }
 
-  private void addSample(List<ShapeUsage> sample) {
-    afterSample.run();
-    samples.add(sample);
+  private String findStoredGrams() {
+    return owner
+        .queryTexts("SELECT attname FROM pg_attribute WHERE attname ~ '^twoshape_.*_grams$'")
+        .getFirst();
   }
 
-  private List<ShapeUsage> sampleUsage(SqlSession session, String sql) {
-    monitor.start();
-    shard.waitUntil(() -> !samples.isEmpty());
-    session.execute(sql + "; SELECT pg_stat_force_next_flush()");
-    int sampleCount = samples.size();
-    shard.waitUntil(() -> samples.size() >= sampleCount + 2);
-    return samples.stream().flatMap(List::stream).toList();
+  /** A new session has no pending statistics. */
+  private void expectShapes(String expected, String searchPath, String... statements) {
+    for (String sql : statements) {
+      try (SqlSession session = shard.connect(Site.A, "app", searchPath)) {
+        session.execute("BEGIN; " + sql);
+        softly
+            .assertThat(session.queryTexts(WRITTEN_SHAPES))
+            .as("%.200s with %s", sql, searchPath)
+            .containsExactly(expected);
+        session.execute("ROLLBACK");
+      }
+    }
+  }
+
+  private List<String> listShapes(SqlSession session, String sql) {
+    session.execute(sql);
+    return takeSample().usages().stream().map(ShapeUsage::shape).toList();
+  }
+
+  private UsageSample takeSample() {
+    return sampler.takeSample(driver, shard.getEpoch());
   }
 }

@@ -79,6 +79,11 @@ public interface ShardDriver {
    */
   Duration getIdleTime(String table, String shape);
 
+  /** Returns how {@link #getIdleTime} learns of requests, or empty if it sees every one. */
+  default Optional<String> describeUsageEvidence() {
+    return Optional.empty();
+  }
+
   /** Returns when each app server last used each shape. Its counts never fall within a term. */
   List<ShapeUsage> getShapeUsage();
 

@@ -1,8 +1,10 @@
 package io.twoshape.postgres.controller;
 
 import io.twoshape.core.driver.ShapeUsage;
+import io.twoshape.postgres.usage.UsageSample;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +18,7 @@ public final class UsageTotals {
   private record Entry(ShapeUsage usage, long nanos) {}
 
   private final LinkedHashMap<ShapeUsage.Key, Entry> entries = new LinkedHashMap<>();
+  private final BitSet shardsWithStatistics = new BitSet();
   private final long[] sampleNanos;
   private long coveredSinceNanos = System.nanoTime();
 
@@ -24,13 +27,20 @@ public final class UsageTotals {
     Arrays.fill(sampleNanos, coveredSinceNanos);
   }
 
-  public synchronized void addSample(int shard, List<ShapeUsage> usages) {
+  public synchronized void addSample(int shard, UsageSample sample) {
     long nanos = System.nanoTime();
     if (nanos - sampleNanos[shard] > SAMPLE_GAP_NANOS_MAX) {
       coveredSinceNanos = nanos;
     }
     sampleNanos[shard] = nanos;
-    addUsages(usages);
+    shardsWithStatistics.set(shard, sample.hasStatistics());
+    addUsages(sample.usages());
+  }
+
+  public synchronized String describeEvidence() {
+    return shardsWithStatistics.cardinality() == sampleNanos.length
+        ? "reads are counted by pg_stat_statements"
+        : "reads are only sampled from pg_stat_activity, which can miss a rare one; install pg_stat_statements in every database, or try 'migrate disable-old-shape'";
   }
 
   public synchronized void addUsages(List<ShapeUsage> usages) {

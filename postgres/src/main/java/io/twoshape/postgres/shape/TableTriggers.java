@@ -13,6 +13,10 @@ record TableTriggers(ShapeLayout layout) {
   /** The name sorts first, so the trigger sees only what the statement has changed. */
   static final String FIRST_PREFIX = "!twoshape_";
 
+  /** The driver's own writes are no use of a shape. */
+  static final String APPLICATION_CONDITION =
+      "NOT starts_with(current_setting('application_name'), 'twoshape ')";
+
   /** The trigger skips the standby's apply worker, whose rows already have both shapes. */
   String formatRowTrigger(String name, String events, String condition, String function) {
     return """
@@ -43,34 +47,20 @@ record TableTriggers(ShapeLayout layout) {
   String formatCounter() {
     return formatCounterFunctions(false)
         + ReadHook.formatStatistics(layout)
-        + formatCountTrigger(layout.stored().quoteName(), "");
+        + formatCountTrigger(layout.stored().quoteName(), "")
+        + new WriteCounters(layout).formatTriggers();
   }
 
   String formatCounterFunctions(boolean fenced) {
+    WriteCounters counters = new WriteCounters(layout);
     return layout.table().isRolledBack()
         ? formatCounterFunctions(layout.table(), layout.getViewSchema(), fenced, "", "")
         : formatCounterFunctions(
             layout.table(),
             layout.getViewSchema(),
             fenced,
-            ReadHook.formatCount(layout),
-            new TableReplacement(layout).formatWriteCheck() + formatWriteCount());
-  }
-
-  /** Neither a statement that names a partition nor TRUNCATE can use the view. */
-  private String formatWriteCount() {
-    return """
-        IF TG_NARGS > 0 OR TG_OP = 'TRUNCATE' THEN
-          PERFORM FROM twoshape.source_writes;
-        ELSE
-          GET DIAGNOSTICS call_stack = PG_CONTEXT;
-          PERFORM twoshape.count_shape_write(call_stack, %s, %s, %s);
-        END IF;
-        """
-        .formatted(
-            Sql.quoteText(layout.stored().schema()),
-            Sql.quoteText(layout.getViewSchema()),
-            Sql.quoteText(ShapeLayout.getUnqualifiedName(layout.table())));
+            counters.formatRowCount(),
+            new TableReplacement(layout).formatWriteCheck() + counters.formatStatementCount());
   }
 
   /** Until a dropped view is created again, the new version's search_path leads to the table. */
@@ -78,24 +68,25 @@ record TableTriggers(ShapeLayout layout) {
       Table table,
       String viewSchema,
       boolean fenced,
-      String readStatements,
+      String rowStatements,
       String writeStatements) {
     String viewName =
         Sql.quoteName(viewSchema) + "." + Sql.quoteName(ShapeLayout.getUnqualifiedName(table));
     String viewCheck =
         """
-        IF %s AND to_regclass(%s) IS NULL THEN
+        IF twoshape.is_in_search_path(%s) AND to_regclass(%s) IS NULL THEN
           RAISE 'the view of the new shape was dropped; retry' USING ERRCODE = 'object_not_in_prerequisite_state';
         END IF;
         """
-            .formatted(ReadHook.formatSearchPathCheck(viewSchema), Sql.quoteText(viewName));
+            .formatted(Sql.quoteText(viewSchema), Sql.quoteText(viewName));
     String body =
-        "DECLARE call_stack text; BEGIN "
+        "BEGIN "
             + viewCheck
             + (fenced ? ViewFence.formatWriteCheck(viewName) : "")
             + writeStatements
             + " RETURN NULL; END";
-    return ReadHook.formatFunction(table, viewCheck + readStatements)
+    return ReadHook.formatFunction(table, viewCheck)
+        + WriteCounters.formatRowFunction(table, rowStatements)
         + "CREATE OR REPLACE FUNCTION %s.count_write() RETURNS trigger LANGUAGE plpgsql AS %s;\n"
             .formatted(ShapeLayout.formatFunctionSchema(table), Sql.quoteText(body));
   }
@@ -118,8 +109,12 @@ record TableTriggers(ShapeLayout layout) {
   private String formatCountTrigger(String relation, String argument) {
     return """
         CREATE OR REPLACE TRIGGER twoshape_count BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s FOR EACH STATEMENT
-        WHEN (NOT starts_with(current_setting('application_name'), 'twoshape ')) EXECUTE FUNCTION %s.count_write(%s);
+        WHEN (%s) EXECUTE FUNCTION %s.count_write(%s);
         """
-        .formatted(relation, ShapeLayout.formatFunctionSchema(layout.table()), argument);
+        .formatted(
+            relation,
+            APPLICATION_CONDITION,
+            ShapeLayout.formatFunctionSchema(layout.table()),
+            argument);
   }
 }

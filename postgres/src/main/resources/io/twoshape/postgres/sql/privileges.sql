@@ -17,6 +17,7 @@ SELECT twoshape.revoke_grants('twoshape');
 GRANT USAGE ON SCHEMA twoshape TO PUBLIC;
 GRANT EXECUTE ON ALL ROUTINES IN SCHEMA twoshape TO PUBLIC;
 REVOKE ALL ON FUNCTION twoshape.check_ambiguity, twoshape.announce_truncation, twoshape.record_row_hash, twoshape.mark_transaction, twoshape.lock_commit FROM PUBLIC;
+-- The read hook of release 0.3.0 scans source_reads until its table gets new triggers.
 GRANT SELECT ON twoshape.fence, twoshape.timeline, twoshape.copy_delay, twoshape.source_reads, twoshape.source_writes, twoshape.target_writes TO PUBLIC;
 -- Otherwise the owner's pg_dump would fail.
 GRANT SELECT ON ALL TABLES IN SCHEMA twoshape TO pg_database_owner;

@@ -23,6 +23,8 @@ ${contract}
 
 ${read-hook}
 
+${partition-reader}
+
 ${view-defaults}
 
 ${column-properties}

@@ -1,0 +1,18 @@
+# Detach abandoned the only copy
+
+**Symptom.** After a cutover, the new primary was lost. `migrate detach --yes` committed, and retired the standby, which held every commit.
+
+**Cause.** The gate `epoch-active` stays open once every shard has acknowledged the epoch. Nothing else asked whether the primary still runs.
+A rollback from expand to baseline ends the stream too, and had the same gap.
+
+**Fix.** Every step from a replicating epoch to one that does not replicate passes `PrimaryCheck`.
+
+- The gate `primary` needs a recent status of each primary shard, with the active epoch.
+- A status counts as recent for up to 3 s, which is longer than it takes to type the command. So the step also needs the answer to a probe that was sent after the command.
+- Detach is refused once the gate has been closed for 5 s. An immediate refusal would also hit a leader election. A rollback keeps waiting, as at its other gates.
+
+The cutover's preflight did not fit. It asks both sites, and the standby may be gone. Its result also counts for one instant, which need not fall into the 100 ms in which a poll confirms an irreversible step.
+
+**What remains.** The primary can die between its answer and the commit, about a second at most. No protocol can exclude that, just as it can die right after the commit.
+
+**Tests:** `LastCopyTest`, `PostgresDetachIT`.

@@ -1,0 +1,68 @@
+package io.twoshape.postgres.usage;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Sets;
+import io.twoshape.core.driver.ShapeUsage;
+import io.twoshape.postgres.shape.ChangedNames;
+import io.twoshape.postgres.shape.ShapeLayout;
+import io.twoshape.postgres.sql.SqlSession;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * The names by which a statement shows its shape of one table. A name that both shapes have shows
+ * neither.
+ *
+ * @param relations the table and its partitions, without their schemas
+ * @param targetNames the new columns, and the schema of the view
+ */
+record ShapeNames(
+    String table,
+    String sourceShape,
+    String targetShape,
+    Set<String> relations,
+    Set<String> sourceNames,
+    Set<String> targetNames) {
+  private static final int STATEMENT_LENGTH_MAX = 200;
+
+  static ShapeNames read(SqlSession session, ShapeLayout layout) {
+    ChangedNames changed = ChangedNames.create(layout);
+    Set<String> sources = changed.sources();
+    Set<String> targets = changed.targets();
+    return new ShapeNames(
+        layout.table().name(),
+        layout.table().shape().name(),
+        layout.migration().target().name(),
+        Set.copyOf(
+            session.queryTexts(
+                "SELECT relname FROM pg_class WHERE oid IN (SELECT twoshape.list_partition_tree(?::regclass))",
+                layout.stored().quoteName())),
+        Set.copyOf(Sets.difference(sources, targets)),
+        Set.copyOf(Sets.union(Sets.difference(targets, sources), Set.of(layout.getViewSchema()))));
+  }
+
+  static List<ShapeUsage> listUsages(List<ShapeNames> tables, String client, String text) {
+    StatementText statement = StatementText.parse(text);
+    return tables.stream().flatMap(names -> names.findUsage(client, statement).stream()).toList();
+  }
+
+  /** A statement with names of both shapes fails at contract, so it counts for the source. */
+  private Optional<ShapeUsage> findUsage(String client, StatementText statement) {
+    boolean namesSource = !Collections.disjoint(statement.names(), sourceNames);
+    if (Collections.disjoint(statement.names(), relations)
+        || (!namesSource && Collections.disjoint(statement.names(), targetNames))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new ShapeUsage(
+            client + ": " + Ascii.truncate(statement.redacted(), STATEMENT_LENGTH_MAX, "..."),
+            table,
+            namesSource ? sourceShape : targetShape,
+            0,
+            statement.isWrite() ? 0 : 1,
+            statement.isWrite() ? 1 : 0,
+            0));
+  }
+}
