@@ -1,5 +1,6 @@
 package io.twoshape.postgres.controller;
 
+import io.twoshape.postgres.term.GateRequest;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.postgres.catalog.DriverSchema;
@@ -13,9 +14,14 @@ import java.util.List;
 /** Finds out with one statement whether one database has changed. See probe.sql. */
 final class ChangeProbe extends Reconciler {
   private static final Duration INTERVAL = Duration.ofMillis(500);
+  private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
+
+  /** After this many equal results, the probe slows down unless a command waits. */
+  private static final int IDLE_PROBE_COUNT = 20;
 
   private final Site site;
   private volatile long version;
+  private int unchangedCount;
   private List<Object> lastState = List.of();
 
   ChangeProbe(ShardTerm term, Site site) {
@@ -45,10 +51,14 @@ final class ChangeProbe extends Reconciler {
     } finally {
       if (state.isEmpty() || !state.equals(lastState)) {
         version = getVersion() + 1;
+        unchangedCount = 0;
       }
       lastState = state;
     }
-    return INTERVAL;
+    unchangedCount = Math.min(unchangedCount + 1, IDLE_PROBE_COUNT);
+    return unchangedCount == IDLE_PROBE_COUNT && orders.gateRequest().kind() == GateRequest.Kind.NONE
+        ? IDLE_INTERVAL
+        : INTERVAL;
   }
 
   /** The installer creates or upgrades the schema, and reports why it cannot. */

@@ -1,5 +1,6 @@
 package io.twoshape.postgres.controller;
 
+import io.twoshape.postgres.term.Inspector;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import io.twoshape.core.cluster.Site;
@@ -80,9 +81,9 @@ public final class ShardController {
         cutoverMonitor,
         () ->
             List.of(
-                getGateInputs(), isStreaming(), isHeartbeatConfirmed(getEpoch().primarySite())));
-    scheduler.addPooledReconciler(blockerMonitor, this::getGateInputs);
-    scheduler.addPooledReconciler(lockMonitor, this::getGateInputs);
+                getGateInputs(cutoverMonitor), isStreaming(), isHeartbeatConfirmed(getEpoch().primarySite())));
+    scheduler.addPooledReconciler(blockerMonitor, () -> getGateInputs(blockerMonitor));
+    scheduler.addPooledReconciler(lockMonitor, () -> getGateInputs(lockMonitor));
     steps = scheduler.listReconcilers();
 
     bulkJobs = new BulkJobs(shard, termNumber, createAssignment(), this::receiveWorkReport);
@@ -117,7 +118,7 @@ public final class ShardController {
                 heartbeat.hasPendingHeartbeat(),
                 isStreaming() && getSteps(site.getOther()).heartbeat().hasPendingHeartbeat()));
     scheduler.addPooledReconciler(statistics, () -> getEpoch().replicating());
-    scheduler.addPooledReconciler(probe, this::getEpoch);
+    scheduler.addPooledReconciler(probe, () -> List.of(getEpoch().number(), getInstalledEpoch(site), orders.gateRequest().id()));
     scheduler.addPooledReconciler(new StreamMonitor(term, site), this::getEpoch);
     scheduler.addPooledReconciler(new ContractUpgrader(term, site), this::getDatabaseInputs);
     scheduler.addPooledReconciler(
@@ -231,8 +232,8 @@ public final class ShardController {
         getDatabaseVersion());
   }
 
-  private List<Object> getGateInputs() {
-    return List.of(getDatabaseInputs(), orders.gateRequest().id());
+  private List<Object> getGateInputs(Inspector<?> inspector) {
+    return List.of(getDatabaseInputs(), inspector.trackRequest(orders));
   }
 
   private long getDatabaseVersion() {

@@ -17,6 +17,7 @@ public abstract class Inspector<T> extends Reconciler {
 
   private final GateRequest.Kind requestKind;
   private volatile @Nullable Observation<T> observation;
+  private long lastRequestId;
 
   protected Inspector(ShardTerm term, Duration statementTimeout, GateRequest.Kind requestKind) {
     super(term, statementTimeout);
@@ -30,6 +31,12 @@ public abstract class Inspector<T> extends Reconciler {
         .filter(last -> !isRequested(orders) || last.requestId() == orders.gateRequest().id())
         .filter(last -> System.nanoTime() - last.expiryNanos() < 0)
         .map(Observation::result);
+  }
+
+  /** Returns the id of the last request for this inspection. Call it from one thread. */
+  public final long trackRequest(Orders orders) {
+    lastRequestId = isRequested(orders) ? orders.gateRequest().id() : lastRequestId;
+    return lastRequestId;
   }
 
   /** Returns empty if no gate can need a result now. */

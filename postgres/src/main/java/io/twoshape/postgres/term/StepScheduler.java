@@ -1,5 +1,6 @@
 package io.twoshape.postgres.term;
 
+import java.util.concurrent.ThreadLocalRandom;
 import com.google.common.collect.Maps;
 import io.twoshape.core.cluster.Site;
 import java.time.Duration;
@@ -19,14 +20,28 @@ import org.jspecify.annotations.Nullable;
 public final class StepScheduler {
   private static final Duration SESSION_IDLE_TIME_MAX = Duration.ofSeconds(2);
 
+  /** Steps with a longer delay start at multiples of this, so that they share their wake-ups. */
+  private static final long TICK_NANOS = Duration.ofMillis(250).toNanos();
+
+  /**
+   * One event changes several inputs in turn, and an overloaded server must not inspect each. So a
+   * change starts a pooled step only after a break of this many times its last duration.
+   */
+  private static final int BREAK_FACTOR = 2;
+
+  private static final long BREAK_NANOS_MAX = Duration.ofSeconds(3).toNanos();
+
   private static final class Entry {
     final Reconciler reconciler;
     final Supplier<?> inputs;
+    final int breakFactor;
     @Nullable Object lastInputs;
     volatile long dueNanos = System.nanoTime();
+    volatile long breakEndNanos = System.nanoTime();
     volatile boolean running;
 
-    Entry(Reconciler reconciler, Supplier<?> inputs) {
+    Entry(Reconciler reconciler, Supplier<?> inputs, int breakFactor) {
+      this.breakFactor = breakFactor;
       this.reconciler = reconciler;
       this.inputs = inputs;
     }
@@ -37,6 +52,10 @@ public final class StepScheduler {
   private final Runnable onWakeUp;
   private final Semaphore wakeUps = new Semaphore(0);
   private final Thread thread = Thread.ofVirtual().unstarted(this::scheduleSteps);
+
+  /** It is random, so that the shards of one server do not poll it at the same time. */
+  private final long firstTickNanos = System.nanoTime() - ThreadLocalRandom.current().nextLong(TICK_NANOS);
+
   private volatile long deferralEndNanos = System.nanoTime();
 
   /** {@code onWakeUp} runs on the scheduler's thread, after each step and each {@link #wakeUp}. */
@@ -47,13 +66,13 @@ public final class StepScheduler {
 
   /** Adds a reconciler that keeps its own sessions. {@code inputs} returns an immutable value. */
   public void addReconciler(Reconciler reconciler, Supplier<?> inputs) {
-    entries.add(new Entry(reconciler, inputs));
+    entries.add(new Entry(reconciler, inputs, 0));
   }
 
   /** Adds a reconciler that borrows its sessions for each step, and changes none of their state. */
   public void addPooledReconciler(Reconciler reconciler, Supplier<?> inputs) {
     reconciler.usePools(pools);
-    addReconciler(reconciler, inputs);
+    entries.add(new Entry(reconciler, inputs, BREAK_FACTOR));
   }
 
   public List<Reconciler> listReconcilers() {
@@ -99,15 +118,18 @@ public final class StepScheduler {
   /** Returns the nanoseconds until the next step is due. */
   private long startDueSteps() {
     long nowNanos = System.nanoTime();
-    long deferralNanos = deferralEndNanos - nowNanos;
-    long sleepNanos = deferralNanos > 0 ? deferralNanos : SESSION_IDLE_TIME_MAX.toNanos();
+    long sleepNanos = SESSION_IDLE_TIME_MAX.toNanos();
     for (Entry entry : entries) {
       if (entry.running) {
         continue;
       }
       Object inputs = entry.inputs.get();
       long remainingNanos = entry.dueNanos - nowNanos;
-      if (remainingNanos <= 0 || (deferralNanos <= 0 && !inputs.equals(entry.lastInputs))) {
+      if (!inputs.equals(entry.lastInputs)) {
+        long breakNanos = Math.max(deferralEndNanos - nowNanos, entry.breakEndNanos - nowNanos);
+        remainingNanos = Math.min(remainingNanos, breakNanos);
+      }
+      if (remainingNanos <= 0) {
         entry.lastInputs = inputs;
         entry.running = true;
         Thread.startVirtualThread(() -> runStep(entry));
@@ -118,12 +140,23 @@ public final class StepScheduler {
     return sleepNanos;
   }
 
+  private long computeDueNanos(Duration delay) {
+    long dueNanos = System.nanoTime() + delay.toNanos();
+    return delay.toNanos() < TICK_NANOS
+        ? dueNanos
+        : firstTickNanos + (dueNanos - firstTickNanos + TICK_NANOS / 2) / TICK_NANOS * TICK_NANOS;
+  }
+
   private void runStep(Entry entry) {
+    long startNanos = System.nanoTime();
     Duration delay = Reconciler.RETRY_DELAY;
     try {
       delay = entry.reconciler.tryStep();
     } finally {
-      entry.dueNanos = System.nanoTime() + delay.toNanos();
+      long endNanos = System.nanoTime();
+      entry.breakEndNanos =
+          endNanos + Math.min(entry.breakFactor * (endNanos - startNanos), BREAK_NANOS_MAX);
+      entry.dueNanos = computeDueNanos(delay);
       entry.running = false;
       wakeUp();
     }
