@@ -248,6 +248,10 @@ final class DrivenShard implements AutoCloseable {
         .orElseThrow();
   }
 
+  Duration getIdleTime(String table, String shape) {
+    return loop.call(() -> driver.getIdleTime(table, shape));
+  }
+
   boolean isLost(Site site) {
     return loop.call(() -> driver.getHealth(site, 0).lost());
   }

@@ -1,10 +1,10 @@
 package io.twoshape.postgres.controller;
 
-import io.twoshape.postgres.term.GateRequest;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.postgres.catalog.DriverSchema;
 import io.twoshape.postgres.sql.SqlSession;
+import io.twoshape.postgres.term.GateRequest;
 import io.twoshape.postgres.term.Orders;
 import io.twoshape.postgres.term.Reconciler;
 import io.twoshape.postgres.term.ShardTerm;
@@ -56,7 +56,8 @@ final class ChangeProbe extends Reconciler {
       lastState = state;
     }
     unchangedCount = Math.min(unchangedCount + 1, IDLE_PROBE_COUNT);
-    return unchangedCount == IDLE_PROBE_COUNT && orders.gateRequest().kind() == GateRequest.Kind.NONE
+    return unchangedCount == IDLE_PROBE_COUNT
+            && orders.gateRequest().kind() == GateRequest.Kind.NONE
         ? IDLE_INTERVAL
         : INTERVAL;
   }

@@ -1,6 +1,5 @@
 package io.twoshape.postgres.controller;
 
-import io.twoshape.postgres.term.Inspector;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import io.twoshape.core.cluster.Site;
@@ -11,6 +10,7 @@ import io.twoshape.postgres.replication.HeartbeatWriter;
 import io.twoshape.postgres.replication.StandbyGuard;
 import io.twoshape.postgres.replication.StreamMonitor;
 import io.twoshape.postgres.replication.StreamSetup;
+import io.twoshape.postgres.term.Inspector;
 import io.twoshape.postgres.term.Orders;
 import io.twoshape.postgres.term.Reconciler;
 import io.twoshape.postgres.term.Shard;
@@ -74,14 +74,17 @@ public final class ShardController {
 
     scheduler.addPooledReconciler(standbyGuard, this::getEpoch);
     scheduler.addPooledReconciler(
-        new UsageMonitor(term, usages -> usage.addSample(shard.index(), usages)), this::getEpoch);
+        new UsageMonitor(term, (sample, times) -> usage.addSample(shard.index(), sample, times)),
+        this::getEpoch);
     scheduler.addPooledReconciler(
         streamSetup, () -> List.of(getDatabaseInputs(), orders.work(), isConverted()));
     scheduler.addPooledReconciler(
         cutoverMonitor,
         () ->
             List.of(
-                getGateInputs(cutoverMonitor), isStreaming(), isHeartbeatConfirmed(getEpoch().primarySite())));
+                getGateInputs(cutoverMonitor),
+                isStreaming(),
+                isHeartbeatConfirmed(getEpoch().primarySite())));
     scheduler.addPooledReconciler(blockerMonitor, () -> getGateInputs(blockerMonitor));
     scheduler.addPooledReconciler(lockMonitor, () -> getGateInputs(lockMonitor));
     steps = scheduler.listReconcilers();
@@ -118,7 +121,9 @@ public final class ShardController {
                 heartbeat.hasPendingHeartbeat(),
                 isStreaming() && getSteps(site.getOther()).heartbeat().hasPendingHeartbeat()));
     scheduler.addPooledReconciler(statistics, () -> getEpoch().replicating());
-    scheduler.addPooledReconciler(probe, () -> List.of(getEpoch().number(), getInstalledEpoch(site), orders.gateRequest().id()));
+    scheduler.addPooledReconciler(
+        probe,
+        () -> List.of(getEpoch().number(), getInstalledEpoch(site), orders.gateRequest().id()));
     scheduler.addPooledReconciler(new StreamMonitor(term, site), this::getEpoch);
     scheduler.addPooledReconciler(new ContractUpgrader(term, site), this::getDatabaseInputs);
     scheduler.addPooledReconciler(

@@ -13,32 +13,25 @@ import java.util.function.BinaryOperator;
 
 /** Sums the samples of every shard's {@link UsageMonitor}. It is thread-safe. */
 public final class UsageTotals {
-  private static final long SAMPLE_GAP_NANOS_MAX = Duration.ofSeconds(3).toNanos();
-
   private record Entry(ShapeUsage usage, long nanos) {}
 
   private final LinkedHashMap<ShapeUsage.Key, Entry> entries = new LinkedHashMap<>();
   private final BitSet shardsWithStatistics = new BitSet();
-  private final long[] sampleNanos;
-  private long coveredSinceNanos = System.nanoTime();
+  private final QuietTimes[] quietTimesByShard;
 
   public UsageTotals(int shardCount) {
-    sampleNanos = new long[shardCount];
-    Arrays.fill(sampleNanos, coveredSinceNanos);
+    quietTimesByShard = new QuietTimes[shardCount];
+    Arrays.fill(quietTimesByShard, QuietTimes.ZERO);
   }
 
-  public synchronized void addSample(int shard, UsageSample sample) {
-    long nanos = System.nanoTime();
-    if (nanos - sampleNanos[shard] > SAMPLE_GAP_NANOS_MAX) {
-      coveredSinceNanos = nanos;
-    }
-    sampleNanos[shard] = nanos;
+  synchronized void addSample(int shard, UsageSample sample, QuietTimes quietTimes) {
+    quietTimesByShard[shard] = quietTimes;
     shardsWithStatistics.set(shard, sample.hasStatistics());
     addUsages(sample.usages());
   }
 
   public synchronized String describeEvidence() {
-    return shardsWithStatistics.cardinality() == sampleNanos.length
+    return shardsWithStatistics.cardinality() == quietTimesByShard.length
         ? "reads are counted by pg_stat_statements"
         : "reads are only sampled from pg_stat_activity, which can miss a rare one; install pg_stat_statements in every database, or try 'migrate disable-old-shape'";
   }
@@ -76,13 +69,10 @@ public final class UsageTotals {
   /** Time counts only while every shard is being sampled. */
   public synchronized Duration getIdleTime(String table, String shape) {
     Duration covered =
-        Duration.ofNanos(
-            Math.max(
-                0,
-                Arrays.stream(sampleNanos)
-                    .map(nanos -> nanos - coveredSinceNanos)
-                    .min()
-                    .orElseThrow()));
+        Arrays.stream(quietTimesByShard)
+            .map(times -> times.getQuietTime(table, shape))
+            .min(Comparator.naturalOrder())
+            .orElseThrow();
     return listUsages().stream()
         .filter(usage -> usage.table().equals(table) && usage.shape().equals(shape))
         .map(usage -> Duration.ofMillis(usage.idleMillis()))

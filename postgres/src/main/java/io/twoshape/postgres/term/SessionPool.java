@@ -4,10 +4,12 @@ import com.google.common.base.Stopwatch;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.postgres.sql.SqlSession;
 import java.time.Duration;
-import java.util.concurrent.BlockingDeque;
-import java.util.concurrent.LinkedBlockingDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sessions that a controller's steps share at one site. It grows while a step is slow, so no
@@ -21,8 +23,14 @@ final class SessionPool {
 
   private final ShardTerm term;
   private final Site site;
-  private final BlockingDeque<IdleSession> idleSessions = new LinkedBlockingDeque<>();
-  private final AtomicInteger borrowerCount = new AtomicInteger();
+  private final Deque<IdleSession> idleSessions = new ConcurrentLinkedDeque<>();
+
+  /**
+   * Steps take turns with this permit. Otherwise simultaneous ones would keep spare sessions open.
+   */
+  private final Semaphore permit = new Semaphore(1, true);
+
+  private volatile @Nullable SqlSession permitHolder;
 
   SessionPool(ShardTerm term, Site site) {
     this.term = term;
@@ -30,27 +38,36 @@ final class SessionPool {
   }
 
   SqlSession acquireSession(Duration timeout) {
-    long waitMillis = borrowerCount.getAndIncrement() == 0 ? 0 : RELEASE_TIMEOUT.toMillis();
-    IdleSession idle = null;
+    boolean hasPermit = false;
     try {
-      idle = idleSessions.pollFirst(waitMillis, TimeUnit.MILLISECONDS);
+      hasPermit = permit.tryAcquire(RELEASE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
     } catch (InterruptedException e) {
       // The step's next statement fails.
       Thread.currentThread().interrupt();
     }
+    IdleSession idle = idleSessions.pollFirst();
     SqlSession session = idle == null ? term.createSession(site, timeout) : idle.session();
     session.setTimeout(timeout);
+    if (hasPermit) {
+      permitHolder = session;
+    }
     return session;
   }
 
   void releaseSession(SqlSession session) {
+    boolean hasPermit = session.equals(permitHolder);
+    if (hasPermit) {
+      permitHolder = null;
+    }
     idleSessions.addFirst(new IdleSession(session, Stopwatch.createStarted()));
-    borrowerCount.decrementAndGet();
+    if (hasPermit) {
+      permit.release();
+    }
   }
 
   /** Closes the sessions that have been unused for {@code idleTimeMin}. */
   void closeIdleSessions(Duration idleTimeMin) {
-    for (IdleSession idle : idleSessions) {
+    for (IdleSession idle : List.copyOf(idleSessions)) {
       if (idle.idleTime().elapsed().compareTo(idleTimeMin) >= 0 && idleSessions.remove(idle)) {
         idle.session().close();
       }

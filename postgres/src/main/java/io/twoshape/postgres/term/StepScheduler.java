@@ -1,6 +1,5 @@
 package io.twoshape.postgres.term;
 
-import java.util.concurrent.ThreadLocalRandom;
 import com.google.common.collect.Maps;
 import io.twoshape.core.cluster.Site;
 import java.time.Duration;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +54,8 @@ public final class StepScheduler {
   private final Thread thread = Thread.ofVirtual().unstarted(this::scheduleSteps);
 
   /** It is random, so that the shards of one server do not poll it at the same time. */
-  private final long firstTickNanos = System.nanoTime() - ThreadLocalRandom.current().nextLong(TICK_NANOS);
+  private final long firstTickNanos =
+      System.nanoTime() - ThreadLocalRandom.current().nextLong(TICK_NANOS);
 
   private volatile long deferralEndNanos = System.nanoTime();
 

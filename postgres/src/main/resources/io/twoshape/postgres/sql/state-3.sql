@@ -10,3 +10,15 @@ CREATE TABLE twoshape.checkpoints (
   unparsed_count bigint NOT NULL DEFAULT 0,
   lossy_count bigint NOT NULL DEFAULT 0
 );
+
+-- Not replicated. It has one row at most, which a crash erases together with the server's counts. See UsageCheckpoint.
+CREATE UNLOGGED TABLE twoshape.usage_checkpoint (
+  is_singleton boolean PRIMARY KEY DEFAULT true,
+  write_time timestamptz NOT NULL DEFAULT clock_timestamp(),
+  scope text NOT NULL,
+  sampled_ms bigint NOT NULL,
+  shapes text[] NOT NULL,
+  quiet_ms bigint[] NOT NULL,
+  counters text[] NOT NULL,
+  counts bigint[] NOT NULL
+);
