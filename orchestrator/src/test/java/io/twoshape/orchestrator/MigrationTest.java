@@ -202,6 +202,24 @@ class MigrationTest {
   }
 
   @Test
+  void newLeaderKeepsTheLossFenceWhileItsGatesReopen() {
+    cluster.migrateTo(Phase.SITE_CUTOVER);
+    store.fencesHeld = true;
+    store.idleTime = Duration.ofHours(1);
+    var _ = cluster.startAttachedCommand(ADVANCE);
+    cluster.waitUntil(() -> store.workOrders.getLast().lossFenceId() != 0);
+    long fenceId = store.workOrders.getLast().lossFenceId();
+
+    cluster.restartMember(cluster.getLeader());
+    store.idleTime = Duration.ZERO;
+    cluster.runForSeconds(3);
+    assertThat(store.workOrders.getLast().lossFenceId()).isEqualTo(fenceId);
+
+    cluster.runForSeconds(10);
+    assertThat(store.workOrders.getLast().lossFenceId()).isZero();
+  }
+
+  @Test
   void contractWaitsForAShardThatHasNotCountedItsLossyRows() {
     cluster.migrateTo(Phase.SITE_CUTOVER);
     store.getShard(Site.B, 1).countedVerificationId = 0;
