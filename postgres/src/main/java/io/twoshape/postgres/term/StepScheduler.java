@@ -18,7 +18,10 @@ import org.jspecify.annotations.Nullable;
  * database delays only the steps that use it.
  */
 public final class StepScheduler {
-  private static final Duration SESSION_IDLE_TIME_MAX = Duration.ofSeconds(2);
+  /** A new session's first inspection costs several times as much as a later one. */
+  private static final Duration SESSION_IDLE_TIME_MAX = Duration.ofSeconds(4);
+
+  private static final Duration SLEEP_TIME_MAX = Duration.ofSeconds(1);
 
   /** Steps with a longer delay start at multiples of this, so that they share their wake-ups. */
   private static final long TICK_NANOS = Duration.ofMillis(250).toNanos();
@@ -119,7 +122,7 @@ public final class StepScheduler {
   /** Returns the nanoseconds until the next step is due. */
   private long startDueSteps() {
     long nowNanos = System.nanoTime();
-    long sleepNanos = SESSION_IDLE_TIME_MAX.toNanos();
+    long sleepNanos = SLEEP_TIME_MAX.toNanos();
     for (Entry entry : entries) {
       if (entry.running) {
         continue;

@@ -44,7 +44,7 @@ public final class BulkJobs {
                 assignment,
                 bulkWorker.getProgress().attempt(),
                 bulkWorker.getProgress().scanned()));
-    scheduler.addReconciler(reverification, () -> List.of(assignment, isCopyVerified()));
+    scheduler.addReconciler(reverification, this::getReverificationInputs);
     jobs = scheduler.listReconcilers();
   }
 
@@ -76,6 +76,16 @@ public final class BulkJobs {
         queueWorker.getReadiness(),
         reverification.listMismatches(),
         jobs.stream().flatMap(job -> job.findProblem().stream()).toList());
+  }
+
+  /** Each step opens sessions, so it follows the inspections that have found work for it. */
+  private List<Object> getReverificationInputs() {
+    WorkAssignment current = assignment;
+    return List.of(
+        current.orders(),
+        isCopyVerified(),
+        current.comparisonRequestId(),
+        reverification.listMismatches().isEmpty() ? 0 : current.databaseVersion());
   }
 
   private boolean isCopyVerified() {
