@@ -47,11 +47,13 @@ final class BulkWorker extends Reconciler {
   private @Nullable VerificationRun run;
   private @Nullable ShapeLayout layout;
   private final LayoutCache layouts;
+  private final RejectedRows rejectedRows;
 
   BulkWorker(ShardTerm term, BooleanSupplier isStreaming, LongSupplier databaseVersion) {
     super(term, Duration.ofMinutes(5));
     this.isStreaming = isStreaming;
     layouts = new LayoutCache(databaseVersion);
+    rejectedRows = new RejectedRows(databaseVersion);
   }
 
   Progress getProgress() {
@@ -118,6 +120,10 @@ final class BulkWorker extends Reconciler {
       return INSTALLATION_INTERVAL;
     }
     layout = current;
+    // This precedes the conversion, whose own failures need no second attempt.
+    if (current != null) {
+      rejectedRows.retryRows(session, current, term.formatFence(epoch));
+    }
     if (control.lossFenceId() != order.lossFenceId()) {
 
       session.execute(

@@ -6,7 +6,7 @@ import java.util.UUID;
 
 /**
  * A position in twoshape.queue that skips no entry whose transaction commits late. See queue.sql.
- * It is valid for one server and one filter, while no failed entry is made pending again.
+ * It is valid for one server and one filter. An entry that becomes pending needs a new id.
  */
 final class QueueCursor {
   private static final int ENTRY_COUNT_MAX = 200;

@@ -35,7 +35,6 @@ final class QueueWorker extends Reconciler {
   private static final int VACUUM_ENTRY_COUNT = 5000;
 
   private final Supplier<Progress> progress;
-  private final LongSupplier databaseVersion;
   private volatile Readiness readiness = Readiness.UNKNOWN;
   private final LayoutCache layouts;
   private final QueueCursor cursor = new QueueCursor();
@@ -43,8 +42,6 @@ final class QueueWorker extends Reconciler {
   private int removedCount;
   private long vacuumDueNanos = System.nanoTime();
   private long readinessDueNanos = System.nanoTime();
-  private List<String> constraintIds = List.of();
-  private long constraintsVersion = -1;
   private long lastEntryNanos = System.nanoTime();
   private Site lastSite = Site.A;
 
@@ -55,7 +52,6 @@ final class QueueWorker extends Reconciler {
     super(term, Duration.ofMinutes(1));
     this.progress = progress;
     layouts = new LayoutCache(databaseVersion);
-    this.databaseVersion = databaseVersion;
   }
 
   Readiness getReadiness() {
@@ -98,7 +94,6 @@ final class QueueWorker extends Reconciler {
     if (readiness.epoch() != epoch.number()) {
       horizon = "";
     }
-    retryRejectedRows(session, layout, epoch);
     long startNanos = System.nanoTime();
     RowConverter converter = new RowConverter(layout, term.formatFence(epoch));
     int entryCount =
@@ -159,30 +154,6 @@ final class QueueWorker extends Reconciler {
             (System.nanoTime() - lastEntryNanos) / IDLE_TIME_DIVISOR,
             REFINEMENT_INTERVAL.toNanos(),
             IDLE_INTERVAL.toNanos()));
-  }
-
-  /** The owner may drop the constraint that has rejected a row, instead of correcting the row. */
-  private void retryRejectedRows(SqlSession session, ShapeLayout current, Epoch epoch) {
-    long version = databaseVersion.getAsLong();
-    if (version == constraintsVersion) {
-      return;
-    }
-    List<String> constraints =
-        session.queryTexts(
-            "SELECT DISTINCT objid FROM twoshape.list_partition_tree(?::regclass) AS relation JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = relation ORDER BY 1",
-            current.stored().quoteName());
-    if (!constraints.equals(constraintIds)
-        && session.queryBoolean(
-            "SELECT EXISTS (SELECT FROM twoshape.queue WHERE starts_with(failure, ?))",
-            RowConverter.UPDATE_FAILURE)) {
-      session.execute(
-          term.formatFence(epoch)
-              + "UPDATE twoshape.queue SET failure = NULL WHERE starts_with(failure, ?)",
-          RowConverter.UPDATE_FAILURE);
-      cursor.rewind();
-    }
-    constraintIds = constraints;
-    constraintsVersion = version;
   }
 
   private String checkReadiness(SqlSession session, ShapeLayout current, Epoch epoch) {
