@@ -140,6 +140,8 @@ final class MoveStreamIT {
             CREATE TABLE orders_1 PARTITION OF orders FOR VALUES IN (1); INSERT INTO customers VALUES (1); INSERT INTO orders VALUES (1, 1)
             """);
     shard.createTables("CREATE TABLE lists (items text[] PRIMARY KEY)");
+    // The driver's sessions are older than the setting.
+    shard.waitUntil(() -> shard.getStatistics(Site.A).rowsReadPerSecond() != null);
     move.runDdl("ALTER DATABASE $DATABASE SET array_nulls = off", Site.values());
     shard.startMigration("{name: move, table: notes, from: v1, target_site: b}");
     shard.advanceTo(Phase.BACKFILL);

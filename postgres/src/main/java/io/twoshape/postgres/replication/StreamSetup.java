@@ -169,6 +169,9 @@ public final class StreamSetup extends Reconciler {
     primary.changeTriggers(true);
     UUID copyId = UUID.randomUUID();
     primary.stopReplication();
+    // pin_settings() reads the defaults with which its session has started.
+    primary.session().close();
+    getSession(source.getOther()).close();
     primary
         .session()
         .execute(

@@ -35,7 +35,8 @@ final class RejectedRows {
             RowConverter.UPDATE_FAILURE)) {
       // The queue's cursor has passed the old ids.
       session.execute(
-          fence + "UPDATE twoshape.queue SET id = DEFAULT, failure = NULL WHERE starts_with(failure, ?)",
+          fence
+              + "UPDATE twoshape.queue SET id = DEFAULT, failure = NULL WHERE starts_with(failure, ?)",
           RowConverter.UPDATE_FAILURE);
     }
     constraintIds = constraints;
