@@ -219,6 +219,11 @@ final class PlanInspector {
     if (known != null && known.hasTwoReadableShapes()) {
       return SourceColumns.refreshTable(known, ShapeLayout.read(session, known).stored());
     }
+    if (known != null && known.needsCleanup() && !plan.operations().isEmpty()) {
+      throw new DatabaseException(
+          "the last migration of table %1$s is not cleaned up; run 'migrate cleanup --table %1$s'"
+              .formatted(plan.table()));
+    }
     String shapeName = known == null ? plan.from() : known.shape().name();
     List<Column> columns = new ArrayList<>();
     if (!plan.table().equals(Plan.WHOLE_DATABASE)) {

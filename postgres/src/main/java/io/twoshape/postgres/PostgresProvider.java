@@ -7,10 +7,8 @@ import io.twoshape.core.epoch.Epoch;
 import io.twoshape.plan.input.YamlNode;
 import io.twoshape.postgres.catalog.DriverSchema;
 import io.twoshape.postgres.catalog.EpochRecord;
-import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.sql.DatabaseException;
 import io.twoshape.postgres.sql.DatabaseUrl;
-import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.postgres.term.Shard;
 import io.twoshape.server.Json;
@@ -123,8 +121,7 @@ public final class PostgresProvider implements DriverProvider {
   @Override
   public Optional<String> describeCleanup(String table, String shape) {
     return Optional.of(
-        "Once no old version can return, and any standby is detached, move the table back in each database: CALL twoshape.move_table_back(%s)"
-            .formatted(Sql.quoteText(ShapeLayout.quoteShapeName(table, shape))));
+        "Once no old version can return, run 'migrate cleanup --table %s'.".formatted(table));
   }
 
   @Override

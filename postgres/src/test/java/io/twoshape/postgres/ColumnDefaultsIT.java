@@ -43,6 +43,8 @@ final class ColumnDefaultsIT extends ShapeFixture {
     shard.advanceTo(Phase.SITE_CUTOVER);
     owner.execute("ALTER TABLE t ALTER status SET DEFAULT 'last'");
     shard.advanceTo(Phase.CONTRACT);
+    assertThat(newApp.queryTexts(UPDATE)).containsExactly("last|USD|3|2");
+    shard.cleanUp();
     executeAsAdmin("DROP FUNCTION twoshape.evaluate_default");
     assertThat(newApp.queryTexts(formatInsert(3))).containsExactly("last|USD|3|8");
   }

@@ -4,24 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.twoshape.core.epoch.Phase;
-import io.twoshape.expectedfailure.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 
 /** A table in the state that release 0.2.0 left after contract and a next plan. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
-final class ContractUpgradeIT extends ShapeFixture {
+final class ContractUpgradeIT extends ReleaseFixture {
   ContractUpgradeIT() throws Exception {
-    migrateTo(
-        Phase.CONTRACT,
-        PARTITIONED_TABLE + "; INSERT INTO t VALUES (2, 1, 'barn')",
-        readAddressPlan());
-    shard.startMigration(GRAMS_PLAN.replace("v2", "v3").replace("v1", "v2"));
-    stopDriver();
-    executeAsAdmin(UpgradeRemediesIT.DROP_REQUIRED_TRIGGERS);
-    owner.execute(
-        "DROP VIEW public.t, public.t_low, public.t_high; ALTER TABLE t_v2.t_high SET SCHEMA public");
+    restoreState("0.2.0", State.NEXT_PLAN);
     shard.startNextTerm();
     shard.advanceTo(Phase.DUAL_SHAPE);
     awaitContractUpgrade();
@@ -66,23 +57,8 @@ final class ContractUpgradeIT extends ShapeFixture {
   }
 
   @Test
-  void partitionInTheFormerSchemaRefusesAStragglersRead() {
-    for (String sql :
-        List.of(
-            "TABLE t_high",
-            "SELECT FROM generate_series(1, 2), public.t_high",
-            "DO 'BEGIN PERFORM FROM t_high; END'")) {
-      assertRefused(oldApp, sql, "shape v1 of this table does not exist");
-      newApp.execute(sql);
-    }
-  }
-
-  @Test
-  @ExpectedFailure("the error of an old version's COPY")
-  void partitionInTheFormerSchemaRefusesAStragglersCopy() {
-    assertThat(catchThrowable(() -> executeAsAdmin("COPY public.t_high TO '/dev/null'")))
-        .as("the error of an old version's COPY")
-        .isNotNull();
+  void partitionInTheFormerSchemaRefusesAReadOfAnOldColumn() {
+    assertRefused(oldApp, "SELECT weight FROM t_high", "does not exist");
   }
 
   @Test

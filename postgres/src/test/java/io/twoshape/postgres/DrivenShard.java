@@ -188,6 +188,10 @@ final class DrivenShard implements AutoCloseable {
     }
   }
 
+  void cleanUp() {
+    takeStep(new Transition.Cleanup(null));
+  }
+
   void setRateLimit(double rowsPerSecond) {
     rowsPerSecondMax = rowsPerSecond;
     assignWork(0, 0, 0);
@@ -324,7 +328,7 @@ final class DrivenShard implements AutoCloseable {
     }
   }
 
-  private void takeStep(Transition transition) {
+  void takeStep(Transition transition) {
     awaitGates(transition);
     applyTransition(transition);
     if (epoch.sealed()) {

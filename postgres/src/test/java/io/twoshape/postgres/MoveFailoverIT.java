@@ -122,6 +122,7 @@ final class MoveFailoverIT {
   @Test
   void lostStandbyBlocksNeitherContractNorDetach() throws Exception {
     shard.advanceTo(Phase.CONTRACT);
+    shard.cleanUp();
     shard.startMigration(
         "{name: next, table: notes, from: v2, to: v3, target_site: a, operations: [rename_column: {from: remark, to: body}]}");
     shard.advanceTo(Phase.SITE_CUTOVER);

@@ -53,7 +53,7 @@ final class MoveProgressIT {
     ShapeFixture.assertRefused(
         shard.connect(Site.B, "owner", "public"),
         "CALL twoshape.move_table_back('notes_v2.notes')",
-        "migrate detach");
+        "migrate cleanup");
     shard.startMigration("{name: back, table: notes, from: v2, target_site: a}");
     shard.advanceTo(Phase.SITE_CUTOVER);
     assertThat(shard.connect(Site.A, "app", "notes_v2").queryTexts("TABLE notes"))

@@ -52,10 +52,9 @@ final class PhaseChangeIT extends ShapeFixture {
   }
 
   @Test
-  void viewOnTheNewShapeSurvivesARollbackAndHoldsBackContractAndDiscard() {
+  void viewOnTheNewShapeSurvivesARollbackAndHoldsBackDiscard() {
     owner.execute("CREATE VIEW heavy AS SELECT grams FROM t_v2.t");
     shard.advanceTo(Phase.SITE_CUTOVER);
-    shard.waitUntil(() -> shard.describeBlockers().contains("view public.heavy"));
     shard.rollBackTo(Phase.BASELINE);
     assertRefused(newApp, NEW_SHAPE_WRITE, "cannot update view");
     assertThat(owner.queryLong("TABLE heavy")).isEqualTo(5000);
@@ -125,6 +124,7 @@ final class PhaseChangeIT extends ShapeFixture {
   void columnGrantDoesNotBlockContract() {
     owner.execute("REVOKE SELECT ON t FROM app; GRANT SELECT (id) ON t TO app");
     shard.advanceTo(Phase.CONTRACT);
+    shard.cleanUp();
     assertThat(newApp.queryLong("SELECT id FROM t")).isEqualTo(1);
     assertRefused(newApp, "SELECT grams FROM t", "permission denied");
   }

@@ -271,17 +271,36 @@ final class PlanCheckIT extends ShapeFixture {
             CREATE FUNCTION valid_number() RETURNS bigint LANGUAGE sql AS $$SELECT nextval('t_number_seq')$$;
             CREATE FUNCTION record_history() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN EXECUTE format('DELETE FROM %I.history', TG_TABLE_SCHEMA); END$$;
             CREATE TRIGGER record_history AFTER DELETE ON t EXECUTE FUNCTION record_history();
+            CREATE TABLE history (LIKE t);
+            CREATE PROCEDURE archive() LANGUAGE sql SET search_path = public AS 'INSERT INTO history SELECT * FROM t';
+            CREATE PROCEDURE insert_item() LANGUAGE sql AS 'INSERT INTO public.t (id) VALUES (2)';
+            CREATE FUNCTION valid_count() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM public.t';
             CREATE FUNCTION add_item() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE t SET weight = weight + 1; RETURN NEW; END'
             """);
     assertThat(describePlanBlockers(GRAMS_PLAN)).contains("public.list_rows()");
     owner.execute("DROP FUNCTION list_rows");
     shard.startMigration(GRAMS_PLAN);
     shard.advanceTo(Phase.SITE_CUTOVER);
-    for (String name : List.of("add_item", "generate_number", "record_history")) {
+    for (String name : List.of("add_item", "insert_item", "archive")) {
       shard.waitUntil(() -> shard.describeBlockers().contains("public." + name + "()"));
-      owner.execute("DROP FUNCTION " + name + " CASCADE");
+      owner.execute("DROP ROUTINE " + name);
     }
-    shard.waitUntil(() -> !shard.describeBlockers().contains("function"));
+    shard.advanceTo(Phase.CONTRACT);
+    assertThat(newApp.queryLong("SELECT generate_number() + valid_count()")).isEqualTo(3);
+  }
+
+  @Test
+  void functionThatUsesAReusedNameInTheOldShapeHoldsBackContract() {
+    migrateTo(
+        Phase.SITE_CUTOVER,
+        WEIGHT_TABLE
+            + "; CREATE FUNCTION get_total() RETURNS numeric LANGUAGE sql SET search_path = public AS 'SELECT sum(weight) FROM t'",
+        SAME_NAME_PLAN);
+    shard.waitUntil(() -> shard.describeBlockers().contains("get_total() seems to use column"));
+    owner.execute("ALTER FUNCTION get_total SET search_path = t_v2, public");
+    shard.advanceTo(Phase.CONTRACT);
+    shard.cleanUp();
+    assertThat(oldApp.queryLong("SELECT get_total()")).isEqualTo(5000);
   }
 
   @Test

@@ -3,7 +3,6 @@ package io.twoshape.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.epoch.Phase;
-import io.twoshape.expectedfailure.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** Only the application's objects that depend on a replaced column block a plan. */
@@ -22,9 +21,9 @@ final class ReplacedColumnDependentsIT extends ShapeFixture {
   }
 
   @Test
-  @ExpectedFailure("constraint twoshape_\\w+ on table t_v2.t depends on column unit")
   void fieldOfAContractedSplitCanBeReplaced() {
     migrateTo(Phase.CONTRACT, ADDRESS_TABLE, readAddressPlan());
+    shard.cleanUp();
     assertThat(
             describePlanBlockers(
                 HEADER.replace("v2", "v3").replace("v1", "v2") + "  - drop_column: {column: unit}"))

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.postgres.sql.SqlSession;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A shape's name leads to that shape or to a failure, and never to another table or shape. */
@@ -42,11 +43,10 @@ final class ShapeNamesIT extends ShapeFixture {
   }
 
   @Test
-  void contractedNameStaysOccupiedUntilTheTableMovesBack() {
+  void stragglersMigrationCannotCreateTheOldShapeAgain() {
     migrateTo(Phase.CONTRACT, WEIGHT_TABLE, GRAMS_PLAN);
     owner.execute("CREATE TABLE IF NOT EXISTS t (id int, weight bigint)");
     assertRefused(owner, "INSERT INTO t (id, weight) VALUES (2, 8)", "does not exist");
-    owner.execute("DROP VIEW public.t; ALTER TABLE t_v2.t SET SCHEMA public; DROP SCHEMA t_v2");
     assertThat(newApp.queryLong("SELECT grams FROM t")).isEqualTo(5000);
   }
 
@@ -73,8 +73,11 @@ final class ShapeNamesIT extends ShapeFixture {
     assertThat(owner.queryLong("SELECT weight FROM sales.t")).isEqualTo(5);
     shard.advanceTo(Phase.CONTRACT);
     assertThat(app.queryLong("SELECT weight FROM t")).isEqualTo(5000);
-    assertThat(owner.queryBoolean("SELECT has_schema_privilege('public', 'sales_t_v2', 'USAGE')"))
-        .isFalse();
+    owner.execute("REVOKE USAGE ON SCHEMA sales FROM app");
+    for (String view : List.of("sales_t_v2.t", "sales_t_v2.twoshape_rows")) {
+      assertRefused(app, "TABLE " + view, "permission denied");
+      assertRefused(app, "INSERT INTO " + view + " VALUES (2, 5000)", "permission denied");
+    }
   }
 
   @Test
@@ -118,10 +121,10 @@ final class ShapeNamesIT extends ShapeFixture {
         GRAMS_PLAN);
     SqlSession newOwner = shard.connect(Site.A, "owner", "t_v2, public, billing");
     newOwner.execute(
-        "CREATE INDEX ON t (grams); ALTER TABLE t ADD UNIQUE (note), ADD number serial");
-    assertRefused(newOwner, "CREATE TABLE IF NOT EXISTS customers ()", "already exists");
-    assertRefused(newOwner, "CREATE TABLE IF NOT EXISTS \"Invoices\" ()", "already exists");
-    assertRefused(newOwner, "CREATE SEQUENCE IF NOT EXISTS customers_id_seq", "already exists");
+        "CREATE INDEX ON public.t (grams); ALTER TABLE public.t ADD UNIQUE (note), ADD number serial");
+    assertRefused(newOwner, "CREATE TABLE IF NOT EXISTS customers ()", "permission denied");
+    assertRefused(newOwner, "CREATE TABLE IF NOT EXISTS \"Invoices\" ()", "permission denied");
+    assertRefused(newOwner, "CREATE SEQUENCE IF NOT EXISTS customers_id_seq", "permission denied");
     assertRefused(newApp, "CREATE TABLE extra ()", "permission denied");
     newApp.execute(
         "INSERT INTO customers SELECT * FROM json_populate_record(NULL::customers, json_build_object('id', nextval('customers_id_seq'))); SELECT 'open'::status");
@@ -130,31 +133,13 @@ final class ShapeNamesIT extends ShapeFixture {
   }
 
   @Test
-  void tableWhoseNameIsReservedMigrates() {
+  void secondTableMigratesBeforeTheFirstIsCleanedUp() {
     migrateTo(Phase.CONTRACT, WEIGHT_TABLE + ";" + WEIGHT_TABLE.replace(" t ", " u "), GRAMS_PLAN);
     shard.startMigration(GRAMS_PLAN.replace("table: t", "table: u"));
     shard.advanceTo(Phase.CONTRACT);
     SqlSession newOwner = shard.connect(Site.A, "owner", "u_v2, t_v2, public");
-    assertRefused(newOwner, "CREATE TABLE IF NOT EXISTS t ()", "already exists");
+    assertRefused(newOwner, "CREATE TABLE IF NOT EXISTS t ()", "permission denied");
     assertThat(newOwner.queryLong("SELECT grams FROM t JOIN u USING (grams)")).isEqualTo(5000);
-  }
-
-  /** With thousands of relations, these locks exhaust the server's lock table. */
-  @Test
-  void contractTakesNoLockPerUnrelatedRelation() {
-    migrateTo(
-        Phase.EXPAND,
-        WEIGHT_TABLE
-            + "; DO $$ BEGIN FOR i IN 1..100 LOOP EXECUTE format('CREATE TABLE other_%s ()', i); END LOOP; END $$",
-        GRAMS_PLAN);
-    stopDriver();
-    try (SqlSession driver = shard.connect(Site.A, "twoshape", "pg_catalog")) {
-      driver.execute(
-          "BEGIN; DROP VIEW t_v2.t; SELECT twoshape.move_table('public.t', 't_v2', 'v1', 't_v1')");
-      assertThat(driver.queryLong("SELECT count(*) FROM pg_locks WHERE pid = pg_backend_pid()"))
-          .as("the lock count of contract")
-          .isLessThan(100);
-    }
   }
 
   @Test
@@ -184,65 +169,5 @@ final class ShapeNamesIT extends ShapeFixture {
                 .connect(Site.A, "owner", "t_v2, types, public")
                 .queryTexts("SELECT concat('open'::status, '(a)'::items, '(b)'::kind)"))
         .containsExactly("open(a)(b)");
-  }
-
-  @Test
-  void purgeReservesManyNamesAndTheOwnerReleasesThemInBatches() {
-    migrateTo(
-        Phase.CONTRACT,
-        WEIGHT_TABLE
-            + "; DO $$ BEGIN FOR i IN 1..600 LOOP EXECUTE format('CREATE TABLE other_%s ()', i); END LOOP; END $$",
-        GRAMS_PLAN);
-    SqlSession newOwner = shard.connect(Site.A, "owner", "t_v2, public");
-    newOwner.execute("CREATE INDEX ON t (grams)");
-    assertRefused(newOwner, "CREATE TABLE IF NOT EXISTS other_99 ()", "already exists");
-    assertThat(
-            newOwner.callAndRollBack(
-                () -> newOwner.queryLong("SELECT twoshape.release_names('t_v2')")))
-        .isEqualTo(100);
-    newOwner.execute("CALL twoshape.move_table_back('t')");
-    assertThat(newOwner.queryTexts("DROP TABLE other_99; SELECT to_regnamespace('t_v2')"))
-        .containsOnlyNulls();
-  }
-
-  @Test
-  void moveBackNeedsTheSchemaIfNoContractRecordedIt() {
-    migrateTo(Phase.CONTRACT, WEIGHT_TABLE, GRAMS_PLAN);
-    // Release 0.2.0 leaves no view under the table's former name.
-    owner.execute("DROP VIEW public.t");
-    shard.startMigration(
-        HEADER.replace("v2", "v3").replace("v1", "v2")
-            + "  - rename_column: {from: grams, to: mass}");
-    shard.advanceTo(Phase.CONTRACT);
-    assertRefused(
-        owner, "CALL twoshape.move_table_back('t_v3.t')", "move_table_back('t_v3.t', 'public')");
-    owner.execute("CALL twoshape.move_table_back('t_v3.t', 'public')");
-    assertThat(oldApp.queryLong("SELECT mass FROM public.t")).isEqualTo(5000);
-    assertThat(owner.queryTexts("SELECT nspname FROM pg_namespace WHERE nspname ~ '^t_v'"))
-        .isEmpty();
-  }
-
-  @Test
-  void oneStatementMovesAPartitionedTableBackAfterTwoMigrations() {
-    migrateTo(
-        Phase.CONTRACT,
-        PARTITIONED_TABLE
-            + "; CREATE SCHEMA parts; ALTER TABLE t_low SET SCHEMA parts; CREATE TABLE customers ()",
-        GRAMS_PLAN);
-    owner.execute("DROP TABLE t_v2.t_high; CREATE TABLE t_v2.t_new PARTITION OF t_v2.t DEFAULT");
-    shard.startMigration(
-        HEADER.replace("v2", "v3").replace("v1", "v2")
-            + "  - rename_column: {from: grams, to: mass}");
-    shard.advanceTo(Phase.CONTRACT);
-    owner.execute("CALL twoshape.move_table_back('t_v3.t'); DROP TABLE customers");
-    assertThat(
-            shard.queryAsAdmin(
-                Site.A,
-                "SELECT name FROM twoshape.user_relations WHERE relkind IN ('r', 'p', 'v')"))
-        .containsExactlyInAnyOrder("public.t", "parts.t_low", "public.t_new");
-    assertThat(owner.queryTexts("SELECT nspname FROM pg_namespace WHERE nspname ~ '^t_v'"))
-        .isEmpty();
-    assertThat(shard.connect(Site.A, "app", "t_v3, public").queryLong("SELECT mass FROM t"))
-        .isEqualTo(5000);
   }
 }

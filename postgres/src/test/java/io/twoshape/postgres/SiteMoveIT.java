@@ -77,6 +77,7 @@ final class SiteMoveIT {
         .extracting("checkedCount", "mismatch")
         .containsExactly(5003L + 4999 + 3, "");
 
+    shard.cleanUp();
     shard.startMigration(
         "name: next\ntable: customers\nfrom: v2\nto: v3\ntarget_site: a\noperations: [{merge_columns: {columns: [last, first], into: label, separator: ','}}]");
     shard.advanceTo(Phase.CONTRACT);

@@ -87,6 +87,8 @@ final class TwoShapesIT {
     assertThatThrownBy(
             () -> shard.connect(Site.A, "owner", "public").execute("UPDATE items SET price = 1"))
         .hasMessageContaining("does not exist");
+    shard.cleanUp();
+    assertThat(newApp.queryTexts("EXECUTE everything")).hasSize(1);
     assertThat(listLeftovers()).isEmpty();
 
     shard.startMigration(

@@ -103,9 +103,9 @@ final class UpgradeRemediesIT extends ShapeFixture {
         readAddressPlan());
     awaitContractUpgrade();
     stopDriver();
-    owner.execute("ALTER TABLE t_v2.t RENAME unit TO suite");
+    owner.execute("ALTER TABLE public.t RENAME unit TO suite");
     String triggers =
-        " FROM pg_trigger WHERE tgrelid = 't_v2.t'::regclass AND tgname ~ '^twoshape_required_' ORDER BY tgname";
+        " FROM pg_trigger WHERE tgrelid = 'public.t'::regclass AND tgname ~ '^twoshape_required_' ORDER BY tgname";
     var expected = owner.queryTexts("SELECT pg_get_triggerdef(oid)" + triggers);
     executeAsAdmin(DROP_REQUIRED_TRIGGERS);
 
@@ -113,7 +113,9 @@ final class UpgradeRemediesIT extends ShapeFixture {
     awaitContractUpgrade();
     assertThat(owner.queryTexts("SELECT pg_get_triggerdef(oid)" + triggers)).isEqualTo(expected);
     assertRefused(
-        newApp, "UPDATE t SET address_unparsed = NULL, suite = '1' WHERE id = 2", "must supply");
+        newApp,
+        "UPDATE public.t SET address_unparsed = NULL, suite = '1' WHERE id = 2",
+        "must supply");
   }
 
   @Test
@@ -122,12 +124,12 @@ final class UpgradeRemediesIT extends ShapeFixture {
         Phase.CONTRACT, ADDRESS_TABLE + "; INSERT INTO t VALUES (2, 'barn')", readAddressPlan());
     stopDriver();
     executeAsAdmin(DROP_REQUIRED_TRIGGERS);
-    owner.execute("ALTER TABLE t_v2.t RENAME TO shipments");
+    owner.execute("ALTER TABLE public.t RENAME TO shipments");
     shard.startNextTerm();
     awaitContractUpgrade();
     assertRefused(
         newApp,
-        "UPDATE shipments SET address_unparsed = NULL, unit = '1' WHERE id = 2",
+        "UPDATE public.shipments SET address_unparsed = NULL, unit = '1' WHERE id = 2",
         "must supply");
   }
 

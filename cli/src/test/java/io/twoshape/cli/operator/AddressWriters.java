@@ -94,7 +94,7 @@ final class AddressWriters implements AutoCloseable {
         writes.stream().collect(Collectors.groupingBy(Write::rowId));
     List<Write> rows =
         session.queryRows(
-            "SELECT id, revision, concat_ws('|', street, unit, city, region, postal_code, country, address_unparsed) FROM shipments_v2.shipments",
+            "SET search_path = shipments_v2, public; SELECT id, revision, concat_ws('|', street, unit, city, region, postal_code, country, address_unparsed) FROM shipments",
             row -> new Write(row.getInt(1), row.getLong(2), row.getString(3), false));
     assertThat(rows).hasSize(ROW_COUNT);
     for (Write row : rows) {

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 final class PostgresAddressSplitIT {
   @Test
-  void everyRowKeepsItsLastWriteThroughAMoveARollbackAndContract(
+  void everyRowKeepsItsLastWriteThroughAMoveARollbackContractAndCleanup(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root) throws Exception {
     TestServer serverA = TestServer.getShared(Site.A);
     TestServer serverB = TestServer.getShared(Site.B);
@@ -48,8 +48,10 @@ final class PostgresAddressSplitIT {
 
       cluster.runCommand("migrate advance --to contract --force");
       writers.awaitWrites(/* oldShape= */ false);
-      assertThatThrownBy(() -> app.execute("UPDATE public.shipments SET revision = 0"))
+      assertThatThrownBy(() -> app.execute("UPDATE public.shipments SET address = NULL"))
           .hasMessageContaining("does not exist");
+      cluster.runCommand("migrate cleanup --yes");
+      writers.awaitWrites(/* oldShape= */ false);
       writers.assertRows(app);
     }
   }

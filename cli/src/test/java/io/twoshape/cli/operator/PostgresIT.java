@@ -93,14 +93,28 @@ final class PostgresIT {
     await()
         .atMost(Duration.ofMinutes(1))
         .until(() -> assertDone("migrate clients").contains("all writers"));
+    assertDone("migrate advance --to site-cutover");
+    assertDone("migrate disable-old-shape --force");
+    for (String target : targets) {
+      assertThatThrownBy(() -> insertOrder(serverB, target)).hasMessageContaining("does not exist");
+    }
+    assertDone("migrate enable-old-shape");
+    assertThat(insertOrder(serverB, targets.getFirst())).isEqualTo(1001);
     assertThat(runCommand("migrate advance --to contract --force").assertExitStatus(0).errors())
-        .contains("CALL twoshape.move_table_back('\"orders_v2\".\"orders\"')");
+        .contains("migrate cleanup --table orders");
+    assertDone("migrate cleanup --yes");
+    for (String target : targets) {
+      try (SqlSession app = serverB.connect(target, "app")) {
+        assertThat(
+                app.queryTexts("SELECT DISTINCT json_object_keys(to_json(o)) FROM public.orders o"))
+            .containsExactlyInAnyOrder("id", "total_cents");
+      }
+    }
     assertDone("migrate detach");
     assertThat(assertDone("migrate status")).contains("contract");
     try (SqlSession app = serverB.connect(targets.getLast(), "app");
         Stream<Path> files = Files.walk(directory)) {
-      assertThat(app.queryLong("SELECT sum(total_cents) FROM orders_v2.orders"))
-          .isEqualTo(1_999_200);
+      assertThat(app.queryLong("SELECT sum(total_cents) FROM public.orders")).isEqualTo(1_999_200);
       for (Path file : files.filter(Files::isRegularFile).toList()) {
         assertThat(
                 Files.readString(file, StandardCharsets.ISO_8859_1).contains(TestServer.PASSWORD))

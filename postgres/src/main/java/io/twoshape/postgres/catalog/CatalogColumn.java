@@ -35,6 +35,10 @@ public record CatalogColumn(String name, String type, boolean nullable, String d
     };
   }
 
+  public CatalogColumn withName(String newName) {
+    return new CatalogColumn(newName, type, nullable, defaultValue);
+  }
+
   public boolean hasDefault() {
     return !defaultValue.equals("NULL");
   }

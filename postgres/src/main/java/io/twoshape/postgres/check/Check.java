@@ -15,12 +15,6 @@ public enum Check {
   // The table
   TABLE_OWNER(ERROR, "role %2$s does not own table %1$s", "run GRANT %3$s TO %2$s"),
   PARTITION_OWNER(ERROR, "role %2$s does not own table %1$s", "run ALTER TABLE %1$s OWNER TO %3$s"),
-  SCHEMA_PRIVILEGE(
-      ERROR,
-      "contract could not reserve the name of table %1$s",
-      "run GRANT CREATE ON SCHEMA %2$s TO %3$s"),
-  DUPLICATE_RELATION_NAME(
-      ERROR, "contract would move several relations named %1$s to schema %2$s", "rename one"),
   CREATE_SCHEMA_PRIVILEGE(
       ERROR, "role %1$s cannot create schemas", "run GRANT CREATE ON DATABASE %2$s TO %1$s"),
   COLUMN_DEPENDENT(ERROR, "%1$s depends on column %2$s, which the plan replaces", "drop it first"),
@@ -66,6 +60,12 @@ public enum Check {
       "the rows that subscription %1$s writes to table %2$s are not translated",
       "remove the table from it"),
   MIGRATION_DEPENDENT(ERROR, "%1$s depends on %2$s, which the migration removes", "drop it first"),
+  OBJECT_IN_SHAPE_SCHEMA(
+      ERROR, "%1$s is in schema %2$s, which cleanup drops", "move it out with SET SCHEMA"),
+  FUNCTION_NEEDS_SHAPE_SCHEMA(
+      ERROR,
+      "function %1$s seems to need schema %2$s, which cleanup drops",
+      "leave the table's name unqualified, and give the function the new version's search_path"),
   PRIMARY_KEY(ERROR, "table %1$s needs a primary key of built-in types", "add one"),
   SHAPE_SCHEMA_NAME(ERROR, "the new shape's schema cannot be named %1$s", "choose a shorter 'to'"),
   SHAPE_SCHEMA_EXISTS(ERROR, "the new shape's schema %1$s already exists", "choose another 'to'"),

@@ -5,6 +5,7 @@ import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transitions;
 import io.twoshape.core.schema.Table;
+import io.twoshape.postgres.shape.CleanupScript;
 import io.twoshape.postgres.shape.ConversionChecks;
 import io.twoshape.postgres.shape.PlanTrial;
 import io.twoshape.postgres.shape.ReplicaSnapshots;
@@ -55,7 +56,8 @@ public final class BlockerMonitor extends Inspector<BlockerMonitor.Blockers> {
     if (epoch.sealed()
         || (migrating
             ? epoch.phase().compareTo(Phase.BACKFILL) < 0
-            : epoch.tables().stream().noneMatch(Table::isRolledBack))) {
+            : epoch.tables().stream()
+                .noneMatch(each -> each.isRolledBack() || each.needsCleanup()))) {
       return Optional.empty();
     }
     Site primary = epoch.primarySite();
@@ -80,6 +82,12 @@ public final class BlockerMonitor extends Inspector<BlockerMonitor.Blockers> {
                       layout.table().id(),
                       locateMessages(
                           primary, new PlanTrial(session, layout).listDiscardBlockers())));
+      for (Table each : epoch.tables()) {
+        if (each.needsCleanup()) {
+          discard.put(
+              each.id(), locateMessages(primary, new CleanupScript(session, each).listBlockers()));
+        }
+      }
     }
     return Optional.of(
         new Blockers(

@@ -4,11 +4,11 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.schema.Table;
 import io.twoshape.postgres.catalog.DriverSchema;
-import io.twoshape.postgres.shape.ContractUpgrade;
 import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.postgres.term.Orders;
 import io.twoshape.postgres.term.Reconciler;
 import io.twoshape.postgres.term.ShardTerm;
+import io.twoshape.postgres.upgrade.ContractUpgrade;
 import java.time.Duration;
 import java.util.List;
 

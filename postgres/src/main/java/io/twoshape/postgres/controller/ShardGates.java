@@ -10,6 +10,7 @@ import io.twoshape.core.schema.Table;
 import io.twoshape.postgres.replication.CutoverMonitor;
 import io.twoshape.postgres.work.WorkReport;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -32,17 +33,18 @@ public record ShardGates(List<ShardReport> reports) {
     if (transition instanceof Transition.Advance && to.phase() == Phase.DUAL_SHAPE) {
       return List.of(
           createGate("conversion", "every row is converted", ShardGates::listConversionBlockers),
-          createLockGate(to));
+          createLockGate(Transitions.findChangingTable(to)));
     }
-    if (transition instanceof Transition.Amend) {
-      return List.of(createLockGate(to));
+    if (transition instanceof Transition.Amend
+        || transition instanceof Transition.DisableOldShape) {
+      return List.of(createLockGate(Transitions.findChangingTable(to)));
     }
     if (transition instanceof Transition.Discard) {
-      int tableId = Transitions.findChangingTable(to).orElseThrow().id();
-      return List.of(
-          createDependentsGate(
-              "discard", blockers -> blockers.discardByTableId().getOrDefault(tableId, List.of())),
-          createLockGate(to));
+      return listRemovalGates("discard", Transitions.findChangingTable(to).orElseThrow());
+    }
+    if (transition instanceof Transition.Cleanup cleanup) {
+      return listRemovalGates(
+          "cleanup", Transitions.selectCleanupTable(query.from(), cleanup.table()));
     }
     if (transition instanceof Transition.Advance && to.phase() == Phase.CONTRACT) {
       return List.of(
@@ -54,9 +56,16 @@ public record ShardGates(List<ShardReport> reports) {
                       : Stream.concat(
                               blockers.contract().stream(), blockers.boundFunctions().stream())
                           .toList()),
-          createLockGate(to));
+          createLockGate(Transitions.findChangingTable(to)));
     }
     return List.of();
+  }
+
+  private List<Gate> listRemovalGates(String stepName, Table table) {
+    return List.of(
+        createDependentsGate(
+            stepName, blockers -> blockers.discardByTableId().getOrDefault(table.id(), List.of())),
+        createLockGate(Optional.of(table)));
   }
 
   private static List<String> listCopyBlockers(ShardReport report) {
@@ -112,14 +121,11 @@ public record ShardGates(List<ShardReport> reports) {
                             report, "the catalog of shard %s has not been read recently")));
   }
 
-  private Gate createLockGate(Epoch to) {
+  private Gate createLockGate(Optional<Table> lockedTable) {
     return createGate(
         "table-lock",
         "the table's lock is available",
-        report ->
-            Transitions.findChangingTable(to)
-                .map(table -> listLockBlockers(report, table.id()))
-                .orElse(List.of()));
+        report -> lockedTable.map(table -> listLockBlockers(report, table.id())).orElse(List.of()));
   }
 
   private static List<String> listLockBlockers(ShardReport report, int tableId) {

@@ -3,7 +3,9 @@ package io.twoshape.postgres.controller;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.schema.Table;
+import io.twoshape.postgres.catalog.CatalogTable;
 import io.twoshape.postgres.catalog.DriverSchema;
+import io.twoshape.postgres.shape.CleanupScript;
 import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.shape.TableLock;
 import io.twoshape.postgres.sql.SqlSession;
@@ -47,7 +49,8 @@ final class TableLockMonitor extends Inspector<Map<Integer, String>> {
     Epoch epoch = orders.epoch();
     Site site = epoch.primarySite();
     if (epoch.sealed()
-        || epoch.tables().stream().noneMatch(Table::hasTwoReadableShapes)
+        || epoch.tables().stream()
+            .noneMatch(table -> table.hasTwoReadableShapes() || table.needsCleanup())
         || DriverSchema.readControlRow(getSession(site), term.shard().formatIdentity(site))
             .isEmpty()) {
       failedProbeCountsByTableId = Map.of();
@@ -57,23 +60,38 @@ final class TableLockMonitor extends Inspector<Map<Integer, String>> {
     boolean followsProbe = System.nanoTime() - lastProbeNanos < PROBE_COUNT * INTERVAL.toNanos();
     Map<Integer, Integer> counts = new HashMap<>();
     Map<Integer, String> blockers = new HashMap<>();
-    for (ShapeLayout layout : ShapeLayout.listInstalled(session, epoch)) {
-      Optional<String> holder = TableLock.findHolder(session, layout.stored());
+    for (var entry : readTables(session, epoch).entrySet()) {
+      Optional<String> holder = TableLock.findHolder(session, entry.getValue());
       if (holder.isEmpty()) {
         continue;
       }
-      int tableId = layout.table().id();
+      int tableId = entry.getKey();
       // Only a recent successful probe counts.
       int count =
           followsProbe ? failedProbeCountsByTableId.getOrDefault(tableId, 0) + 1 : PROBE_COUNT;
       counts.put(tableId, count);
       if (count >= PROBE_COUNT) {
-        String message = TableLock.describeContention(layout.stored(), holder.get());
+        String message = TableLock.describeContention(entry.getValue(), holder.get());
         blockers.put(tableId, term.shard().locateMessage(site, message));
       }
     }
     failedProbeCountsByTableId = counts;
     lastProbeNanos = System.nanoTime();
     return Optional.of(Map.copyOf(blockers));
+  }
+
+  /** Returns the tables whose next step needs their lock, by id. */
+  private static Map<Integer, CatalogTable> readTables(SqlSession session, Epoch epoch) {
+    Map<Integer, CatalogTable> tables = new HashMap<>();
+    ShapeLayout.listInstalled(session, epoch)
+        .forEach(layout -> tables.put(layout.table().id(), layout.stored()));
+    for (Table table : epoch.tables()) {
+      if (table.needsCleanup()) {
+        new CleanupScript(session, table)
+            .findTableName()
+            .ifPresent(name -> tables.put(table.id(), CatalogTable.readTable(session, name)));
+      }
+    }
+    return tables;
   }
 }

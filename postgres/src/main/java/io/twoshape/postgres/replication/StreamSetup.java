@@ -14,6 +14,7 @@ import io.twoshape.postgres.sql.SqlSession;
 import io.twoshape.postgres.term.Orders;
 import io.twoshape.postgres.term.Reconciler;
 import io.twoshape.postgres.term.ShardTerm;
+import io.twoshape.postgres.upgrade.MovedTable;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
@@ -257,8 +258,7 @@ public final class StreamSetup extends Reconciler {
       stream = new StreamState(State.STREAMING, 0);
     }
     copyNewTables(epoch, work);
-    // The purge does this at the primary only, and a move back compares the catalogs.
-    standby.execute("SELECT set_config('lock_timeout', '500ms', true), twoshape.reserve_names()");
+    MovedTable.releaseNames(standby, epoch);
   }
 
   private void restoreConstraints(Site site) {

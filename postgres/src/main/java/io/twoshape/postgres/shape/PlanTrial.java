@@ -101,15 +101,12 @@ public record PlanTrial(SqlSession session, ShapeLayout layout) {
   private List<Finding> listDependentFindings() {
     List<String> changedNames = layout.listColumnNames(Direction.UP);
     List<Translation> translations = layout.listTranslations();
-    boolean changesColumns =
-        !layout.plan().operations().stream().allMatch(PlanOperation::sharesCell);
     List<Finding> findings =
         new ArrayList<>(
             Finding.queryFindings(
                 session,
                 Sql.loadScript("table-blockers"),
                 layout.stored().quoteName(),
-                layout.getViewSchema(),
                 layout.listReplacedColumns().stream().map(CatalogColumn::name).toList(),
                 translations.stream()
                     .flatMap(translation -> translation.sources().stream())
@@ -117,23 +114,11 @@ public record PlanTrial(SqlSession session, ShapeLayout layout) {
                     .toList(),
                 changedNames,
                 listReusedNames(),
-                changesColumns,
+                changesColumns(),
                 layout.migration().stage() == Migration.Stage.EXPANDED,
                 readInstalledViewSchema(),
                 ShapeLayout.getUnqualifiedName(layout.table())));
-    findings.addAll(
-        new PositionalFunctions(
-                session,
-                layout.stored().quoteName(),
-                new ShapeChange(
-                    layout.stored().name(),
-                    layout.getViewSchema(),
-                    changesColumns,
-                    Sets.symmetricDifference(
-                            Set.copyOf(changedNames),
-                            Set.copyOf(layout.listColumnNames(Direction.DOWN)))
-                        .immutableCopy()))
-            .listFindings());
+    findings.addAll(listPositionalFindings(layout.getViewSchema()));
     if (!translations.isEmpty()) {
       findings.addAll(
           new WholeRowTriggers(session, layout.stored().quoteName()).listEarlyTriggers());
@@ -150,20 +135,44 @@ public record PlanTrial(SqlSession session, ShapeLayout layout) {
         .ifPresent(
             cause ->
                 findings.add(Check.TABLE_REPLACED.createFinding(layout.table().name(), cause)));
-    findings.addAll(listDependents(translations.stream().map(Translation::origin).toList()));
+    // An amendment may have to drop the view, which contract keeps.
+    findings.addAll(
+        listDependents(
+            layout.listBookkeepingColumns(),
+            layout.migration().stage() == Migration.Stage.EXPANDED));
     return findings;
+  }
+
+  /** Judges the functions in which the table's name leads to {@code schema}. */
+  private List<Finding> listPositionalFindings(String schema) {
+    return new PositionalFunctions(
+            session,
+            layout.stored().quoteName(),
+            new ShapeChange(
+                layout.stored().name(),
+                schema,
+                changesColumns(),
+                Sets.symmetricDifference(
+                        Set.copyOf(layout.listColumnNames(Direction.UP)),
+                        Set.copyOf(layout.listColumnNames(Direction.DOWN)))
+                    .immutableCopy()))
+        .listFindings();
+  }
+
+  private boolean changesColumns() {
+    return !layout.plan().operations().stream().allMatch(PlanOperation::sharesCell);
   }
 
   /** Returns what would keep a discard from dropping the view and the added columns. */
   public List<String> listDiscardBlockers() {
-    return listBlockers(listDependents(layout.listAddedColumns()));
+    return listBlockers(listDependents(layout.listAddedColumns(), true));
   }
 
-  private List<Finding> listDependents(List<CatalogColumn> columns) {
+  private List<Finding> listDependents(List<CatalogColumn> columns, boolean includesView) {
     return Finding.queryFindings(
         session,
         Sql.loadScript("dependents"),
-        readInstalledViewSchema(),
+        includesView ? readInstalledViewSchema() : "",
         ShapeLayout.getUnqualifiedName(layout.table()),
         layout.stored().quoteName(),
         columns.stream().map(CatalogColumn::name).toList());
@@ -184,7 +193,18 @@ public record PlanTrial(SqlSession session, ShapeLayout layout) {
                 Sql.loadScript("bound-functions"),
                 layout.stored().quoteName(),
                 layout.getViewSchema(),
-                listRemovedNames()));
+                listRemovedNames(),
+                listReusedNames(),
+                !layout.listReplacedColumns().isEmpty()));
+    // These functions have worked so far, because they bypass the view.
+    List<String> reported =
+        listPositionalFindings(layout.getViewSchema()).stream().map(Finding::object).toList();
+    listPositionalFindings(layout.stored().schema()).stream()
+        .filter(finding -> !reported.contains(finding.object()))
+        .map(
+            finding ->
+                finding.message() + "; change it, because contract changes the table's columns")
+        .forEach(messages::add);
     messages.addAll(
         new WholeRowTriggers(session, layout.stored().quoteName())
             .listTriggersOfReusedNames(listReusedNames()));

@@ -67,7 +67,7 @@ public final class TableLock {
     return formatLock(layout.stored().quoteName(), layout.quoteViewName());
   }
 
-  static String formatLock(String table, String view) {
+  public static String formatLock(String table, String view) {
     return "SELECT twoshape.lock_table(%s, %s);\n"
         .formatted(Sql.quoteText(table), Sql.quoteText(view));
   }

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A rule for writes in the target shape. {@code violation} is a condition on OLD and NEW. */
-record TargetCheck(String violation, String message, String errorCode) {
+public record TargetCheck(String violation, String message, String errorCode) {
   static List<TargetCheck> listChecks(Translation translation) {
     List<CatalogColumn> targets = translation.targets();
     List<String> names = translation.operation().getOutputNames(Direction.UP);
@@ -48,7 +48,7 @@ record TargetCheck(String violation, String message, String errorCode) {
   }
 
   /** The last of {@code targets} and of {@code names} is the unparsed column. */
-  static List<TargetCheck> listRequiredFieldChecks(
+  public static List<TargetCheck> listRequiredFieldChecks(
       List<CatalogColumn> targets, List<String> names, List<Integer> requiredIndexes) {
     return requiredIndexes.stream()
         .map(
@@ -68,7 +68,7 @@ record TargetCheck(String violation, String message, String errorCode) {
    * Returns the DDL that enforces this check on {@code table} after the contract of {@code
    * attempt}.
    */
-  String formatTrigger(String table, long attempt, long index) {
+  public String formatTrigger(String table, long attempt, long index) {
     return "CREATE TRIGGER twoshape_required_%s_%s BEFORE UPDATE ON %s FOR EACH ROW WHEN (%s) EXECUTE FUNCTION twoshape.refuse_write(%s);\n"
         .formatted(attempt, index, table, violation, Sql.quoteText(message));
   }

@@ -319,11 +319,6 @@ final class BulkWorker extends Reconciler {
                 : "DELETE FROM twoshape.queue WHERE written_fields IS NULL OR attempt NOT IN ("
                     + String.join(", ", keptAttempts)
                     + ")"));
-    while (session.queryBoolean(
-        term.formatFence(epoch)
-            + "SET LOCAL lock_timeout = '500ms'; SELECT twoshape.reserve_names()")) {
-      // Each transaction reserves one batch.
-    }
     session
         .queryTexts(
             "SELECT format('ALTER TABLE %s VALIDATE CONSTRAINT %I', conrelid::regclass, conname) FROM pg_constraint WHERE starts_with(conname, ?) AND NOT convalidated",

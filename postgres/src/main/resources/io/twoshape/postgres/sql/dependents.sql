@@ -1,4 +1,4 @@
--- What keeps contract or discard from dropping the view and the added columns. Parameters: the view's schema and name, the table, and those columns.
+-- What keeps a step from dropping the view and some columns. Parameters: the view's schema and name, the table, and those columns.
 WITH plan (view_id, table_id, dropped) AS (
   SELECT (SELECT oid::regclass FROM pg_class WHERE relnamespace = to_regnamespace(quote_ident(?)) AND relname = ? AND relkind = 'v'), ?::regclass, ?::name[]),
 dependencies AS (
@@ -11,6 +11,7 @@ SELECT 'migration-dependent', ARRAY[pg_describe_object(classid, objid, 0), min(s
 FROM dependencies WHERE NOT EXISTS (SELECT FROM pg_trigger WHERE classid = tableoid AND objid = oid AND tgname ~ '^[!~]twoshape_')
   AND NOT EXISTS (SELECT FROM plan JOIN pg_rewrite ON ev_class = view_id OR EXISTS (
                     SELECT FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
-                    WHERE pg_class.oid = ev_class AND (starts_with(nspname, 'twoshape_table_') OR relname = 'twoshape_stamped_rows'))
+                    WHERE pg_class.oid = ev_class
+                      AND (starts_with(nspname, 'twoshape_table_') OR relname IN ('twoshape_stamped_rows', 'twoshape_rows')))
                   WHERE classid = pg_rewrite.tableoid AND objid = oid)
 GROUP BY classid, objid HAVING bool_and(deptype = 'n') ORDER BY 1

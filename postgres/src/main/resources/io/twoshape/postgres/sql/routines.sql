@@ -23,8 +23,6 @@ ${contract}
 
 ${read-hook}
 
-${partition-reader}
-
 ${view-defaults}
 
 ${column-properties}

@@ -22,3 +22,5 @@ CREATE UNLOGGED TABLE twoshape.usage_checkpoint (
   counters text[] NOT NULL,
   counts bigint[] NOT NULL
 );
+
+DROP FUNCTION IF EXISTS twoshape.check_partition_reader CASCADE;

@@ -1,8 +1,8 @@
--- What stops a change of shape. Parameters: the table; the view's schema; the columns that the plan replaces, translates, changes the meaning of,
+-- What stops a change of shape. Parameters: the table; the columns that the plan replaces, translates, changes the meaning of,
 -- and reuses the names of; whether it adds or drops any column; whether it is being started; and the schema and name of the installed view.
 -- A cast to regnamespace would read the latest catalog, in which the driver may have dropped a schema that this snapshot has.
-WITH plan (table_id, view_schema, replaced, translated, retired, reused, changes_columns, is_starting, installed_schema, view_name) AS (
-  SELECT ?::regclass, ?::name, ?::name[], ?::name[], ?::name[], ?::name[], ?::boolean, ?::boolean, ?::name, ?::name),
+WITH plan (table_id, replaced, translated, retired, reused, changes_columns, is_starting, installed_schema, view_name) AS (
+  SELECT ?::regclass, ?::name[], ?::name[], ?::name[], ?::name[], ?::boolean, ?::boolean, ?::name, ?::name),
 tables AS (SELECT table_id AS oid FROM plan UNION SELECT relid FROM plan, pg_partition_tree(table_id)),
 -- The tables' row types, and the arrays and domains over them.
 row_types AS (
@@ -15,15 +15,6 @@ columns AS (SELECT pg_attribute.* FROM plan, tables JOIN pg_attribute ON attreli
 SELECT CASE relowner WHEN root_owner THEN 'table-owner' ELSE 'partition-owner' END,
        ARRAY[tables.oid::regclass::text, quote_ident(current_user), root_owner::regrole::text]::text[]
 FROM (SELECT relowner AS root_owner FROM plan JOIN pg_class ON oid = table_id) AS root, tables JOIN pg_class ON pg_class.oid = tables.oid WHERE NOT pg_has_role(relowner, 'USAGE')
-UNION
-SELECT 'schema-privilege', ARRAY[table_id::text, quote_ident(nspname), relowner::regrole::text]::text[]
-FROM plan, tables JOIN pg_class ON pg_class.oid = tables.oid JOIN pg_namespace ON pg_namespace.oid = relnamespace
-WHERE NOT has_schema_privilege(relowner, relnamespace, 'CREATE') AND NOT pg_has_role(nspowner, 'USAGE')
-UNION
-SELECT 'duplicate-relation-name', ARRAY[quote_ident(relname), quote_ident(view_schema)]::text[]
-FROM plan, pg_class WHERE oid IN (TABLE tables UNION SELECT indexrelid FROM pg_index WHERE indrelid IN (TABLE tables))
-  OR relnamespace = to_regnamespace(quote_ident(view_schema)) AND relkind <> 'v'
-GROUP BY relname, view_schema HAVING count(*) > 1
 UNION
 SELECT 'create-schema-privilege', ARRAY[quote_ident(current_user), quote_ident(current_database())]::text[]
 WHERE NOT has_database_privilege(current_database(), 'CREATE')

@@ -1,14 +1,17 @@
-package io.twoshape.postgres.shape;
+package io.twoshape.postgres.upgrade;
 
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.schema.Table;
 import io.twoshape.postgres.catalog.CatalogColumn;
+import io.twoshape.postgres.shape.ShapeLayout;
+import io.twoshape.postgres.shape.TableLock;
+import io.twoshape.postgres.shape.TargetCheck;
 import io.twoshape.postgres.sql.Sql;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Gives a table that release 0.2.0 contracted the protection of {@link ContractScript}. */
+/** Protects a table that release 0.2.0 contracted, until its cleanup. */
 public final class ContractUpgrade {
   /**
    * The constraint of a split follows a moved table and renamed columns. Its first column is the
@@ -28,15 +31,14 @@ public final class ContractUpgrade {
 
   /**
    * That release moved only the partitioned table, and retired no name. Its partitions stay where
-   * they are, because maintenance jobs and a move's stream name them there. A move copies a
-   * partition's trigger, but not its {@link ReadHook}.
+   * they are, because maintenance jobs and a move's stream name them there.
    */
   private static final String UNPROTECTED_PARTITIONS =
       """
-      SELECT relid, nspname, partition.oid, (SELECT nspname FROM pg_namespace WHERE oid = partition.relnamespace), partition.relname FROM pg_class AS root JOIN pg_namespace ON pg_namespace.oid = relnamespace, pg_partition_tree(root.oid) JOIN pg_class AS partition ON partition.oid = relid
+      SELECT relid, nspname FROM pg_class AS root JOIN pg_namespace ON pg_namespace.oid = relnamespace, pg_partition_tree(root.oid) JOIN pg_class AS partition ON partition.oid = relid
       WHERE nspname = ? AND root.relname = ? AND partition.relnamespace <> root.relnamespace AND pg_has_role(partition.relowner, 'USAGE')
         AND NOT EXISTS (SELECT FROM twoshape.list_retired_names(twoshape.format_removal_hint(root.oid)))
-        AND NOT EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = relid AND stxnamespace = 'twoshape'::regnamespace)
+        AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relid AND tgname = 'twoshape_retired')
       """;
 
   private record Split(String table, List<String> columnNames) {}
@@ -44,7 +46,7 @@ public final class ContractUpgrade {
   private ContractUpgrade() {}
 
   public static boolean hasRetiredShape(Table table) {
-    return !table.finishMigration().retiredShapes().isEmpty();
+    return !table.finishMigration().retiredShapes().isEmpty() && !table.cleanedUp();
   }
 
   /** Returns one script for each transaction that {@code table} needs. */
@@ -59,15 +61,11 @@ public final class ContractUpgrade {
                 TableLock.formatLock(row.getString(1), row.getString(1))
                     + """
                     CREATE OR REPLACE TRIGGER twoshape_retired BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %1$s FOR EACH STATEMENT WHEN (pg_trigger_depth() = 0) EXECUTE FUNCTION twoshape.check_partition_writer(%2$s, %3$s);
-                    CREATE STATISTICS %4$s ON (twoshape.check_partition_reader(%5$s, %6$s, %2$s, %3$s)) FROM %1$s; ALTER STATISTICS %4$s SET STATISTICS 0
                     """
                         .formatted(
                             row.getString(1),
                             Sql.quoteText(row.getString(2)),
-                            Sql.quoteText(contracted.retiredShapes().getLast()),
-                            "twoshape.read_hook_" + row.getString(3),
-                            Sql.quoteText(row.getString(4)),
-                            Sql.quoteText(row.getString(5))),
+                            Sql.quoteText(contracted.retiredShapes().getLast())),
             ShapeLayout.formatShapeSchema(table.name(), contracted.shape().name()),
             ShapeLayout.getUnqualifiedName(table)));
     scripts.removeIf(String::isEmpty);

@@ -1,6 +1,7 @@
-package io.twoshape.postgres.shape;
+package io.twoshape.postgres.upgrade;
 
 import io.twoshape.core.schema.Table;
+import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,0 +1,53 @@
+# Contract in place, and a separate cleanup
+
+## Problem
+
+Contract moved the table into the view's schema and left a failing view under its name. That refused every straggler, but the schema that is first in the
+new version's `search_path` then had to accept `CREATE`, for indexes. The owner's `CREATE TABLE IF NOT EXISTS invoices` could create a second, empty table
+there that hid `public.invoices`. Reserving every other name with a domain covered only the tables that existed at contract, and caused four more known
+issues, each with an expected-failure test. About ten entries of this journal are patches for the move: `postgres-hidden-tables.md`,
+`postgres-reserved-name-casts.md`, `postgres-move-back*.md` and `postgres-contract-breaks-schema-users.md` among them.
+
+## Decision
+
+Retire the columns' names, not the table's name. Contract renames the old columns to `twoshape_retired_*`, and keeps the view. Cleanup drops both later.
+The view's schema never accepts `CREATE`, so nothing can be hidden and nothing is reserved.
+
+| Option | Result |
+| --- | --- |
+| Drop the old columns at contract | A prototype showed that `INSERT INTO t VALUES (2, 7)` then fills another column without an error. So cleanup is a step of its own |
+| Refuse only an insert that gives a retired column a value | Not built. An old insert that relies on the old column's default, or passes null by position, would store null in the new column. Each is the same tuple as a valid new insert |
+| A domain on the retired column whose check always fails | Not built. It would tell an explicit null from an omitted one, but it also fails `json_populate_record`, and `LIKE` would copy a dependency that blocks cleanup |
+| A trigger that refuses the insert | `DISABLE TRIGGER`, which bulk loads use, bypasses it. It serves only the disabled old shape, which needs a trigger for translation anyway |
+| **A `NOT VALID` check on a column that only the view fills** | Chosen. No role or setting bypasses it. Its price: the new version cannot insert into a partition or `COPY` until cleanup |
+
+The prototype used the row stamp for that check. A row of an attached staging table can have no stamp, and neither a plan that only drops a column nor an
+installation of 0.3.0 has the column. An update of such a row would fail the check. So contract adds a new column with a constant default, which rewrites
+no row, and drops the default again.
+
+The comment of that column records what cleanup must drop and rename. The control log forgets the plan after the purge, the owner can drop the view, and
+a site move copies comments but not the driver's tables. With the record in the table, cleanup is one SQL function that both the epoch and
+`move_table_back` call.
+
+A reused name stays withheld until cleanup. Otherwise `UPDATE t SET weight = 7` would store 7 grams for 7 kilograms.
+
+## What comparing dumps required
+
+`CleanupDumpIT` compares `pg_dump --schema-only` with that of the offline change, for each operation, with and without partitions. Three things remain
+unless cleanup or contract removes them: PostgreSQL 18 names a `NOT NULL` constraint after the column's name at that time; `DEFAULT NULL` is stored for a
+type with a modifier; and a split left a constraint and triggers. Dropping those also lets a later plan replace a field of the split.
+
+## Disabling the old shape
+
+It renames the same columns, and generates the triggers again for the new names. The layout finds a source under its retired name from the catalog, not
+from the epoch. So a repair, a pending contract, and an enable that supersedes a pending disable need no special case.
+
+## Function checks
+
+The gate used to name every function that looked for the table in its old schema. That also caught, by accident, functions that are pinned to the old shape
+and use positions or a reused name. They would now run and could be wrong, so the gate names those two kinds, and functions that insert past the view.
+
+## Earlier releases
+
+Release 0.2.0 recorded nowhere which schema a table came from, except in the text of its epoch's script. Cleanup follows those scripts. The planner hook
+that refused reads of the partitions which 0.2.0 left behind matched query text, and is gone. Such a read now fails only if it names an old column.

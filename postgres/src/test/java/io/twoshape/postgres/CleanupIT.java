@@ -1,0 +1,199 @@
+package io.twoshape.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.epoch.Transition;
+import io.twoshape.postgres.sql.SqlSession;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+/** The time from contract until cleanup, and cleanup itself. */
+final class CleanupIT extends ShapeFixture {
+  private static final Transition CLEANUP = new Transition.Cleanup(null);
+  private static final String CLOSED = "the old shape of this table is closed";
+
+  CleanupIT() throws Exception {}
+
+  @Test
+  void stragglerThatNamesOrFillsAnOldColumnFailsWhateverItsRole() {
+    migrateTo(Phase.DUAL_SHAPE, PARTITIONED_TABLE, SAME_NAME_PLAN);
+    oldApp.execute("PREPARE read_weight AS SELECT weight FROM t; EXECUTE read_weight");
+    shard.advanceTo(Phase.CONTRACT);
+    assertRefused(oldApp, "EXECUTE read_weight", "does not exist");
+    SqlSession admin = shard.connect(Site.A, "admin", "public");
+    admin.execute("SET session_replication_role = replica");
+    for (SqlSession straggler : List.of(oldApp, owner, admin)) {
+      for (String table : List.of("t", "t_low")) {
+        assertRefused(straggler, "SELECT weight FROM " + table, "does not exist");
+        assertRefused(straggler, "UPDATE " + table + " SET weight = 7", "does not exist");
+        assertRefused(straggler, "INSERT INTO " + table + " VALUES (2, 7)", CLOSED);
+        assertRefused(straggler, "INSERT INTO " + table + " VALUES (2, NULL)", CLOSED);
+        assertRefused(straggler, "UPDATE " + table + " SET twoshape_retired_weight = 7", CLOSED);
+      }
+    }
+    admin.execute("ALTER TABLE t DISABLE TRIGGER ALL");
+    assertRefused(admin, "COPY t FROM PROGRAM 'echo 2,7,a' (FORMAT csv)", "missing data");
+    assertRefused(admin, "COPY t FROM PROGRAM 'echo 2,7,a,,' (FORMAT csv)", CLOSED);
+    assertThat(newApp.queryTexts("SELECT id || ' ' || weight FROM t")).containsExactly("1 5000");
+  }
+
+  @Test
+  void statementThatIsValidInBothShapesSucceeds() {
+    migrateTo(Phase.CONTRACT, PARTITIONED_TABLE, GRAMS_PLAN);
+    oldApp.execute("UPDATE t SET id = 101, address = 'moved'");
+    assertThat(oldApp.queryTexts("SELECT grams || address FROM t_high"))
+        .containsExactly("5000moved");
+  }
+
+  @Test
+  void swappedNamesAreWithheldUntilCleanup() {
+    migrateTo(
+        Phase.CONTRACT,
+        "CREATE TABLE t (id int PRIMARY KEY, a text, b text); INSERT INTO t VALUES (1, 'a', 'b')",
+        HEADER + "  - rename_column: {from: a, to: b}\n  - rename_column: {from: b, to: a}");
+    assertRefused(oldApp, "SELECT a FROM t", "does not exist");
+    assertThat(newApp.queryTexts("SELECT a || b FROM t")).containsExactly("ba");
+    shard.cleanUp();
+    assertThat(newApp.queryTexts("SELECT a || b FROM t")).containsExactly("ba");
+  }
+
+  @Test
+  void newVersionHasNoFailedStatement() {
+    migrateTo(Phase.SITE_CUTOVER, WEIGHT_TABLE, SAME_NAME_PLAN);
+    newApp.execute("PREPARE read_row (int) AS SELECT * FROM t WHERE id = $1");
+    AtomicBoolean stopped = new AtomicBoolean();
+    AtomicInteger lastId = new AtomicInteger(1);
+    CompletableFuture<Void> writer =
+        CompletableFuture.runAsync(
+            () -> {
+              while (!stopped.get()) {
+                int id = lastId.get() + 1;
+                newApp.execute("INSERT INTO t VALUES (?, 'note', 1500)", id);
+                newApp.execute("UPDATE t SET weight = weight + 1 WHERE id = ?", id);
+                newApp.execute("EXECUTE read_row (" + id + ")");
+                lastId.set(id);
+              }
+            },
+            task -> Thread.ofPlatform().start(task));
+    for (Runnable step :
+        List.<Runnable>of(
+            () -> shard.takeStep(new Transition.DisableOldShape()),
+            () -> shard.takeStep(new Transition.EnableOldShape()),
+            () -> shard.advanceTo(Phase.CONTRACT),
+            shard::cleanUp)) {
+      step.run();
+      int id = lastId.get();
+      shard.waitUntil(() -> writer.isDone() || lastId.get() > id + 10);
+    }
+    stopped.set(true);
+    writer.join();
+    assertThat(oldApp.queryLong("SELECT count(*) FROM t WHERE weight = 1501 AND note = 'note'"))
+        .isEqualTo(lastId.get() - 1);
+  }
+
+  @Test
+  void noNameIsReservedAndNoTableCanBeHidden() {
+    migrateTo(Phase.CONTRACT, WEIGHT_TABLE + "; CREATE TABLE orders (id int)", GRAMS_PLAN);
+    owner.execute("DROP TABLE orders; CREATE TABLE invoices (id int); CREATE INDEX ON t (grams)");
+    SqlSession newOwner = shard.connect(Site.A, "owner", "t_v2, public");
+    assertRefused(newOwner, "CREATE TABLE IF NOT EXISTS invoices ()", "permission denied");
+    shard.cleanUp();
+    newOwner.execute("CREATE TABLE IF NOT EXISTS invoices (); SELECT id FROM invoices");
+  }
+
+  @Test
+  void oldColumnThatRejectsNullDoesNotStopInserts() {
+    migrateTo(
+        Phase.CONTRACT,
+        """
+        CREATE DOMAIN required AS text NOT NULL;
+        CREATE TABLE t (id int PRIMARY KEY, weight bigint, note required DEFAULT 'none') PARTITION BY RANGE (id);
+        CREATE TABLE t_all PARTITION OF t (weight NOT NULL) DEFAULT
+        """,
+        GRAMS_PLAN + "  - drop_column: {column: note}");
+    newApp.execute("INSERT INTO t VALUES (1, 1500)");
+    assertThat(oldApp.queryLong("SELECT grams FROM t")).isEqualTo(1500);
+  }
+
+  @Test
+  void nextPlanRequiresCleanup() {
+    migrateTo(Phase.CONTRACT, WEIGHT_TABLE, GRAMS_PLAN);
+    String plan =
+        HEADER.replace("v2", "v3").replace("v1", "v2") + "  - rename_column: {from: grams, to: g}";
+    assertThatThrownBy(() -> shard.inspectPlan(plan)).hasMessageContaining("migrate cleanup");
+    shard.cleanUp();
+    shard.startMigration(plan);
+    shard.advanceTo(Phase.CONTRACT);
+    shard.cleanUp();
+    assertThat(oldApp.queryTexts("SELECT to_jsonb(t) FROM t"))
+        .containsExactly("{\"g\": 5000, \"id\": 1, \"note\": null}");
+  }
+
+  @Test
+  void dependentsOfTheViewHoldOnlyCleanup() {
+    migrateTo(Phase.DUAL_SHAPE, WEIGHT_TABLE, GRAMS_PLAN);
+    owner.execute(
+        """
+        CREATE VIEW report AS SELECT grams FROM t_v2.t;
+        CREATE FUNCTION get_total() RETURNS numeric LANGUAGE sql AS 'SELECT sum(grams) FROM t_v2.t'
+        """);
+    shard.advanceTo(Phase.CONTRACT);
+    executeAsAdmin("CREATE TABLE t_v2.stray ()");
+    awaitCleanupBlocker("report depends on view t_v2.t");
+    owner.execute("CREATE OR REPLACE VIEW report AS SELECT grams FROM public.t");
+    awaitCleanupBlocker("get_total() seems to need schema t_v2");
+    owner.execute("DROP FUNCTION get_total");
+    awaitCleanupBlocker("table t_v2.stray is in schema t_v2");
+    executeAsAdmin("DROP TABLE t_v2.stray");
+    shard.cleanUp();
+    assertThat(owner.queryLong("TABLE report")).isEqualTo(5000);
+  }
+
+  @Test
+  void cleanupFollowsTheOwnersDdl() {
+    migrateTo(Phase.CONTRACT, WEIGHT_TABLE, SAME_NAME_PLAN);
+    executeAsAdmin("ALTER VIEW t_v2.t ALTER weight SET DEFAULT 250; ALTER TABLE t RENAME TO items");
+    shard.cleanUp();
+    assertThat(newApp.queryLong("INSERT INTO items (id) VALUES (2) RETURNING weight"))
+        .isEqualTo(250);
+  }
+
+  @Test
+  void droppedViewFailsTheNewVersionUntilCleanup() {
+    migrateTo(Phase.CONTRACT, WEIGHT_TABLE, SAME_NAME_PLAN);
+    owner.execute("ALTER TABLE t DROP note CASCADE");
+    assertRefused(newApp, "SELECT weight FROM t", "does not exist");
+    assertRefused(newApp, "INSERT INTO t VALUES (2, 1500)", CLOSED);
+    shard.cleanUp();
+    assertThat(newApp.queryLong("SELECT weight FROM t")).isEqualTo(5000);
+  }
+
+  @Test
+  void droppedTableDoesNotStopCleanup() {
+    migrateTo(Phase.CONTRACT, WEIGHT_TABLE, GRAMS_PLAN);
+    owner.execute("DROP TABLE t CASCADE");
+    shard.cleanUp();
+    assertThat(shard.listProblems()).isEmpty();
+  }
+
+  @Test
+  void ownersCallCleansUpAndTheCommandThenChangesNothing() throws Exception {
+    migrateTo(Phase.CONTRACT, WEIGHT_TABLE, SAME_NAME_PLAN);
+    owner.execute("CALL twoshape.move_table_back('t_v2.t')");
+    List<String> dump = SchemaDumps.dumpSchema(shard, Site.A);
+    assertThat(dump).noneMatch(line -> line.matches(".*(twoshape_|t_v2).*"));
+    shard.cleanUp();
+    assertThat(SchemaDumps.dumpSchema(shard, Site.A)).isEqualTo(dump);
+    assertThat(newApp.queryLong("SELECT weight FROM t")).isEqualTo(5000);
+  }
+
+  private void awaitCleanupBlocker(String text) {
+    shard.waitUntil(() -> shard.describeBlockers(CLEANUP).contains(text));
+  }
+}
