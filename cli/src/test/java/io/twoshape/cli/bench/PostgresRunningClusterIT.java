@@ -159,7 +159,7 @@ final class PostgresRunningClusterIT {
         directory.resolve("scenario.yaml"),
         """
       name: test
-      postgres: {connections_per_shard: 1}
+      postgres: {connections_per_shard: 1, reads_in_transactions: true}
       rows: {count: 500}
       clients: {count: 4, timeout: 2m}
       load: {writes_per_second: %d, reads_per_second: 20}

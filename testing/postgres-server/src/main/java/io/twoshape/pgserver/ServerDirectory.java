@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +31,8 @@ public final class ServerDirectory {
     this.path = Files.createDirectories(path).toAbsolutePath();
     this.programFinder = programFinder;
     this.environment = Map.copyOf(environment);
+    // It holds passwords.
+    Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
     if (IS_ROOT) {
       Files.setOwner(
           path,

@@ -5,6 +5,7 @@ import io.twoshape.core.codec.Since;
 import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.row.Mutation;
 import io.twoshape.core.row.Row;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,43 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface Event {
   long UNKNOWN_VERSION = -1;
+
+  /** Returns this event with {@code mapper} applied to the row that it reads or writes. */
+  default Event mapColumns(UnaryOperator<Row> mapper) {
+    return switch (this) {
+      case Load e -> new Load(e.table, e.shape, e.key, e.version, mapper.apply(e.columns));
+      case Read e ->
+          new Read(
+              e.client,
+              e.sentMicros,
+              e.completedMicros,
+              e.table,
+              e.shape,
+              e.key,
+              e.version,
+              mapper.apply(e.columns));
+      case AuditRow e ->
+          new AuditRow(e.auditId, e.table, e.shape, e.key, e.version, mapper.apply(e.columns));
+      case Write e ->
+          new Write(
+              e.client,
+              e.intendedMicros,
+              e.sentMicros,
+              e.completedMicros,
+              e.table,
+              e.shape,
+              new Mutation(
+                  e.mutation.kind(),
+                  e.mutation.key(),
+                  mapper.apply(e.mutation.columns()),
+                  e.mutation.expectedVersion()),
+              e.outcome,
+              e.frozen,
+              e.probe,
+              e.pauseMicros);
+      case RefusedRead _, Step _, Audit _ -> this;
+    };
+  }
 
   /** A row that existed before every other event. Its version may be {@link #UNKNOWN_VERSION}. */
   record Load(String table, String shape, String key, long version, Row columns) implements Event {}

@@ -33,6 +33,11 @@ public interface BenchDatabase {
   /** Returns the number of servers that store rows, at both sites. */
   int countServers();
 
+  /** Returns the migration that replaces the cluster's, if the scenario has one. */
+  default Optional<MigrationScript> findScript() {
+    return Optional.empty();
+  }
+
   /** Is called when every generator has loaded its rows. */
   default void finishLoading() {}
 

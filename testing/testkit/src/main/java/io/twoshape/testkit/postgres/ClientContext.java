@@ -2,10 +2,7 @@ package io.twoshape.testkit.postgres;
 
 import io.twoshape.checker.history.Outcome;
 import io.twoshape.core.cluster.Site;
-import io.twoshape.core.row.Row;
 import io.twoshape.plan.Plan;
-import io.twoshape.plan.operation.Direction;
-import io.twoshape.plan.operation.PlanOperation;
 import io.twoshape.postgres.sql.DatabaseUrl;
 import io.twoshape.postgres.term.Shard;
 import io.twoshape.protocol.ShardMap;
@@ -15,16 +12,13 @@ import io.twoshape.testkit.scenario.Scenario;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /** What all clients of one generator share. It is thread-safe. */
 final class ClientContext {
-  private static final String UNPARSED_COLUMN = "address_unparsed";
 
   /** A pause of this length finds enough threads, so the load's loops need not create them then. */
   private static final double PRESTARTED_LOAD_SECONDS = 0.15;
@@ -37,11 +31,12 @@ final class ClientContext {
   final PostgresSetup setup;
   final List<Shard> shards;
   final OperatorClient operator;
+  final Refinement refinement;
 
   private final Route route;
   private final Logins logins;
   private final Set<String> serverNamesOfSiteB;
-  private final PlanOperation split;
+
   private volatile Site lastSite = Site.A;
 
   ClientContext(
@@ -72,7 +67,7 @@ final class ClientContext {
     this.route = route;
     this.logins = logins;
     this.serverNamesOfSiteB = serverNamesOfSiteB;
-    split = plan.operations().getFirst();
+    refinement = new Refinement(plan.operations().getFirst());
   }
 
   int computeShard(String key) {
@@ -108,24 +103,5 @@ final class ClientContext {
 
   Site getLastSite() {
     return lastSite;
-  }
-
-  /** Returns {@code row} as its refinement will leave it, or empty if none will change it. */
-  Optional<Row> predictRefinement(Row row) {
-    Object text = row.get(UNPARSED_COLUMN);
-    if (text == null) {
-      return Optional.empty();
-    }
-    @Nullable Object[] values = split.translate(Direction.UP, new Object[] {text});
-    List<String> names = split.getOutputNames(Direction.UP);
-    Row.Builder refined = row.toBuilder();
-    for (int index = 0; index < values.length; index++) {
-      // A field beside unparsed text is wrong, and must reach the checker.
-      if (index < values.length - 1 && row.get(names.get(index)) != null) {
-        return Optional.empty();
-      }
-      refined.set(names.get(index), values[index]);
-    }
-    return Optional.of(refined.build()).filter(result -> result.get(UNPARSED_COLUMN) == null);
   }
 }

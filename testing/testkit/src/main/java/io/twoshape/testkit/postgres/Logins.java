@@ -1,13 +1,10 @@
 package io.twoshape.testkit.postgres;
 
 import io.twoshape.postgres.sql.DatabaseUrl;
-import io.twoshape.server.ClusterException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -49,12 +46,8 @@ public record Logins(@Nullable String password) {
 
   /** Runs {@code sql} in a session of its own, and returns the first value, if it has one. */
   public String runSql(DatabaseUrl url, String sql) {
-    try (Connection connection = openConnection(url, Map.of());
-        Statement statement = connection.createStatement()) {
-      ResultSet result = statement.execute(sql) ? statement.getResultSet() : null;
-      return result != null && result.next() ? result.getString(1) : "";
-    } catch (SQLException e) {
-      throw new ClusterException(url + ": " + e.getMessage(), e);
+    try (ScriptSession session = new ScriptSession(this, url)) {
+      return session.runSql(sql);
     }
   }
 }

@@ -16,9 +16,11 @@ import io.twoshape.server.launcher.LocalCluster;
 import io.twoshape.server.operator.OperatorClient;
 import io.twoshape.testkit.data.ShipmentGenerator;
 import io.twoshape.testkit.database.BenchDatabase;
+import io.twoshape.testkit.database.MigrationScript;
 import io.twoshape.testkit.scenario.Action;
 import io.twoshape.testkit.scenario.Fault;
 import io.twoshape.testkit.scenario.Scenario;
+import io.twoshape.testkit.scenario.ScenarioStep;
 import io.twoshape.testkit.task.TaskGroup;
 import io.twoshape.testkit.workload.WorkloadConnector;
 import java.nio.charset.StandardCharsets;
@@ -27,6 +29,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -92,12 +95,13 @@ public class PostgresDatabase implements BenchDatabase {
 
   @Override
   public List<TableShape> listReadableShapes(Epoch epoch) {
+    Phase phase = findScript().map(MigrationScript::getPhase).orElse(epoch.phase());
     List<TableShape> shapes = new ArrayList<>();
-    if (epoch.phase() != Phase.CONTRACT) {
+    if (phase != Phase.CONTRACT) {
       shapes.add(new TableShape(ShipmentGenerator.TABLE, ShipmentGenerator.OLD_SHAPE));
     }
     // In expand, a row that is not converted yet cannot be read in the new shape.
-    if (epoch.phase().compareTo(Phase.DUAL_SHAPE) >= 0) {
+    if (phase.compareTo(Phase.DUAL_SHAPE) >= 0) {
       shapes.add(new TableShape(ShipmentGenerator.TABLE, ShipmentGenerator.NEW_SHAPE));
     }
     shapes.add(new TableShape(ShipmentGenerator.EVENT_TABLE, ShipmentGenerator.OLD_SHAPE));
@@ -129,16 +133,38 @@ public class PostgresDatabase implements BenchDatabase {
     if (!shards.getFirst().listSites().contains(Site.B)) {
       throw new ClusterException("a scenario needs a cluster with databases at both sites");
     }
+    boolean handwritten = Objects.requireNonNull(scenario.postgres()).handwritten();
+    for (ScenarioStep step : scenario.steps()) {
+      if (handwritten && !isPossibleByHand(step)) {
+        throw new ClusterException(
+            "the handwritten migration cannot run the step '%s'; it only advances, and has no faults"
+                .formatted(step.name()));
+      }
+    }
     boolean needsControl =
-        scenario.steps().stream()
-            .anyMatch(
-                step ->
-                    step.action() instanceof Action.LaggedCutover
-                        || step.faults().stream().anyMatch(PostgresDatabase::affectsDatabases));
+        handwritten
+            || scenario.steps().stream()
+                .anyMatch(
+                    step ->
+                        step.action() instanceof Action.LaggedCutover
+                            || step.faults().stream().anyMatch(PostgresDatabase::affectsDatabases));
     if (needsControl && !controlsProcesses()) {
       throw new ClusterException(
-          "lagged_switch, and faults of a server, the route or the link, need servers that bench has started; omit --dir");
+          "handwritten, lagged_switch, and faults of a server, the route or the link, need servers that bench has started; omit --dir");
     }
+  }
+
+  private static boolean isPossibleByHand(ScenarioStep step) {
+    return step.faults().isEmpty()
+        && switch (step.action()) {
+          case Action.Wait _,
+              Action.Advance _,
+              Action.ControlWindows _,
+              Action.Audit _,
+              Action.ClientAction _ ->
+              true;
+          default -> false;
+        };
   }
 
   private static boolean affectsDatabases(Fault fault) {
@@ -174,7 +200,7 @@ public class PostgresDatabase implements BenchDatabase {
     }
   }
 
-  private static String readResource(String name) {
+  public static String readResource(String name) {
     return UncheckedIo.call(
         () ->
             Resources.toString(

@@ -17,6 +17,8 @@ import io.twoshape.testkit.measure.RunClock;
 import io.twoshape.testkit.postgres.ClientSession.RequestException;
 import io.twoshape.testkit.workload.ProbeSender;
 import io.twoshape.testkit.workload.WorkloadClient;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -69,7 +71,7 @@ final class PostgresWorkloadClient implements WorkloadClient {
                 return convertRead(
                     session.runRequest(
                         deadlineMicros,
-                        connection -> Statements.readRow(connection, readShape, key),
+                        connection -> queryRow(connection, readShape, key),
                         attempt -> loop.execute(() -> listener.onRetry(attempt))),
                     listener);
               } catch (RequestException e) {
@@ -178,13 +180,26 @@ final class PostgresWorkloadClient implements WorkloadClient {
     streamPools().forEach(SessionPool::close);
   }
 
+  private Optional<Statements.Reply> queryRow(Connection connection, String shape, String key)
+      throws SQLException {
+    if (!context.setup.readsInTransactions()) {
+      return Statements.readRow(connection, shape, key);
+    }
+    connection.setAutoCommit(false);
+    Optional<Statements.Reply> reply = Statements.readRow(connection, shape, key);
+    Statements.readEvent(connection, key);
+    connection.commit();
+    connection.setAutoCommit(true);
+    return reply;
+  }
+
   private Runnable convertRead(Optional<Statements.Reply> result, ReadListener listener) {
     if (result.isEmpty()) {
       return () -> listener.onRefusal(ErrorCode.NOT_FOUND, "", getKnownEpoch());
     }
     Statements.Reply reply = result.get();
     EpochSummary epoch = describeSite(context.recordSite(reply));
-    Row refined = context.predictRefinement(reply.columns()).orElse(null);
+    Row refined = context.refinement.predictRow(reply.columns()).orElse(null);
     return refined == null
         ? () -> listener.onRow(reply.version(), reply.columns(), epoch)
         : () -> listener.onUnrefinedRow(reply.version(), refined, epoch);
@@ -264,7 +279,9 @@ final class PostgresWorkloadClient implements WorkloadClient {
 
   private VersionedRow refineRow(VersionedRow row) {
     return new VersionedRow(
-        row.key(), row.version(), context.predictRefinement(row.columns()).orElse(row.columns()));
+        row.key(),
+        row.version(),
+        context.refinement.predictRow(row.columns()).orElse(row.columns()));
   }
 
   private static EpochSummary describeSite(Site site) {

@@ -103,6 +103,16 @@ final class Statements {
             connection, sql, List.of(eventKey, version, shipmentKey, shipmentKey), List.of());
   }
 
+  /** Looks for an event of a shipment. The audit checks events, so the result is not recorded. */
+  static void readEvent(Connection connection, String shipmentKey) throws SQLException {
+    var _ =
+        queryReply(
+            connection,
+            "SELECT version, id FROM shipment_events WHERE shipment_id = ? LIMIT 1",
+            List.of(shipmentKey),
+            List.of());
+  }
+
   /** Inserts new rows of the old shape. */
   static void insertRows(Connection connection, List<Mutation> rows) throws SQLException {
     String sql =

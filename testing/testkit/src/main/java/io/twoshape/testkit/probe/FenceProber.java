@@ -105,7 +105,7 @@ public final class FenceProber {
               replyEpoch.filter(epoch -> epoch.number() > newestEpoch.number()).orElse(newestEpoch);
           workload
               .history()
-              .record(
+              .accept(
                   new Event.Write(
                       clientIndex,
                       sentMicros,

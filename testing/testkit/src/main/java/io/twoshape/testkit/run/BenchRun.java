@@ -1,6 +1,7 @@
 package io.twoshape.testkit.run;
 
 import io.twoshape.checker.format.HistoryRecorder;
+import io.twoshape.checker.history.Event;
 import io.twoshape.checker.history.HistoryHeader;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.plan.input.TextFiles;
@@ -26,6 +27,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Opens a generator's resources, and runs its part of a scenario. */
@@ -64,7 +66,17 @@ public final class BenchRun {
           ClientLoops loadLoops = new ClientLoops(connector, "load", loadLoopCount);
           ClientLoops rowLoops = new ClientLoops(connector, "rows", rowLoopCount)) {
         clientCores.ifPresent(loadLoops::pinLoops);
-        Workload workload = createWorkload(scenario, options, cluster, keys, history);
+        Workload workload =
+            createWorkload(
+                scenario,
+                options,
+                cluster,
+                keys,
+                database
+                    .findScript()
+                    .<Consumer<Event>>map(
+                        script -> event -> history.record(script.removeUncheckedColumns(event)))
+                    .orElse(history::record));
         RunContext context =
             new RunContext(
                 database,
@@ -95,7 +107,7 @@ public final class BenchRun {
       RunOptions options,
       LocalCluster cluster,
       KeySpace keys,
-      HistoryRecorder history) {
+      Consumer<Event> history) {
     Scenario.Rows rows = scenario.rows();
     return new Workload(
         scenario,

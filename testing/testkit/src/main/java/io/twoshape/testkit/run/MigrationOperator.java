@@ -1,6 +1,7 @@
 package io.twoshape.testkit.run;
 
 import io.twoshape.checker.history.Event;
+import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.EpochSummary;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.Command;
@@ -8,6 +9,7 @@ import io.twoshape.orchestrator.api.CommandResult;
 import io.twoshape.orchestrator.api.DecisionSite;
 import io.twoshape.orchestrator.api.Status;
 import io.twoshape.server.operator.OperatorClient;
+import io.twoshape.testkit.database.MigrationScript;
 import io.twoshape.testkit.measure.RunClock;
 import io.twoshape.testkit.measure.RunListener;
 import io.twoshape.testkit.measure.RunLog;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class MigrationOperator {
 
   private final OperatorClient operator;
+  private final @Nullable MigrationScript script;
   private final Command.Start startCommand;
   private final @Nullable DecisionSite decideAt;
   private final Workload workload;
@@ -44,6 +47,7 @@ final class MigrationOperator {
 
   MigrationOperator(
       OperatorClient operator,
+      @Nullable MigrationScript script,
       Command.Start startCommand,
       @Nullable DecisionSite decideAt,
       Workload workload,
@@ -51,6 +55,7 @@ final class MigrationOperator {
       RunRecorder recorder,
       RunListener listener) {
     this.operator = operator;
+    this.script = script;
     this.startCommand = startCommand;
     this.decideAt = decideAt;
     this.workload = workload;
@@ -102,11 +107,15 @@ final class MigrationOperator {
     EpochSummary before = epoch;
     long sentMicros = RunClock.readMicros();
     try {
-      epoch = movesPrimary ? executeCutover((Command.Goal) command) : executeCommand(command);
+      if (script != null) {
+        epoch = executeScript(script, movesPrimary);
+      } else {
+        epoch = movesPrimary ? executeCutover((Command.Goal) command) : executeCommand(command);
+      }
     } finally {
       workload
           .history()
-          .record(
+          .accept(
               new Event.Step(
                   kind,
                   sentMicros,
@@ -127,6 +136,29 @@ final class MigrationOperator {
 
   void awaitProbes() {
     prober.awaitIdle();
+  }
+
+  /** A script only advances. Its epochs are numbered as the cluster's would be. */
+  private EpochSummary executeScript(MigrationScript script, boolean movesPrimary) {
+    Phase next =
+        EnumSet.range(epoch.phase(), Phase.CONTRACT).stream().skip(1).findFirst().orElseThrow();
+    long sentMicros = RunClock.readMicros();
+    script.enterPhase(next);
+    if (!movesPrimary) {
+      return new EpochSummary(epoch.number() + 1, next, epoch.primarySite(), false);
+    }
+    EpochSummary after = new EpochSummary(epoch.number() + 2, next, Site.B, false);
+    recorder.addCutover(
+        new RunLog.CutoverRecord(
+            Site.B,
+            true,
+            epoch.number(),
+            after.number(),
+            0,
+            recorder
+                .measureInterval(sentMicros)
+                .extendBy(workload.scenario().cutoverWindow().afterActivation())));
+    return after;
   }
 
   private EpochSummary executeCutover(Command.Goal command) {

@@ -81,7 +81,7 @@ final class RowAuditor {
   void completeAudit(int auditId, TableShape shape, long startMicros) {
     workload
         .history()
-        .record(
+        .accept(
             new Event.Audit(
                 auditId, shape.table(), shape.shape(), startMicros, RunClock.readMicros()));
   }
@@ -89,7 +89,7 @@ final class RowAuditor {
   private void recordRow(int auditId, TableShape shape, VersionedRow row) {
     workload
         .history()
-        .record(
+        .accept(
             new Event.AuditRow(
                 auditId, shape.table(), shape.shape(), row.key(), row.version(), row.columns()));
   }

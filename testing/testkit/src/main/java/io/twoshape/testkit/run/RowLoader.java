@@ -87,7 +87,7 @@ final class RowLoader {
     for (Mutation row : batch) {
       workload
           .history()
-          .record(
+          .accept(
               new Event.Load(
                   ShipmentGenerator.TABLE,
                   ShipmentGenerator.OLD_SHAPE,

@@ -59,6 +59,7 @@ final class StepRunner {
     operator =
         new MigrationOperator(
             operatorClient,
+            context.database().findScript().orElse(null),
             startCommand,
             context.workload().scenario().decideAt(),
             context.workload(),

@@ -9,6 +9,8 @@ import java.util.TreeMap;
  *
  * @param connectionsPerShard the pool of each client, for each shard and application version
  * @param transactionShare the share of the writes that are transactions over two tables
+ * @param readsInTransactions whether each read is a transaction of three round trips
+ * @param handwritten whether a script of SQL migrates the databases, in place of the cluster
  */
 public record PostgresSetup(
     int serversPerSite,
@@ -18,7 +20,9 @@ public record PostgresSetup(
     Map<String, String> pgbouncerSettings,
     int connectionsPerShard,
     Map<String, String> jdbcSettings,
-    double transactionShare) {
+    double transactionShare,
+    boolean readsInTransactions,
+    boolean handwritten) {
   public static final String DATABASE_NAME = "postgres";
 
   static PostgresSetup parse(YamlNode node, int shardCount) {
@@ -30,7 +34,9 @@ public record PostgresSetup(
         "pgbouncer_settings",
         "connections_per_shard",
         "jdbc_settings",
-        "transaction_share");
+        "transaction_share",
+        "reads_in_transactions",
+        "handwritten");
     return new PostgresSetup(
         node.getInt("servers_per_site", 1, 1, shardCount),
         parseSettings(node, "server_settings"),
@@ -39,7 +45,9 @@ public record PostgresSetup(
         parseSettings(node, "pgbouncer_settings"),
         node.getInt("connections_per_shard", 4, 1, 1000),
         parseSettings(node, "jdbc_settings"),
-        node.getDouble("transaction_share", 0.2, 0, 1));
+        node.getDouble("transaction_share", 0.2, 0, 1),
+        node.getBoolean("reads_in_transactions", false),
+        node.getBoolean("handwritten", false));
   }
 
   private static Map<String, String> parseSettings(YamlNode parent, String key) {

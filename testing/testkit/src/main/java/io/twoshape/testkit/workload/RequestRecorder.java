@@ -2,7 +2,6 @@ package io.twoshape.testkit.workload;
 
 import static io.twoshape.testkit.data.ShipmentGenerator.TABLE;
 
-import io.twoshape.checker.format.HistoryRecorder;
 import io.twoshape.checker.history.Event;
 import io.twoshape.checker.history.Outcome;
 import io.twoshape.core.epoch.EpochSummary;
@@ -20,11 +19,12 @@ import io.twoshape.testkit.measure.SlowestRequests;
 import io.twoshape.testkit.scenario.Scenario;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Times every request of one event loop's app servers, and records it in the history. */
 final class RequestRecorder {
-  private final HistoryRecorder history;
+  private final Consumer<Event> history;
   private final Scenario.Clients clients;
   private final LoadMeasurements measurements = LoadMeasurements.createEmpty();
   private final WriteResolver resolver;
@@ -71,7 +71,7 @@ final class RequestRecorder {
     }
     measurements.failures().merge(code, new RequestFailures(0, 1, message), RequestFailures::add);
     if (code == ErrorCode.SHAPE_RETIRED) {
-      history.record(
+      history.accept(
           new Event.RefusedRead(
               request.clientIndex,
               request.sentMicros,
@@ -95,13 +95,13 @@ final class RequestRecorder {
       WorkloadClient.@Nullable UnansweredWrite unanswered) {
     long pauseMicros = completedMicros - request.intendedMicros;
     if (unanswered == null) {
-      history.record(
+      history.accept(
           createWriteEvent(request, mutation, frozen, outcome, completedMicros, pauseMicros));
     } else {
       resolver.addWrite(
           unanswered,
           result -> {
-            history.record(
+            history.accept(
                 createWriteEvent(
                     request, mutation, frozen, result, RunClock.readMicros(), pauseMicros));
             countOutcome(measurements.unansweredWriteOutcomes(), result);
@@ -119,7 +119,7 @@ final class RequestRecorder {
       String shipmentKey,
       long completedMicros,
       Outcome outcome) {
-    history.record(
+    history.accept(
         new Event.Write(
             request.clientIndex,
             request.intendedMicros,
@@ -211,7 +211,7 @@ final class RequestRecorder {
 
   private void recordRow(
       TimedRequest request, long completedMicros, String key, long version, Row columns) {
-    history.record(
+    history.accept(
         new Event.Read(
             request.clientIndex,
             request.sentMicros,

@@ -1,13 +1,15 @@
 package io.twoshape.testkit.workload;
 
-import io.twoshape.checker.format.HistoryRecorder;
+import io.twoshape.checker.history.Event;
 import io.twoshape.testkit.data.ShipmentGenerator;
 import io.twoshape.testkit.scenario.Scenario;
 import java.time.Duration;
+import java.util.function.Consumer;
 
 /**
  * What every part of one generator process shares.
  *
+ * @param history records an event
  * @param roundTrip of the link between the sites
  */
 public record Workload(
@@ -18,4 +20,4 @@ public record Workload(
     Duration roundTrip,
     KeySpace keys,
     ShipmentGenerator rows,
-    HistoryRecorder history) {}
+    Consumer<Event> history) {}

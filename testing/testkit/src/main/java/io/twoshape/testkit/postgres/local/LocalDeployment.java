@@ -10,6 +10,7 @@ import io.twoshape.server.launcher.LocalClusterOptions;
 import io.twoshape.server.launcher.PortAllocator;
 import io.twoshape.testkit.database.BenchDatabase;
 import io.twoshape.testkit.database.ManagedProcess;
+import io.twoshape.testkit.database.MigrationScript;
 import io.twoshape.testkit.fault.LinkControl;
 import io.twoshape.testkit.postgres.Logins;
 import io.twoshape.testkit.postgres.PostgresDatabase;
@@ -32,6 +33,7 @@ import java.util.UUID;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Both sites of a run on this machine: servers, control nodes, the route, and the link between. */
 public final class LocalDeployment implements AutoCloseable {
@@ -157,8 +159,23 @@ public final class LocalDeployment implements AutoCloseable {
 
   /** Lets faults reach the processes and the link of this deployment. */
   private final class ControlledDatabase extends PostgresDatabase {
+    private final @Nullable MigrationScript script;
+
     ControlledDatabase(LocalCluster cluster, Path planFile) {
       super(cluster, route, new Logins(password), planFile);
+      script =
+          setup.handwritten()
+              ? new HandwrittenMigration(
+                  PostgresProvider.listShards(cluster.getDirectory().getConfig()),
+                  route,
+                  new Logins(password),
+                  scenario.stepTimeout())
+              : null;
+    }
+
+    @Override
+    public Optional<MigrationScript> findScript() {
+      return Optional.ofNullable(script);
     }
 
     /** The checkpoint keeps the loaded pages from being written during the measurement. */

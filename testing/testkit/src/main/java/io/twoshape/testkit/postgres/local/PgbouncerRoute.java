@@ -1,15 +1,20 @@
 package io.twoshape.testkit.postgres.local;
 
 import com.google.common.base.Joiner;
+import com.google.common.io.Closer;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.pgserver.ServerDirectory;
 import io.twoshape.postgres.sql.DatabaseUrl;
 import io.twoshape.postgres.sql.PostgresPrograms;
+import io.twoshape.postgres.term.Shard;
 import io.twoshape.server.launcher.LocalCluster;
 import io.twoshape.testkit.database.ManagedProcess;
+import io.twoshape.testkit.postgres.Logins;
 import io.twoshape.testkit.postgres.Route;
+import io.twoshape.testkit.postgres.ScriptSession;
 import io.twoshape.testkit.scenario.Fault;
 import io.twoshape.testkit.scenario.PostgresSetup;
+import io.twoshape.testkit.task.TaskGroup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,6 +39,7 @@ final class PgbouncerRoute implements LocalRoute {
   private final List<String> routerCommand;
   private final List<DatabaseUrl> consoleUrls;
   private final Route pools;
+  private final List<Path> poolFiles = new ArrayList<>();
   private final List<ManagedProcess> pgbouncers = new CopyOnWriteArrayList<>();
   private final List<ManagedProcess> routers = new CopyOnWriteArrayList<>();
 
@@ -71,6 +77,7 @@ final class PgbouncerRoute implements LocalRoute {
               PostgresPrograms::findProgram,
               Map.of());
       Path poolFile = Files.createFile(files.getPath().resolve("pools.ini"));
+      poolFiles.add(poolFile);
       writeConfiguration(files.getPath(), console, poolFile);
       pgbouncers.add(
           new RouteProcess(
@@ -89,6 +96,45 @@ final class PgbouncerRoute implements LocalRoute {
     }
     pgbouncers.forEach(ManagedProcess::start);
     routers.forEach(ManagedProcess::start);
+  }
+
+  @Override
+  public void switchPools(List<Shard> shards, Runnable drain) throws IOException {
+    routers.forEach(ManagedProcess::kill);
+    routers.clear();
+    List<String> lines =
+        shards.stream()
+            .map(
+                shard ->
+                    "shard%d = host=%s port=%d dbname=%s"
+                        .formatted(
+                            shard.index(),
+                            SiteServer.getAddress(Site.A),
+                            shard.getUrl(Site.B).port(),
+                            shard.getUrl(Site.B).database()))
+            .toList();
+    try (Closer closer = Closer.create()) {
+      List<ScriptSession> consoles =
+          consoleUrls.stream()
+              .map(url -> closer.register(new ScriptSession(new Logins(password), url)))
+              .toList();
+      for (Path poolFile : poolFiles) {
+        Files.write(poolFile, lines);
+      }
+      runOnConsoles(consoles, "PAUSE");
+      try {
+        drain.run();
+        runOnConsoles(consoles, "RELOAD");
+      } finally {
+        runOnConsoles(consoles, "RESUME");
+      }
+    }
+  }
+
+  private static void runOnConsoles(List<ScriptSession> consoles, String command) {
+    try (TaskGroup tasks = new TaskGroup()) {
+      consoles.forEach(console -> tasks.startTask(() -> console.runSql(command)));
+    }
   }
 
   @Override
