@@ -27,7 +27,7 @@ The implicit commit gained nothing over the second row, and an early decision lo
 ## What the model shows
 
 `testing/models/delegation.py` has 2 sites of 2 shards, a cutover and a second attempt or rollback. Each group is one atomic log, so a minority's failure is invisible to it, as Raft makes it.
-Every committed fact arrives at any later time or never, which includes a link cut at every step. With one write it has 260,568 states and no violation, and a settled state is reachable from each,
+Every committed fact arrives at any later time or never, which includes a link cut at every step. With one write it has 260,568 states, and with two 1,449,310. None has a violation, and a settled state is reachable from each,
 also after the decider is lost for good. Each of these defects breaks it:
 
 | Defect | Rule for the implementation |

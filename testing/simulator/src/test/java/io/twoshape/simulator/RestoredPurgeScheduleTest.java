@@ -12,6 +12,7 @@ import io.twoshape.simulator.cluster.SimCluster;
 import io.twoshape.simulator.cluster.SimNode;
 import io.twoshape.simulator.workload.Shipments;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,6 +83,31 @@ class RestoredPurgeScheduleTest extends ScriptedCluster {
     restore.run();
 
     assertThat(readRow("v2", KEY).columns().get("unit")).isEqualTo("rear, left");
+  }
+
+  /** The restored shard commits the amendment a moment after it hears of it. */
+  @Test
+  void clientOfTheBackupsEpochReadsNoValueOfTheReplacedPlan() {
+    harness.runCommand(
+        new Command.Start("plan", PLAN + "translator_versions: {postal-address: 2}"));
+    advanceTo(Phase.DUAL_SHAPE);
+    writeRow(createPut(KEY, "address", "2210 State Highway No 35, Wall, NJ 07719"));
+    Result.Found replaced = readRow("v2", KEY);
+    Runnable restore = backUpStoreNodes(harness);
+    harness.runCommand(new Command.Amend("plan", PLAN));
+
+    restore.run();
+
+    List<Result> results = new ArrayList<>();
+    for (int index = 0; index < 1000; index++) {
+      client.read("v2", KEY, results::add);
+      runMillis(1);
+    }
+    waitUntil(() -> results.size() == 1000);
+    Result.Found expected = readRow("v2", KEY);
+    assertThat(expected.columns()).isNotEqualTo(replaced.columns());
+    assertThat(results.stream().map(result -> ((Result.Found) result).columns()).distinct())
+        .containsExactly(expected.columns());
   }
 
   private void finishPurge() {

@@ -12,6 +12,7 @@ import io.twoshape.store.shard.MedianClock;
 import io.twoshape.store.shard.ShardContext;
 import io.twoshape.store.shard.StoreSettings;
 import io.twoshape.store.state.SkippedPurges;
+import io.twoshape.store.state.VersionFloors;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -232,6 +233,7 @@ public final class RequestGate {
     return epochs.getAnnouncedEpoch().number() == 0
             || shard.hasMissedCutover()
             || shard.hasMissedContract()
+            || VersionFloors.hasRaisedFloor(epochs.getAnnouncedEpoch(), epoch)
             || !SkippedPurges.listTables(shard.state(), epochs.getAnnouncedEpoch()).isEmpty()
         ? ErrorCode.EPOCH_AHEAD
         : null;

@@ -23,11 +23,21 @@ public record VersionFloors(Map<Integer, Long> positionsByTable) {
   public VersionFloors applyEpoch(Epoch previous, Epoch next, long position) {
     Map<Integer, Long> raised = new TreeMap<>(positionsByTable);
     for (Table table : next.tables()) {
-      Migration migration = table.migration();
-      if (migration != null && migration.floorEpoch() > previous.number()) {
+      if (hasRaisedFloor(table, previous)) {
         raised.put(table.id(), position);
       }
     }
     return new VersionFloors(raised);
+  }
+
+  /** Returns whether a derived value can differ between {@code previous} and {@code next}. */
+  public static boolean hasRaisedFloor(Epoch next, Epoch previous) {
+    return next.number() > previous.number()
+        && next.tables().stream().anyMatch(table -> hasRaisedFloor(table, previous));
+  }
+
+  private static boolean hasRaisedFloor(Table table, Epoch previous) {
+    Migration migration = table.migration();
+    return migration != null && migration.floorEpoch() > previous.number();
   }
 }
