@@ -24,3 +24,22 @@ A new-shape write that changes the transform's columns must make the shapes agre
 **Tests.** `WrittenValuesTest.conflictingWriteAfterARollbackKeepsAnIndependentValue`, `conflictOutlastsOtherWritesAndAttemptsUntilItIsCorrected` and `correctingSaveAfterARollbackReadsBack`.
 `ModelAgreementTest` compares the checker's model with the store over random conflicting patches and amendments.
 It writes no null there: a failed row is translated again at each read, which turns a null that a write added to an absent derived column back into an absent one. That predates this change, and no value differs.
+
+## PostgreSQL
+
+PostgreSQL had the same loss, and `ConflictingWriteIT` reproduced it in two forms: the conflicting update, and an untranslatable update that the old version later corrected. Both turned 1,750 g into 1,000 g.
+
+A PostgreSQL row has one origin for each transform, and no mark for each column. A conflict is therefore a row with a negative origin whose shapes disagree, which the listing and the verification already report.
+The remaining question was how a later attempt knows that it must not derive the sources of such a row again.
+
+| Option | Verdict |
+| --- | --- |
+| Leave the row unconverted | It holds dual-shape, so the new version could not correct the row |
+| A mark in the stamp | Every write of another translation, and every change of the layout, would have to carry it over |
+| Never derive the sources of a partial transform again | An amendment that replaces another transform by a partial one would make each written row a conflict |
+| **Compare the expressions of the row's attempt with the current ones** | Chosen. The epoch has the earlier plans, and equal expressions derive nothing new |
+
+An untranslatable update used to set the origin to null, which forgot that a client had written the targets. It now stores origin 0, keeps the independent targets, and derives each other target that it can.
+The row is unconverted, so it is unreadable in the new shape and holds dual-shape.
+
+The trigger also restored targets that were only derived. That changed nothing for a client's write, but it refused the repair of a row that had been updated with the triggers disabled. It now restores targets only if a client wrote them.

@@ -210,7 +210,8 @@ public record Plan(
     return restore(table, migration.describeAttempt());
   }
 
-  static Plan restore(Table table, Migration.Attempt attempt) {
+  /** Returns the plan of an attempt, with the translator versions that it used. */
+  public static Plan restore(Table table, Migration.Attempt attempt) {
     ToIntFunction<YamlNode> storedVersion =
         translator ->
             attempt

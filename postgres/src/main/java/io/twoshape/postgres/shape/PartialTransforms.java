@@ -1,18 +1,14 @@
 package io.twoshape.postgres.shape;
 
-import static io.twoshape.plan.operation.ColumnDependencies.selectIndexes;
-
+import io.twoshape.core.schema.Migration;
 import io.twoshape.plan.Plan;
-import io.twoshape.plan.operation.ColumnDependencies;
 import io.twoshape.plan.operation.Direction;
 import io.twoshape.plan.operation.PlanOperation;
-import io.twoshape.postgres.catalog.CatalogColumn;
-import io.twoshape.postgres.sql.Sql;
 import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Protects the values of a transform in which some output does not depend on some input. A row
+ * Restricts the plans with a transform in which some output does not depend on some input. A row
  * records only one written shape for each operation, and not one for each column.
  */
 public final class PartialTransforms {
@@ -45,10 +41,7 @@ public final class PartialTransforms {
   /** Other expressions would derive a written value again, since the row does not mark it. */
   public static void requireSameExpressions(Plan earlier, Plan plan) {
     for (PlanOperation operation : earlier.operations()) {
-      if (operation.findPartialDependencies().isPresent()
-          && plan.operations().stream()
-              .map(PartialTransforms::listExpressions)
-              .noneMatch(listExpressions(operation)::equals)) {
+      if (operation.findPartialDependencies().isPresent() && !hasExpressions(plan, operation)) {
         throw plan.document()
             .createError(
                 "this plan changes the transform of %s, in which a row can hold written values of both shapes; roll plan %s back to baseline, and run 'migrate discard' first"
@@ -57,82 +50,18 @@ public final class PartialTransforms {
     }
   }
 
-  /**
-   * Returns the trigger's statements that undo the derivation of outputs on which an update has no
-   * influence. If the shapes then disagree, they refuse it or, without {@code mayRefuse}, do
-   * nothing. Targets that a client wrote under an earlier attempt count too, given {@link
-   * #requireSameExpressions}.
-   */
-  static String formatRestoration(ShapeLayout layout, Translation translation, boolean mayRefuse) {
-    ColumnDependencies dependencies =
-        translation.operation().findPartialDependencies().orElse(null);
-    if (dependencies == null) {
-      return "";
-    }
-    StringBuilder statements = new StringBuilder();
-    for (Direction direction : Direction.values()) {
-      boolean upward = direction == Direction.UP;
-      List<CatalogColumn> outputs = translation.getOutputs(direction);
-      statements.append(
-          """
-          IF %1$s AND (OLD.%2$s = %3$s OR OLD.%2$s < 0) AND num_nonnulls(%4$s) > 0 AND num_nonnulls(%5$s) > 0 THEN
-            DECLARE restored record := NEW; BEGIN
-              %6$s
-              restored.%2$s := -NEW.%2$s;
-              IF restored.%2$s IS NOT NULL AND %7$s THEN
-                IF %8$s <> 'invalid' THEN
-                  NEW := restored;
-                ELSIF %9$s THEN
-                  RAISE USING MESSAGE = %10$s, ERRCODE = 'check_violation';
-                END IF;
-              END IF;
-            END;
-          END IF;
-          """
-              .formatted(
-                  upward
-                      ? "source_changed AND NOT target_changed"
-                      : "target_changed AND NOT source_changed",
-                  translation.origin().quoteName(),
-                  layout.migration().attempt(),
-                  CatalogColumn.formatReferences("NEW", translation.getInputs(direction)),
-                  CatalogColumn.formatReferences("OLD", outputs),
-                  String.join(
-                      "",
-                      outputs.stream()
-                          .map(
-                              output ->
-                                  formatAssignment(translation, dependencies, direction, output))
-                          .toList()),
-                  TranslationFunctions.formatDifference(outputs, "restored", "NEW"),
-                  layout.createFunctions(translation).formatInspection("restored"),
-                  mayRefuse,
-                  Sql.quoteText(dependencies.describeConflict(direction))));
-    }
-    return statements.toString();
+  /** Returns the earlier attempts in which {@code operation} had its current expressions. */
+  static List<Long> listEqualAttempts(ShapeLayout layout, PlanOperation operation) {
+    return layout.migration().earlierAttempts().stream()
+        .filter(attempt -> hasExpressions(Plan.restore(layout.table(), attempt), operation))
+        .map(Migration.Attempt::number)
+        .toList();
   }
 
-  private static String formatAssignment(
-      Translation translation,
-      ColumnDependencies dependencies,
-      Direction direction,
-      CatalogColumn output) {
-    List<CatalogColumn> inputs = translation.getInputs(direction);
-    List<CatalogColumn> relevantInputs =
-        inputs.stream()
-            .filter(
-                input ->
-                    dependencies
-                        .findAffectedColumns(
-                            direction,
-                            selectIndexes(inputs.size(), index -> inputs.get(index).equals(input)))
-                        .outputs()
-                        .get(translation.getOutputs(direction).indexOf(output)))
-            .toList();
-    return "IF NOT %s THEN restored.%s := OLD.%2$s; END IF;\n"
-        .formatted(
-            TranslationFunctions.formatDifference(relevantInputs, "NEW", "OLD"),
-            output.quoteName());
+  private static boolean hasExpressions(Plan plan, PlanOperation operation) {
+    return plan.operations().stream()
+        .map(PartialTransforms::listExpressions)
+        .anyMatch(listExpressions(operation)::equals);
   }
 
   private static List<String> listExpressions(PlanOperation operation) {

@@ -24,7 +24,13 @@ public record Translation(
     List<CatalogColumn> sources,
     List<CatalogColumn> targets,
     CatalogColumn origin) {
-  // The trigger stores none of these origins. The first attempt is 2.
+  /**
+   * A row whose translation has failed, and which keeps targets that a client wrote. A deferred
+   * operation has no such rows.
+   */
+  static final int FAILED_ORIGIN = 0;
+
+  // The trigger stores none of the following origins. The first attempt is 2.
 
   /** In an update: a client assigns null to a field of unparsed text. */
   static final int CLEARED_FIELD_ORIGIN = -1;

@@ -119,22 +119,28 @@ public record TranslationFunctions(String schema, Translation translation) {
 
   private String formatAssignments(
       String prefix, Direction direction, String input, String output) {
-    StringBuilder statements = new StringBuilder();
-    List<CatalogColumn> outputs = translation.getOutputs(direction);
-    for (int index = 0; index < outputs.size(); index++) {
-      String call =
-          formatName(prefix, index)
-              + "("
-              + CatalogColumn.formatReferences(input, translation.getInputs(direction))
-              + ")";
-      statements.append(
-          "%s.%s := %s;\n"
-              .formatted(
-                  output,
-                  outputs.get(index).quoteName(),
-                  outputs.get(index).nullable() ? call : "twoshape.require_value(" + call + ")"));
-    }
-    return statements.toString();
+    return translation.getOutputs(direction).stream()
+        .map(column -> formatAssignment(prefix, direction, column, input, output))
+        .collect(Collectors.joining());
+  }
+
+  /** As {@link #formatAssignments}, for the one output {@code column}. */
+  String formatAssignment(Direction direction, CatalogColumn column, String input, String output) {
+    return formatAssignment(direction.name(), direction, column, input, output);
+  }
+
+  private String formatAssignment(
+      String prefix, Direction direction, CatalogColumn column, String input, String output) {
+    String call =
+        "%s(%s)"
+            .formatted(
+                formatName(prefix, translation.getOutputs(direction).indexOf(column)),
+                CatalogColumn.formatReferences(input, translation.getInputs(direction)));
+    return "%s.%s := %s;\n"
+        .formatted(
+            output,
+            column.quoteName(),
+            column.nullable() ? call : "twoshape.require_value(" + call + ")");
   }
 
   /** Compares stored bytes, because some types have no equality and others ignore case or scale. */

@@ -82,8 +82,9 @@ public final class ViewFence {
 
   /** Behind the fence, an untranslatable write succeeds and leaves outdated targets. */
   static String formatRowCondition(ShapeLayout layout, String origin) {
-    return "(NOT %1$s.is_fenced() OR %2$s IS NOT NULL OR twoshape.refuse_failed_row(%2$s))"
-        .formatted(ShapeLayout.formatFunctionSchema(layout.table()), origin);
+    return "(NOT %1$s.is_fenced() OR %2$s <> %3$s OR twoshape.refuse_failed_row(%2$s))"
+        .formatted(
+            ShapeLayout.formatFunctionSchema(layout.table()), origin, Translation.FAILED_ORIGIN);
   }
 
   /**
