@@ -119,7 +119,7 @@ public final class PostgresProvider implements DriverProvider {
   }
 
   @Override
-  public Optional<String> describeCleanup(String table, String shape) {
+  public Optional<String> describeCleanup(String table) {
     return Optional.of(
         "Once no old version can return, run 'migrate cleanup --table %s'.".formatted(table));
   }

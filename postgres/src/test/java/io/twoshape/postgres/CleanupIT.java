@@ -180,6 +180,7 @@ final class CleanupIT extends ShapeFixture {
     owner.execute("DROP TABLE t CASCADE");
     shard.cleanUp();
     assertThat(shard.listProblems()).isEmpty();
+    assertThat(owner.queryTexts("SELECT to_regnamespace('t_v2')")).containsOnlyNulls();
   }
 
   @Test

@@ -1,10 +1,12 @@
 package io.twoshape.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -142,6 +144,31 @@ final class MovedTableIT extends ReleaseFixture {
           () -> shard.queryAsAdmin(site, "SELECT grams FROM public.t").equals(List.of("7", "7")));
       assertThat(shard.queryAsAdmin(site, "SELECT to_regnamespace('t_v2')")).containsOnlyNulls();
     }
+  }
+
+  @Test
+  @ExpectedFailure("the second table")
+  void ownerCannotHideATableBeforeCleanup() throws Exception {
+    restoreState("0.3.0", State.CONTRACT);
+    startUpgradedDriver();
+    owner.execute("CREATE TABLE public.invoices (); SET search_path = t_v2, public");
+    var _ = catchThrowable(() -> owner.execute("CREATE TABLE IF NOT EXISTS invoices ()"));
+    assertThat(owner.queryTexts("SELECT to_regclass('t_v2.invoices')"))
+        .as("the second table")
+        .containsOnlyNulls();
+  }
+
+  @Test
+  @ExpectedFailure("the error of an old version's read")
+  void partitionInTheFormerSchemaRefusesAReadOfAReusedName() throws Exception {
+    restoreState("0.2.0", State.CONTRACT);
+    // A plan that reuses the name leaves this column.
+    owner.execute("ALTER TABLE t_v2.t RENAME grams TO weight");
+    startUpgradedDriver();
+    awaitContractUpgrade();
+    assertThat(catchThrowable(() -> oldApp.execute("SELECT weight FROM t_low")))
+        .as("the error of an old version's read")
+        .isNotNull();
   }
 
   private void startUpgradedDriver() {

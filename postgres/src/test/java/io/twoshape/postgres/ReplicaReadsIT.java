@@ -57,6 +57,21 @@ final class ReplicaReadsIT {
         });
   }
 
+  /** The conversion fills the added column of an attached table's rows. */
+  @Test
+  void snapshotFromBeforeAColumnIsAddedToPartitionsHoldsBackContract() throws Exception {
+    runWithOldSnapshot(
+        "on",
+        ShapeFixture.PARTITIONED_TABLE,
+        ShapeFixture.HEADER + "  - add_column: {column: tag, type: integer, default: 7}",
+        (shard, report) -> {
+          endBackup(shard);
+          shard.waitUntil(() -> shard.describeBlockers().contains("a transaction on the replica"));
+          report.execute("ROLLBACK");
+          shard.advanceTo(Phase.CONTRACT);
+        });
+  }
+
   private static void endBackup(DrivenShard shard) {
     var _ =
         shard.queryAsAdmin(
@@ -64,12 +79,18 @@ final class ReplicaReadsIT {
             "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'pg_dump'");
   }
 
-  /** Runs {@code action} just before contract, with a replica's transaction from before expand. */
   private static void runWithOldSnapshot(
       String feedback, BiConsumer<DrivenShard, SqlSession> action) throws Exception {
+    runWithOldSnapshot(feedback, ShapeFixture.WEIGHT_TABLE, ShapeFixture.GRAMS_PLAN, action);
+  }
+
+  /** Runs {@code action} just before contract, with a replica's transaction from before expand. */
+  private static void runWithOldSnapshot(
+      String feedback, String tables, String plan, BiConsumer<DrivenShard, SqlSession> action)
+      throws Exception {
     try (TestServer server = TestServer.create();
         DrivenShard shard = new DrivenShard(server, TestServer.getShared(Site.B))) {
-      shard.createTables(ShapeFixture.WEIGHT_TABLE);
+      shard.createTables(tables);
       String database = shard.shard.getUrl(Site.A).database();
       // Otherwise the removal of a row version could cancel the replica's transaction.
       SqlSession backup = shard.connect(Site.A, "owner", "public");
@@ -93,7 +114,7 @@ final class ReplicaReadsIT {
           }
           admin.execute("SELECT pg_reload_conf()");
           awaitReplay(shard);
-          shard.startMigration(ShapeFixture.GRAMS_PLAN);
+          shard.startMigration(plan);
           shard.advanceTo(Phase.SITE_CUTOVER);
           awaitReplay(shard);
           action.accept(shard, report);

@@ -81,10 +81,11 @@ final class SiteMoveIT {
     shard.startMigration(
         "name: next\ntable: customers\nfrom: v2\nto: v3\ntarget_site: a\noperations: [{merge_columns: {columns: [last, first], into: label, separator: ','}}]");
     shard.advanceTo(Phase.CONTRACT);
+    shard.cleanUp();
     shard.applyTransition(new Transition.Detach());
     assertThat(
             shard
-                .connect(Site.A, "app", "customers_v3")
+                .connect(Site.A, "app", "customers_v3, public")
                 .queryTexts("SELECT label FROM customers WHERE id = 2"))
         .containsExactly("Lovelace,Ada");
     String streams =

@@ -37,7 +37,7 @@ final class Confirmation {
               .formatted(
                   lossyCount == Status.UNKNOWN ? "not counted yet" : "%,d".formatted(lossyCount)));
       provider
-          .describeCleanup(migration.table(), migration.targetShape())
+          .describeCleanup(migration.table())
           .ifPresent(text -> warning.append("%n%s".formatted(text)));
     }
     requireAnswer(warning.toString(), "contract", confirmed);

@@ -37,8 +37,8 @@ public record CatalogTable(
   }
 
   /**
-   * Returns the table that a plan calls {@code planName}, with or without its schema. A contract
-   * has moved it to {@code shapeSchema}, unless it has had none or its owner has moved it back.
+   * Returns the table that a plan calls {@code planName}, with or without its schema. A table that
+   * release 0.2.0 or 0.3.0 has contracted is in {@code shapeSchema} until its cleanup.
    */
   public static CatalogTable resolveTable(SqlSession session, String planName, String shapeSchema) {
     List<String> names =

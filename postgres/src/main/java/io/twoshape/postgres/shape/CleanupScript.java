@@ -35,7 +35,11 @@ public record CleanupScript(SqlSession session, Table table) {
                     TableLock.formatLock(name, quoteViewName()),
                     "SELECT twoshape.clean_up_table(%s);\n".formatted(Sql.quoteText(name))
                         + moved.map(MovedTable::formatRestoration).orElse("")))
-        .orElse(Script.EMPTY);
+        .orElse(
+            new Script(
+                "",
+                "SELECT twoshape.drop_empty_schema(%s);\n"
+                    .formatted(Sql.quoteText(getViewSchema()))));
   }
 
   /** Returns what cleanup would break or could not drop, with the remedy. */

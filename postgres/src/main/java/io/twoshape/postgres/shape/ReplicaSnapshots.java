@@ -57,7 +57,7 @@ public record ReplicaSnapshots(ShapeLayout layout) {
    */
   public List<String> listContractBlockers(SqlSession session) {
     String schema = ShapeLayout.formatFunctionSchema(layout.table());
-    if (layout.listTranslations().isEmpty() || session.queryBoolean(IS_FROZEN, schema)) {
+    if (!layout.needsConversion() || session.queryBoolean(IS_FROZEN, schema)) {
       return List.of();
     }
     session.execute("VACUUM (FREEZE, SKIP_LOCKED, TRUNCATE false) twoshape.control");

@@ -64,6 +64,14 @@ BEGIN
   END LOOP;
 END $$;
 
+-- Dropping a contracted table leaves its view's schema empty.
+CREATE OR REPLACE FUNCTION twoshape.drop_empty_schema(schema_name name) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  EXECUTE format('DROP SCHEMA IF EXISTS %I', schema_name);
+EXCEPTION WHEN dependent_objects_still_exist OR insufficient_privilege THEN
+  -- The schema now belongs to the application.
+END $$;
+
 -- Ends a contract in place. The new version's search_path then leads to the table, which has the view's columns.
 CREATE OR REPLACE FUNCTION twoshape.clean_up_table(table_id regclass) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$

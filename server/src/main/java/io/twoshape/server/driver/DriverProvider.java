@@ -93,11 +93,8 @@ public interface DriverProvider {
     throw new ConfigurationException("database '" + getName() + "' needs a running cluster");
   }
 
-  /**
-   * Returns what the operator must do later, once contract has given {@code table} the shape {@code
-   * shape}.
-   */
-  default Optional<String> describeCleanup(String table, String shape) {
+  /** Returns what the operator must do after the contract of {@code table}. */
+  default Optional<String> describeCleanup(String table) {
     return Optional.empty();
   }
 
