@@ -65,6 +65,9 @@ One `UPDATE OF` trigger on the hidden columns restores the new shape's values. A
 If exactly one side differs from its hash and the sides disagree, that side was written while no trigger ran. The scan that follows any change of the trigger translates it. A client's write of the other side fails until then, because `grams = grams + 1` would otherwise erase the unseen write.
 If both sides differ, or the stamp is empty or of another layout, nothing is guessed, and verification reports the row.
 
+The first version forgot an insert through the view. Such a row keeps the stamp `'view'`, and the scan derived its targets from the sources' defaults, which erased them. A test as a user found that.
+The stamp now counts as a write of the targets. A source that is neither null nor a constant default counts as written too, so the row is reported unless its shapes agree.
+
 A read between that update and its repair returns the outdated shape. The old version reads the table itself, where nothing can refuse a row. The view could compare hashes, but only by hashing every row of every read.
 
 An attached table's rows have a null stamp if they were loaded without defaults. They count as unconverted, also in a plan that translates nothing, and their first update fills the added columns.

@@ -3,6 +3,8 @@ package io.twoshape.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.row.RowProblem;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,6 +51,45 @@ final class StampRepairIT extends ShapeFixture {
     shard.advanceTo(Phase.CONTRACT);
     assertThat(newApp.queryTexts("SELECT concat_ws('|', street, unit, city) FROM t ORDER BY id"))
         .containsExactly("9 Oak Ave|Denver", "2 Elm St|rear dock|Boston", "9 Oak Ave|Denver");
+  }
+
+  @Test
+  void insertThroughTheViewWithoutTriggersHasTheNewShape() {
+    migrateTo(Phase.DUAL_SHAPE, WEIGHT_TABLE.replace("bigint", "bigint DEFAULT 5"), GRAMS_PLAN);
+    stopDriver();
+    executeWithoutTriggers("INSERT INTO t_v2.t (id, grams) VALUES (2, 1750), (3, 2750), (4, NULL)");
+    oldApp.execute("UPDATE t SET note = 'before the scan' WHERE id = 3");
+    shard.startNextTerm();
+    awaitCondition("count(twoshape_origin_4) = 4 FROM t");
+    assertThat(oldApp.queryTexts("SELECT (weight, twoshape_4_grams) FROM t ORDER BY id"))
+        .containsExactly("(5,5000)", "(1,1750)", "(2,2750)", "(,)");
+  }
+
+  @Test
+  void fieldsThatWereInsertedWithoutTriggersOutlastARollback() {
+    migrateTo(Phase.DUAL_SHAPE, ADDRESS_TABLE, readAddressPlan());
+    shard.setPaused(true);
+    stopDriver();
+    executeWithoutTriggers(
+        "INSERT INTO t_v2.t (id, street, city) VALUES (2, '1 Oak Ave', 'Salem')");
+    shard.startNextTerm();
+    shard.rollBackTo(Phase.EXPAND);
+    String read = "SELECT concat_ws('|', street, city) FROM t WHERE id = 2";
+    assertThat(newApp.queryTexts(read)).containsExactly("1 Oak Ave|Salem");
+    shard.setPaused(false);
+    awaitCondition("address ~ 'Oak' FROM t WHERE id = 2");
+    assertThat(newApp.queryTexts(read)).containsExactly("1 Oak Ave|Salem");
+  }
+
+  @Test
+  void rowThatWasInsertedAndUpdatedInBothShapesWithoutTriggersIsListedAsFailed() {
+    migrateTo(Phase.DUAL_SHAPE, WEIGHT_TABLE.replace("bigint", "bigint DEFAULT 5"), GRAMS_PLAN);
+    executeWithoutTriggers(
+        "INSERT INTO t_v2.t (id, grams) VALUES (2, 1750); UPDATE t SET weight = 9 WHERE id = 2");
+    awaitCondition("EXISTS (TABLE twoshape.queue) OR count(twoshape_origin_4) = 2 FROM t");
+    assertThat(oldApp.queryTexts("SELECT (weight, twoshape_4_grams) FROM t WHERE id = 2"))
+        .containsExactly("(9,1750)");
+    shard.waitUntil(() -> listProblemKeys(RowProblem.FAILED).equals(List.of("{\"id\": 2}")));
   }
 
   @Test

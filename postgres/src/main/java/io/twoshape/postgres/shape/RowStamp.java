@@ -30,6 +30,9 @@ public record RowStamp(ShapeLayout layout) {
           "(text|character|character varying|varchar|smallint|integer|int|bigint|numeric|boolean|uuid|jsonb?)"
               + "(\\([\\d, ]+\\))?");
 
+  private static final Pattern CONSTANT =
+      Pattern.compile("true|false|[\\d.]+|'([^']|'')*+'(::[\\w .\"]++(\\[])?)?");
+
   /** Returns the columns that the stamp has a hash of. */
   List<CatalogColumn> listColumns() {
     return listGroups().stream().flatMap(List::stream).toList();
@@ -61,14 +64,39 @@ public record RowStamp(ShapeLayout layout) {
     return formatComparison(translation, alias, "=", "=");
   }
 
-  /** Returns the condition that only the sources have changed while no trigger ran. */
+  /** Returns the condition that the sources have changed while no trigger ran. */
   String formatUntranslatedSources(Translation translation, String alias) {
-    return formatUntranslatedSide(translation, alias, "<>", "=");
+    return "(%s OR %s AND (%s))"
+        .formatted(
+            formatUntranslatedSide(translation, alias, "<>", "="),
+            formatUntranslatedInsert(alias),
+            translation.sources().stream()
+                .map(source -> formatWrittenCondition(source, alias))
+                .collect(Collectors.joining(" OR ")));
   }
 
-  /** Returns the condition that only the targets have changed while no trigger ran. */
+  /** Returns the condition that the targets have changed while no trigger ran. */
   public String formatUntranslatedTargets(Translation translation, String alias) {
-    return formatUntranslatedSide(translation, alias, "=", "<>");
+    return "(%s OR %s)"
+        .formatted(
+            formatUntranslatedSide(translation, alias, "=", "<>"), formatUntranslatedInsert(alias));
+  }
+
+  /** Returns the condition that the row was inserted through the view while no trigger ran. */
+  static String formatUntranslatedInsert(String alias) {
+    return "(%s.%s IS NOT DISTINCT FROM %s)".formatted(alias, COLUMN.quoteName(), VIEW_INSERT);
+  }
+
+  /**
+   * An insert through the view gives a source its default. Only a constant one can be told from a
+   * written value, so any other counts as written.
+   */
+  private static String formatWrittenCondition(CatalogColumn source, String alias) {
+    String value = alias + "." + source.quoteName();
+    return CONSTANT.matcher(source.defaultValue()).matches()
+        ? "record_image_ne(ROW(%s), ROW(CAST(%s AS %s)))"
+            .formatted(value, source.defaultValue(), source.type())
+        : "num_nonnulls(" + value + ") > 0";
   }
 
   /** Sides that agree need no translation. Only Java can check a refined row. */
