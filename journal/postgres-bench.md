@@ -22,6 +22,12 @@ These runs were scaled down, on that commit's benchmark or on one a few commits 
 
 The scripts had measured 11 to 12 s for one such shard, over a link that delays packets.
 
+**Contract waits for the table's lock.** With the primary at the remote site, a transaction holds that lock for 60 ms, and the driver gives up after 50 ms. At one shard's 190 transactions per second,
+the `table-lock` gate held contract for 46 s. Several shards at that rate were not measured.
+
+**A run needs a quiet machine.** At a load average near 100, one shard's PgBouncer got 0.3 to 0.4 cores of the 0.6 that it needs. The backends were idle, the baseline's median was over 10 s,
+and `migrate start` was refused for the table's lock. Both such runs still ended with an audit and a report.
+
 ## One runner for both databases
 
 `BenchDatabase` hides what differs: the clients, the audited shapes, the processes that are not nodes, and the link. The steps, the arrival schedule, the key and write mix, the
@@ -96,4 +102,5 @@ The scenarios have pools of 300 and 800 client connections per shard.
 ## The handwritten reference
 
 `handwritten: true` replaces the cluster's commands by SQL: a two-way trigger in pgroll's manner, a backfill on 8 connections, a subscription, and `PAUSE` and `RESUME`. It runs under the same clients, route and link.
+At a fifth of one shard's rate and 200,000 rows, it took 8.5 s with contract. Its pause was 2.2 and 4.5 s in two runs, through the same cold pools.
 Its trigger splits at commas, which no plan describes, so its history leaves the address columns out. Versions, sites and all other columns are checked. The idle control nodes keep running.
