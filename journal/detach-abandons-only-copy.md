@@ -16,3 +16,7 @@ The cutover's preflight did not fit. It asks both sites, and the standby may be 
 **What remains.** The primary can die between its answer and the commit, about a second at most. No protocol can exclude that, just as it can die right after the commit.
 
 **Tests:** `LastCopyTest`, `PostgresDetachIT`.
+
+**A gap that an independent test found.** A new leader does not know that the current epoch was once active. It took a primary that had returned with an empty database for one whose expand was still pending,
+and let a rollback to baseline end the stream. The gate now also requires each primary shard to have its standby's epoch. If the standby does not answer either, the rollback still passes; it deletes none of the standby's rows.
+Recording each activation in the control log would close that too, at the cost of one more commit per epoch; that was not tried.

@@ -61,14 +61,17 @@ final class PrimaryCheck {
 
   static Gate createGate(LeaderContext context, EpochTracker epochs) {
     Site site = context.getEpoch().primarySite();
-    // A shard that has lost an active epoch has lost writes too.
+    // A shard that has lost an active epoch has lost writes too. A new leader cannot know that
+    // an epoch was active, but the standby has it only if the primary once did.
     long epochMin = epochs.isActive() ? context.getEpoch().number() : 0;
     List<Integer> missingShards =
         IntStream.range(0, context.getShardCount())
             .filter(
                 shard -> {
                   ShardStatus status = context.shards().getStatus(site, shard);
-                  return status == null || status.epoch() < epochMin;
+                  ShardStatus standby = context.shards().getStatus(site.getOther(), shard);
+                  return status == null
+                      || status.epoch() < Math.max(epochMin, standby == null ? 0 : standby.epoch());
                 })
             .boxed()
             .toList();

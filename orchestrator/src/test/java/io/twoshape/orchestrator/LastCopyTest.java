@@ -47,6 +47,21 @@ class LastCopyTest {
   }
 
   @Test
+  void newLeaderTakesNoRollbackFromAPrimaryThatIsBehindItsStandby() {
+    cluster.migrateTo(Phase.EXPAND);
+    cluster.runForSeconds(1);
+    cluster.store.linkCut = true;
+    ScriptedStore.Shard emptied = cluster.store.getShard(Site.A, 0);
+    emptied.epoch = cluster.store.committedEpochs.get(1L);
+    emptied.stallsAt = _ -> true;
+    cluster.restartMember(cluster.getLeader());
+
+    var _ = cluster.assertBlocked(new Command.Rollback(null, true), "primary");
+
+    assertThat(cluster.getEpoch().replicating()).isTrue();
+  }
+
+  @Test
   void rollbackToBaselineWaitsForThePrimary() {
     cluster.migrateTo(Phase.EXPAND);
     cluster.store.silentSites = Set.of(Site.A);
