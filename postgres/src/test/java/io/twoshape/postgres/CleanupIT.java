@@ -165,6 +165,32 @@ final class CleanupIT extends ShapeFixture {
   }
 
   @Test
+  void columnThatHasTakenAReusedNameHoldsCleanup() {
+    migrateTo(Phase.CONTRACT, WEIGHT_TABLE, SAME_NAME_PLAN);
+    owner.execute("ALTER TABLE t ADD IF NOT EXISTS weight bigint");
+    awaitCleanupBlocker("[final-name-taken]");
+    owner.execute("ALTER TABLE t DROP weight");
+    shard.cleanUp();
+    assertThat(newApp.queryLong("SELECT weight FROM t")).isEqualTo(5000);
+  }
+
+  @Test
+  void cleanupOpensDetachedPartitionsAndCopiesButNoOtherContractedTable() {
+    migrateTo(
+        Phase.CONTRACT, PARTITIONED_TABLE + ";" + WEIGHT_TABLE.replace(" t ", " u "), GRAMS_PLAN);
+    shard.startMigration(GRAMS_PLAN.replace("table: t", "table: u"));
+    shard.advanceTo(Phase.CONTRACT);
+    owner.execute(
+        "ALTER TABLE t DETACH PARTITION t_low; CREATE TABLE staged (LIKE t INCLUDING ALL)");
+    shard.takeStep(new Transition.Cleanup("t"));
+    owner.execute(
+        "INSERT INTO t_low (id, grams) VALUES (2, 7); INSERT INTO staged (id) VALUES (2)");
+    assertThat(owner.queryLong("SELECT twoshape_retired_weight FROM t_low WHERE id = 1"))
+        .isEqualTo(5);
+    assertRefused(oldApp, "INSERT INTO u VALUES (2, 7)", CLOSED);
+  }
+
+  @Test
   void droppedViewFailsTheNewVersionUntilCleanup() {
     migrateTo(Phase.CONTRACT, WEIGHT_TABLE, SAME_NAME_PLAN);
     owner.execute("ALTER TABLE t DROP note CASCADE");

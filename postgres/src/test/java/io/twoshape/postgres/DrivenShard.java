@@ -99,15 +99,19 @@ final class DrivenShard implements AutoCloseable {
 
   /** Runs a resource that pg_dump wrote for another cluster, and makes the database this one's. */
   void restoreDump(Site site, String resourceName) throws IOException {
+    String script = readDump(resourceName);
+    var _ =
+        queryAsAdmin(
+            site,
+            "DO %s; UPDATE twoshape.control SET identity = %s"
+                .formatted(
+                    Sql.quoteText("BEGIN EXECUTE " + Sql.quoteText(script) + "; END"),
+                    Sql.quoteText(shard.formatIdentity(site))));
+  }
+
+  static String readDump(String resourceName) throws IOException {
     try (InputStream dump = new GZIPInputStream(Resources.getResource(resourceName).openStream())) {
-      String script = new String(dump.readAllBytes(), StandardCharsets.UTF_8);
-      var _ =
-          queryAsAdmin(
-              site,
-              "DO %s; UPDATE twoshape.control SET identity = %s"
-                  .formatted(
-                      Sql.quoteText("BEGIN EXECUTE " + Sql.quoteText(script) + "; END"),
-                      Sql.quoteText(shard.formatIdentity(site))));
+      return new String(dump.readAllBytes(), StandardCharsets.UTF_8);
     }
   }
 

@@ -7,6 +7,7 @@ import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
 import io.twoshape.expectedfailure.ExpectedFailure;
+import io.twoshape.postgres.catalog.DriverSchema;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -58,6 +59,18 @@ final class MovedTableIT extends ReleaseFixture {
     newApp.execute("INSERT INTO t (id, grams) VALUES (3, 1500)");
     owner.execute("CALL twoshape.move_table_back('t_v2.t')");
     assertOfflineSchema(release, "");
+  }
+
+  /** A lagging standby gets the script after its schema twoshape has been upgraded. */
+  @ParameterizedTest
+  @ValueSource(strings = {"0.2.0", "0.3.0"})
+  void contractScriptOfTheEarlierReleaseStillRuns(String release) throws Exception {
+    restoreState(release, State.SITE_CUTOVER);
+    SqlSession driver = shard.connect(Site.A, "twoshape", "pg_catalog");
+    DriverSchema.upgradeSchema(driver, shard.shard.formatIdentity(Site.A));
+    driver.execute("SELECT twoshape.run_script(?)", readContractScript(release));
+    assertThat(newApp.queryLong("SELECT grams FROM t WHERE id = 1")).isEqualTo(5000);
+    assertRefused(oldApp, "TABLE t", "does not exist");
   }
 
   @ParameterizedTest

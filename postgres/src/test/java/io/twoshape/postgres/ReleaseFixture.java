@@ -1,10 +1,14 @@
 package io.twoshape.postgres;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Transition;
 import io.twoshape.core.schema.Table;
 import io.twoshape.plan.Plan;
 import java.io.IOException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * A database that an earlier release has left around a contract. The resources in contract/ are
@@ -61,7 +65,23 @@ abstract class ReleaseFixture extends ShapeFixture {
     commitPlan(plan, table, state);
     commitPlan(NEXT_PLAN, shard.getEpoch().tables().getFirst(), state);
     executeAsAdmin("DROP TABLE t, customers");
-    shard.restoreDump(Site.A, "contract/%s-%s.sql.gz".formatted(state.fileName, release));
+    shard.restoreDump(Site.A, formatResourceName(release, state));
+  }
+
+  /** Returns the script with which {@code release} contracted the first plan. */
+  static String readContractScript(String release) throws IOException {
+    Matcher insert =
+        Pattern.compile(
+                "INSERT INTO twoshape.epochs VALUES \\("
+                    + State.PURGE.epochNumber
+                    + ", '((?:[^']++|'')*+)'")
+            .matcher(DrivenShard.readDump(formatResourceName(release, State.PURGE)));
+    assertThat(insert.find()).isTrue();
+    return insert.group(1).replace("''", "'");
+  }
+
+  private static String formatResourceName(String release, State state) {
+    return "contract/%s-%s.sql.gz".formatted(state.fileName, release);
   }
 
   private void commitPlan(String plan, Table table, State state) {

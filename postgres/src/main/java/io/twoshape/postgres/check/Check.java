@@ -66,6 +66,10 @@ public enum Check {
       ERROR,
       "function %1$s seems to need schema %2$s, which cleanup drops",
       "leave the table's name unqualified, and give the function the new version's search_path"),
+  FINAL_NAME_TAKEN(
+      ERROR,
+      "column %1$s of table %2$s has the name that cleanup gives a new column",
+      "rename or drop it"),
   PRIMARY_KEY(ERROR, "table %1$s needs a primary key of built-in types", "add one"),
   SHAPE_SCHEMA_NAME(ERROR, "the new shape's schema cannot be named %1$s", "choose a shorter 'to'"),
   SHAPE_SCHEMA_EXISTS(ERROR, "the new shape's schema %1$s already exists", "choose another 'to'"),

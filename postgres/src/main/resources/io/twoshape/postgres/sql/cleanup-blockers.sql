@@ -27,4 +27,10 @@ WHERE pg_proc.oid >= 16384 AND own.nspname !~ '^(pg_|information_schema$|twoshap
   AND (prosrc ~* ('\m' || pattern || '"?\s*\.')
        OR EXISTS (SELECT FROM unnest(proconfig) AS setting
                   WHERE setting ~ ('^search_path=(pg_catalog, )?"?' || pattern || '"?(, pg_temp)?$')))
+UNION
+SELECT 'final-name-taken', ARRAY[quote_ident(attname), table_id::text]
+FROM plan, jsonb_object_keys(twoshape.read_contract_record(table_id) -> 'stored_names') AS final_name, pg_attribute
+WHERE attrelid = table_id AND attname = final_name
+  AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = table_id
+              AND attname = twoshape.read_contract_record(table_id) -> 'stored_names' ->> final_name)
 ORDER BY 2

@@ -64,6 +64,25 @@ BEGIN
   END LOOP;
 END $$;
 
+-- A partition that was detached since contract, or a copy by LIKE, has the check that refuses inserts into the table.
+-- Its retired columns stay, because it may be an archive of their values.
+CREATE OR REPLACE FUNCTION twoshape.drop_copied_checks(retired_names jsonb) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  copy_id regclass;
+BEGIN
+  FOR copy_id IN
+    SELECT conrelid FROM pg_constraint JOIN pg_class ON pg_class.oid = conrelid
+    WHERE conname = 'retired_by_twoshape' AND coninhcount = 0 AND relpersistence <> 't'
+      AND pg_has_role(relowner, 'USAGE')
+      AND retired_names <@ (SELECT jsonb_agg(attname) FROM pg_attribute WHERE attrelid = conrelid)
+      -- Only a contracted table has this trigger.
+      AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = conrelid AND tgname = '!twoshape_retired_update')
+  LOOP
+    EXECUTE format('ALTER TABLE %s DROP CONSTRAINT retired_by_twoshape', copy_id);
+  END LOOP;
+END $$;
+
 -- Dropping a contracted table leaves its view's schema empty.
 CREATE OR REPLACE FUNCTION twoshape.drop_empty_schema(schema_name name) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
@@ -94,6 +113,7 @@ BEGIN
     PERFORM twoshape.run_script(format('ALTER TABLE %s RENAME %I TO %I', table_id, stored_name, final_name))
     FROM jsonb_each_text(contract -> 'stored_names') AS names (final_name, stored_name)
     WHERE EXISTS (SELECT FROM pg_attribute WHERE attrelid = table_id AND attname = stored_name);
+    PERFORM twoshape.drop_copied_checks(contract -> 'dropped_names');
   END IF;
   PERFORM twoshape.remove_table_rules(table_id);
 END $$;
