@@ -31,11 +31,35 @@ a site move copies comments but not the driver's tables. With the record in the 
 
 A reused name stays withheld until cleanup. Otherwise `UPDATE t SET weight = 7` would store 7 grams for 7 kilograms.
 
+## Clients that use positions
+
+An independent test ran an old version that reads `SELECT *` by index. It read an outdated address, because nothing changed the retired column. Its insert of an
+edited copy passed the check, because `SELECT *` also returns the view's column, and the edit was ignored.
+
+A constraint cannot tell that insert from an update of an old row. So a trigger also refuses an insert that gives a retired column a value. A row that moves
+between partitions is inserted too. A second trigger therefore sets the retired columns to null when a row's new columns change, or its key in a partitioned
+table. That also leaves no outdated value to read. Both conditions are false for a row without retired values, so each row calls a function once at most.
+
+A column whose domain rejects null keeps its value, and is left out of both triggers. A copy still passes while the table's triggers are disabled.
+
+## An old name in a subquery
+
+The same test ran `DELETE FROM pickups WHERE address IN (SELECT address FROM t)`. The freed name bound to the outer table, and every row was deleted. The failing
+view of release 0.3.0 refused that statement. The issue is open, with an expected failure in `CleanupIT`. Only a column that keeps the name can prevent it:
+
+| Column that keeps the name, tried on PostgreSQL 18 | The subquery | Why it was not chosen |
+| --- | --- | --- |
+| Of a type without comparisons, such as `point` | Fails | A plain `SELECT address` returns null, so the commonest straggler would get a wrong answer in place of an error |
+| Virtual, with an expression that always fails | Fails | It needs version 18. It also fails `SELECT *` and every whole-row reference, so each report and function that uses one would fail until cleanup |
+
 ## What comparing dumps required
 
 `CleanupDumpIT` compares `pg_dump --schema-only` with that of the offline change, for each operation, with and without partitions. Three things remain
 unless cleanup or contract removes them: PostgreSQL 18 names a `NOT NULL` constraint after the column's name at that time; `DEFAULT NULL` is stored for a
 type with a modifier; and a split left a constraint and triggers. Dropping those also lets a later plan replace a field of the split.
+
+Cleanup also drops the view's schema if the owner has dropped the table, and the check from a partition that was detached after contract. It leaves that
+partition's retired columns, because the partition may be an archive.
 
 ## Disabling the old shape
 
@@ -51,3 +75,6 @@ and use positions or a reused name. They would now run and could be wrong, so th
 
 Release 0.2.0 recorded nowhere which schema a table came from, except in the text of its epoch's script. Cleanup follows those scripts. The planner hook
 that refused reads of the partitions which 0.2.0 left behind matched query text, and is gone. Such a read now fails only if it names an old column.
+
+Both real releases were also stopped while their contract's script waited for a lock at the standby. After the upgrade the script ran, and cleanup left equal
+rows and schemas at both sites. That script calls `move_table`, so the upgrade of schema `twoshape` must not drop the function. `MovedTableIT` runs both scripts.

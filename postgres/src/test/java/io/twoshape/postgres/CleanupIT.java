@@ -2,16 +2,20 @@ package io.twoshape.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.epoch.Transition;
+import io.twoshape.expectedfailure.ExpectedFailure;
 import io.twoshape.postgres.sql.SqlSession;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The time from contract until cleanup, and cleanup itself. */
 final class CleanupIT extends ShapeFixture {
@@ -41,6 +45,58 @@ final class CleanupIT extends ShapeFixture {
     assertRefused(admin, "COPY t FROM PROGRAM 'echo 2,7,a' (FORMAT csv)", "missing data");
     assertRefused(admin, "COPY t FROM PROGRAM 'echo 2,7,a,,' (FORMAT csv)", CLOSED);
     assertThat(newApp.queryTexts("SELECT id || ' ' || weight FROM t")).containsExactly("1 5000");
+  }
+
+  /** A copy has the value that tells the view's inserts from others. */
+  @ParameterizedTest
+  @ValueSource(strings = {"bigint", "amount"})
+  void stragglerCannotFillAnOldColumnInACopyOfARow(String type) {
+    migrateTo(
+        Phase.CONTRACT,
+        "CREATE DOMAIN amount AS bigint DEFAULT 1;"
+            + PARTITIONED_TABLE.replace("weight bigint", "weight " + type),
+        HEADER + "  - drop_column: {column: weight}");
+    newApp.execute("INSERT INTO t (id) VALUES (2)");
+    SqlSession admin = shard.connect(Site.A, "admin", "public");
+    admin.execute("SET session_replication_role = replica");
+    for (SqlSession straggler : List.of(oldApp, admin)) {
+      straggler.execute(
+          """
+          CREATE TEMP TABLE copies AS TABLE t; ALTER TABLE copies RENAME twoshape_retired_weight TO second;
+          UPDATE copies SET id = id + 10, second = 7
+          """);
+      assertRefused(straggler, "INSERT INTO t SELECT * FROM copies WHERE id = 11", CLOSED);
+      assertRefused(straggler, "INSERT INTO t_low SELECT * FROM copies WHERE id = 12", CLOSED);
+    }
+    newApp.execute("UPDATE t SET id = id + 100");
+    assertThat(oldApp.queryTexts("SELECT id FROM t_high ORDER BY id"))
+        .containsExactly("101", "102");
+  }
+
+  @Test
+  void stragglerReadsNoOutdatedValueByPosition() {
+    migrateTo(Phase.CONTRACT, WEIGHT_TABLE, GRAMS_PLAN);
+    String read = "SELECT second FROM t AS positions (first, second)";
+    newApp.execute("UPDATE t SET note = 'a', grams = grams");
+    assertThat(oldApp.queryTexts(read)).containsExactly("5");
+    newApp.execute("UPDATE t SET grams = 7000");
+    assertThat(oldApp.queryTexts(read)).containsOnlyNulls();
+    assertThat(newApp.queryTexts("SELECT t::text FROM t")).containsExactly("(1,a,7000)");
+  }
+
+  @Test
+  @ExpectedFailure("the rows that the straggler's statement has kept")
+  void oldNameInASubqueryDoesNotBindToTheOuterQuery() {
+    migrateTo(
+        Phase.CONTRACT,
+        WEIGHT_TABLE + "; CREATE TABLE limits (weight bigint); INSERT INTO limits VALUES (9)",
+        GRAMS_PLAN);
+    var _ =
+        catchThrowable(
+            () -> oldApp.execute("DELETE FROM limits WHERE weight IN (SELECT weight FROM t)"));
+    assertThat(oldApp.queryTexts("TABLE limits"))
+        .as("the rows that the straggler's statement has kept")
+        .containsExactly("9");
   }
 
   @Test
@@ -119,6 +175,21 @@ final class CleanupIT extends ShapeFixture {
         GRAMS_PLAN + "  - drop_column: {column: note}");
     newApp.execute("INSERT INTO t VALUES (1, 1500)");
     assertThat(oldApp.queryLong("SELECT grams FROM t")).isEqualTo(1500);
+  }
+
+  @Test
+  void tableWithRetiredValuesMovesBeforeItsCleanup() {
+    migrateTo(Phase.CONTRACT, PARTITIONED_TABLE, GRAMS_PLAN);
+    shard.startMigration("{name: move, table: t, from: v2, target_site: b}");
+    shard.advanceTo(Phase.CONTRACT);
+    shard.connect(Site.B, "app", "t_v2, public").execute("UPDATE t SET id = 101");
+    assertRefused(shard.connect(Site.B, "app", "public"), "INSERT INTO t VALUES (2, 7)", CLOSED);
+    shard.cleanUp();
+    for (Site site : Site.values()) {
+      shard.awaitEpoch(site);
+      assertThat(shard.queryAsAdmin(site, "SELECT (id, grams) FROM t"))
+          .containsExactly("(101,5000)");
+    }
   }
 
   @Test

@@ -20,6 +20,7 @@ record RetiredColumns(ShapeLayout layout) {
 
   private static final String INSERT_TRIGGER = TableTriggers.FIRST_PREFIX + "retired_insert";
   private static final String UPDATE_TRIGGER = TableTriggers.FIRST_PREFIX + "retired_update";
+  private static final String CLEARING_TRIGGER = TableTriggers.LAST_PREFIX + "retired_clearing";
   private static final String REFUSAL = "twoshape.refuse_old_shape_write";
 
   /** A name that would be too long is replaced by its index among the plan's sources. */
@@ -100,6 +101,38 @@ record RetiredColumns(ShapeLayout layout) {
             "UPDATE OF " + Sql.formatList(replaced, CatalogColumn::quoteName),
             TranslationFunctions.formatDifference(replaced, "NEW", "OLD"),
             REFUSAL);
+  }
+
+  /**
+   * Returns the triggers of a contracted table for a client that uses positions. It could read an
+   * outdated value, or insert an edited copy of a row, which has the view's mark. A row that moves
+   * between partitions is inserted too, so it loses its old values first.
+   *
+   * @param columns the replaced columns that accept null
+   */
+  String formatPositionGuards(List<CatalogColumn> columns) {
+    if (columns.isEmpty()) {
+      return "";
+    }
+    TableTriggers triggers = new TableTriggers(layout);
+    String hasValue = "num_nonnulls(" + CatalogColumn.formatReferences("NEW", columns) + ") > 0";
+    String insertGuard = triggers.formatRowTrigger(INSERT_TRIGGER, "INSERT", hasValue, REFUSAL);
+    List<CatalogColumn> watched = new ArrayList<>();
+    layout.listTranslations().forEach(translation -> watched.addAll(translation.targets()));
+    if (layout.stored().partitioned()) {
+      watched.addAll(layout.stored().key());
+    }
+    if (watched.isEmpty()) {
+      return insertGuard;
+    }
+    Map<String, String> names = mapNames(true);
+    return insertGuard
+        + triggers.formatRowTrigger(
+            CLEARING_TRIGGER,
+            "UPDATE",
+            hasValue + " AND " + TranslationFunctions.formatDifference(watched, "NEW", "OLD"),
+            "twoshape.clear_columns",
+            columns.stream().map(column -> names.get(column.name())).toList());
   }
 
   String formatGuardRemoval() {

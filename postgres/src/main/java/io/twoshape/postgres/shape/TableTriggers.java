@@ -3,6 +3,7 @@ package io.twoshape.postgres.shape;
 import io.twoshape.core.schema.Table;
 import io.twoshape.postgres.catalog.CatalogColumn;
 import io.twoshape.postgres.sql.Sql;
+import java.util.List;
 import java.util.stream.Collectors;
 
 /** Generates the DDL that attaches functions to a migrating table's writes. */
@@ -17,15 +18,26 @@ record TableTriggers(ShapeLayout layout) {
   static final String APPLICATION_CONDITION =
       "NOT starts_with(current_setting('application_name'), 'twoshape ')";
 
-  /** The trigger skips the standby's apply worker, whose rows already have both shapes. */
   String formatRowTrigger(String name, String events, String condition, String function) {
+    return formatRowTrigger(name, events, condition, function, List.of());
+  }
+
+  /** The trigger skips the standby's apply worker, whose rows already have both shapes. */
+  String formatRowTrigger(
+      String name, String events, String condition, String function, List<String> arguments) {
     return """
         CREATE OR REPLACE TRIGGER "%1$s" BEFORE %2$s ON %3$s FOR EACH ROW
         WHEN (%4$s AND (current_query() IS NOT NULL OR current_setting('session_replication_role') <> 'replica'))
-        EXECUTE FUNCTION %5$s();
+        EXECUTE FUNCTION %5$s(%6$s);
         ALTER TABLE %3$s ENABLE ALWAYS TRIGGER "%1$s";
         """
-        .formatted(name, events, layout.stored().quoteName(), condition, function);
+        .formatted(
+            name,
+            events,
+            layout.stored().quoteName(),
+            condition,
+            function,
+            Sql.formatList(arguments, Sql::quoteText));
   }
 
   /**

@@ -107,7 +107,8 @@ BEGIN
     FROM twoshape.list_view_defaults(to_regclass(view_name));
     EXECUTE format('DROP VIEW IF EXISTS %s, %s.twoshape_rows', view_name, view_schema);
     EXECUTE format('DROP SCHEMA IF EXISTS %s', view_schema);
-    EXECUTE format('DROP TRIGGER IF EXISTS "!twoshape_retired_update" ON %s', table_id);
+    PERFORM twoshape.run_script(format('DROP TRIGGER %I ON %s', tgname, table_id))
+    FROM pg_trigger WHERE tgrelid = table_id AND tgname ~ '^[!~]twoshape_retired_';
     PERFORM twoshape.run_script(format('ALTER TABLE %s DROP IF EXISTS %I', table_id, name))
     FROM jsonb_array_elements_text(contract -> 'dropped_names') AS name;
     PERFORM twoshape.run_script(format('ALTER TABLE %s RENAME %I TO %I', table_id, stored_name, final_name))

@@ -28,7 +28,25 @@ BEGIN
   PERFORM twoshape.refuse_old_shape();
 END $$;
 
--- A partition can have a NOT NULL constraint that its parent lacks. A domain may reject null, so its default stays.
+-- Sets the columns that the trigger's arguments name to null.
+CREATE OR REPLACE FUNCTION twoshape.clear_columns() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN pg_catalog.jsonb_populate_record(
+    NEW, pg_catalog.jsonb_object(TG_ARGV, pg_catalog.array_fill(NULL::text, ARRAY[TG_NARGS])));
+END $$;
+
+-- Returns false if the column's type is a domain that rejects null.
+CREATE OR REPLACE FUNCTION twoshape.accepts_null(table_id regclass, column_name name) RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+  EXECUTE (SELECT 'SELECT NULL::' || atttypid::regtype FROM pg_attribute
+           WHERE attrelid = table_id AND attname = column_name);
+  RETURN true;
+EXCEPTION WHEN integrity_constraint_violation OR raise_exception THEN
+  RETURN false;
+END $$;
+
+-- A partition can have a NOT NULL constraint that its parent lacks. DROP DEFAULT would leave a domain's default.
 CREATE OR REPLACE FUNCTION twoshape.make_omissible(table_id regclass, column_name name) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -39,9 +57,9 @@ BEGIN
   LOOP
     EXECUTE format('ALTER TABLE %s ALTER %I DROP NOT NULL', relation_id, column_name);
   END LOOP;
-  PERFORM twoshape.run_script(format('ALTER TABLE %s ALTER %I DROP DEFAULT', table_id, column_name))
-  FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid
-  WHERE attrelid = table_id AND attname = column_name AND typtype <> 'd';
+  IF twoshape.accepts_null(table_id, column_name) THEN
+    EXECUTE format('ALTER TABLE %s ALTER %I SET DEFAULT NULL', table_id, column_name);
+  END IF;
 END $$;
 
 ${cleanup}
