@@ -236,6 +236,34 @@ final class CleanupIT extends ShapeFixture {
   }
 
   @Test
+  void defaultThatAColumnGetsAfterContractAppliesToTheView() {
+    migrateTo(
+        Phase.CONTRACT,
+        """
+        CREATE DOMAIN label AS text DEFAULT 'none';
+        CREATE TABLE t (
+          id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, weight bigint, notes text[], kind label,
+          doubled int GENERATED ALWAYS AS (id * 2) STORED)
+        """,
+        GRAMS_PLAN);
+    newApp.execute(
+        """
+        PREPARE insert_row AS INSERT INTO t DEFAULT VALUES RETURNING (doubled, grams, notes, kind);
+        PREPARE reset_row AS UPDATE t SET grams = DEFAULT, notes = DEFAULT, kind = DEFAULT WHERE id = 1
+        RETURNING (doubled, grams, notes, kind)
+        """);
+    assertThat(newApp.queryTexts("EXECUTE insert_row")).containsExactly("(2,,,none)");
+    assertThat(newApp.queryTexts("EXECUTE reset_row")).containsExactly("(2,,,none)");
+    owner.execute(
+        """
+        ALTER TABLE t RENAME notes TO remarks;
+        ALTER TABLE t ALTER grams SET DEFAULT 7, ALTER remarks SET DEFAULT '{a}', ALTER kind SET DEFAULT 'b'
+        """);
+    assertThat(newApp.queryTexts("EXECUTE reset_row")).containsExactly("(2,7,{a},b)");
+    assertThat(newApp.queryTexts("EXECUTE insert_row")).containsExactly("(4,7,{a},b)");
+  }
+
+  @Test
   void columnThatHasTakenAReusedNameHoldsCleanup() {
     migrateTo(Phase.CONTRACT, WEIGHT_TABLE, SAME_NAME_PLAN);
     owner.execute("ALTER TABLE t ADD IF NOT EXISTS weight bigint");

@@ -62,6 +62,27 @@ BEGIN
   END IF;
 END $$;
 
+-- It is IMMUTABLE so that it runs once per plan. A change of the default invalidates that plan.
+CREATE OR REPLACE FUNCTION twoshape.has_default(table_id regclass, column_index int) RETURNS boolean
+LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+  RETURN twoshape.deparse_default(table_id, column_index) <> 'NULL';
+END $$;
+
+-- An update takes a default only from the view, and after contract the driver copies no more defaults to it.
+CREATE OR REPLACE FUNCTION twoshape.follow_later_default(
+  view_id regclass, view_column_name name, table_id regclass, column_name name
+) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+  WITH columns AS (
+    SELECT *, row_number() OVER (ORDER BY attnum) - 1 AS column_index
+    FROM pg_attribute WHERE attrelid = table_id AND attnum > 0 AND NOT attisdropped)
+  SELECT twoshape.run_script(format(
+    'ALTER VIEW %s ALTER %I SET DEFAULT '
+    'CASE WHEN twoshape.has_default(%3$L, %4$s) THEN twoshape.evaluate_default(%3$L, %4$s, NULL::%5$s) END',
+    view_id, view_column_name, table_id, column_index, twoshape.format_base_type(atttypid)))
+  FROM columns WHERE attname = column_name AND NOT atthasdef AND attidentity = ''
+$$;
+
 ${cleanup}
 
 ${moved-tables}
