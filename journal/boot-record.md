@@ -77,3 +77,8 @@ The majorities must be of the same voters, so the record is not used if a peer k
 | The answers before admission at a barrier | 1 |
 
 Two tests at first passed without their rule. One gave the replica no state file at all, and an empty log never counts toward the majority. In the other, a frame of the isolated process evidently still reached the peer.
+
+## A kill during the start
+
+An independent test killed a node during its log replay, with another replica dead, and the shard stopped. The new process had replaced the file by an empty one, and wrote the record only after the replay.
+It now copies the previous value at once. That is safe, because it sends no message before its own first write. A kill between the deletion and that copy still means a full recovery.

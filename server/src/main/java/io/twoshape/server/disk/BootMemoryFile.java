@@ -55,6 +55,8 @@ final class BootMemoryFile implements BootMemory {
     channel = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
     lockChannel(channel);
     inode = readInode();
+    // This process promises nothing before its own first write, which follows the log's replay.
+    writeValue(previousValue);
   }
 
   /** Returns nothing if a write was torn or the file is damaged. */

@@ -36,11 +36,13 @@ class BootMemoryDirectoryTest {
   }
 
   @Test
-  void onlyTheNextProcessOfTheSameNodeReadsTheValue() {
+  void onlyALaterProcessOfTheSameNodeReadsTheValue() {
     assertThat(readValueOnce(2)).isEmpty();
     assertThat(directory.openMemory("other", 1, dataDirectory).readValue()).isEmpty();
     assertThat(readValueOnce(1)).isEqualTo(VALUE);
-    assertThat(readValueOnce(1)).as("after a process that wrote nothing").isEmpty();
+    assertThat(readValueOnce(1))
+        .as("after a process that was killed in its start")
+        .isEqualTo(VALUE);
   }
 
   @Test
