@@ -28,3 +28,11 @@ A deferred split gets none: a default for the unparsed text would conflict with 
 
 Dropping `default` at contract would have changed what existing plans do, so the value for old rows has its own key. It is the table's default until contract, because the old version inserts there.
 The view overrides it with `default` or null. The row store has no column defaults, so there the two keys have the same effect.
+
+## A default that passed through the old type
+
+A test as a user compared the result of cleanup with the same change made offline. After `int` to `bigint`, the default was `nextval(...)::integer::bigint`, which fails at 2^31.
+After `timestamp` to `timestamptz`, it was `now()::timestamp AT TIME ZONE 'UTC'`, which is hours off in a session of another zone. Both are faithful translations of the old default, and neither is what the owner wants.
+
+`ALTER COLUMN TYPE` keeps the default's expression and ignores `USING`. Copying that rule would give a column in grams the default in kilograms.
+So only the two round trips are removed from the inlined expression. A translation that stays a function call keeps the conversion, because its parameter has the old type.

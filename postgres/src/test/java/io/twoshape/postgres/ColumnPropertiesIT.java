@@ -82,6 +82,29 @@ final class ColumnPropertiesIT extends ShapeFixture {
   }
 
   @Test
+  void defaultOfTheNewTypeDoesNotPassThroughTheOldType() {
+    migrateTo(
+        Phase.CONTRACT,
+        """
+        CREATE SEQUENCE numbers; CREATE TABLE t (id int PRIMARY KEY, number int DEFAULT nextval('numbers'),
+          weight int DEFAULT nextval('numbers'), created timestamp DEFAULT now());
+        INSERT INTO t VALUES (1)
+        """,
+        HEADER
+            + "  - transform: {columns: [weight], into: [{name: grams, type: integer}], sql_up: {grams: 'weight::bigint * 1000'}, sql_down: {weight: grams / 1000}}\n"
+            + formatCast("number", "bigint", "int")
+            + formatCast("created", "timestamptz", "timestamp")
+                .replaceAll("'created::\\w+'", "\"created AT TIME ZONE 'UTC'\""));
+    shard.cleanUp();
+    owner.execute("SELECT setval('numbers', 2147483647)");
+    newApp.execute("SET TimeZone = 'America/Chicago'");
+
+    assertThat(newApp.queryBoolean(INSERT + "created = now()")).isTrue();
+    assertThat(newApp.queryLong("SELECT number + grams / 1000 FROM t WHERE id = 2"))
+        .isEqualTo(2147483648L + 2147483649L);
+  }
+
+  @Test
   void splitAndMergeTranslateTheirDefaults() {
     migrateTo(
         Phase.CONTRACT,

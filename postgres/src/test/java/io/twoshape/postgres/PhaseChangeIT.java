@@ -124,6 +124,9 @@ final class PhaseChangeIT extends ShapeFixture {
   void columnGrantDoesNotBlockContract() {
     owner.execute("REVOKE SELECT ON t FROM app; GRANT SELECT (id) ON t TO app");
     shard.advanceTo(Phase.CONTRACT);
+    assertThat(oldApp.queryLong("SELECT id FROM t")).isEqualTo(1);
+    assertRefused(newApp, "SELECT grams FROM t", "permission denied");
+    assertRefused(oldApp, "SELECT grams FROM t", "permission denied");
     shard.cleanUp();
     assertThat(newApp.queryLong("SELECT id FROM t")).isEqualTo(1);
     assertRefused(newApp, "SELECT grams FROM t", "permission denied");

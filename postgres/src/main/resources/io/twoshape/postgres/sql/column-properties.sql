@@ -17,6 +17,46 @@ CREATE OR REPLACE FUNCTION twoshape.list_default_arguments(
   FROM defaults HAVING count(tree) > 0
 $$;
 
+-- Returns the expression's text after the planner has inlined its functions.
+CREATE OR REPLACE FUNCTION twoshape.inline_expression(expression text) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  plan json;
+BEGIN
+  EXECUTE 'EXPLAIN (VERBOSE, FORMAT JSON) SELECT ' || expression INTO plan;
+  RETURN plan #>> '{0, Plan, Output, 0}';
+END $$;
+
+-- PostgreSQL converts nextval() or now() to the source's type. If the inlined translation converts it back, this
+-- removes both conversions. They would keep the old type's range, or shift the time by the session's time zone.
+CREATE OR REPLACE FUNCTION twoshape.remove_round_trip(inlined text, table_id regclass, source_name name)
+RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  default_text text;
+  default_type regtype;
+  source_type regtype;
+  converted_text text;
+BEGIN
+  SELECT pg_get_expr(adbin, 0), atttypid INTO default_text, source_type
+  FROM pg_attribute JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+  WHERE attrelid = table_id AND attname = source_name;
+  IF NOT FOUND THEN
+    RETURN inlined;
+  END IF;
+  EXECUTE format('SELECT pg_typeof(CASE WHEN false THEN %s END)', default_text) INTO default_type;
+  SELECT twoshape.inline_expression(arguments) INTO converted_text
+  FROM twoshape.list_default_arguments(table_id, ARRAY[source_name]);
+  IF default_type = 'int8'::regtype AND source_type = ANY ('{int2, int4}'::regtype[]) THEN
+    -- The text omits an implicit cast at its top level.
+    RETURN CASE WHEN inlined = converted_text THEN default_text
+                ELSE replace(inlined, format('(%s)::bigint', converted_text), format('(%s)', default_text)) END;
+  ELSIF default_type = 'timestamptz'::regtype AND source_type = 'timestamp'::regtype
+    AND replace(inlined, converted_text, '') ~ '^(\( AT TIME ZONE ''[^'']*''::text\)|timezone\(''[^'']*''::text, \))$'
+  THEN
+    RETURN default_text;
+  END IF;
+  RETURN inlined;
+END $$;
+
 -- Returns an expression for the result of a translation's function for the defaults of its sources, or null.
 -- It is the result itself, or the function's body as the planner inlines it. If that body would evaluate a volatile
 -- default twice, it is a call of the function.
@@ -26,6 +66,7 @@ SET TimeZone = 'UTC' SET DateStyle = ISO SET IntervalStyle = postgres SET extra_
 DECLARE
   call_text text;
   is_constant boolean;
+  source_name name;
   type_id regtype := (SELECT prorettype FROM pg_proc WHERE oid = function_id);
   result text;
 BEGIN
@@ -34,8 +75,10 @@ BEGIN
   IF call_text IS NULL THEN
     RETURN NULL;
   ELSIF NOT is_constant THEN
-    EXECUTE 'EXPLAIN (VERBOSE, FORMAT JSON) SELECT ' || call_text INTO result;
-    result := result::json #>> '{0, Plan, Output, 0}';
+    result := twoshape.inline_expression(call_text);
+    FOREACH source_name IN ARRAY source_names LOOP
+      result := twoshape.remove_round_trip(result, table_id, source_name);
+    END LOOP;
     RETURN CASE WHEN result ~ 'twoshape_table_\d|(Init|Sub)Plan|^\$\d' THEN call_text ELSE result END;
   END IF;
   EXECUTE format('SELECT %s::text', call_text) INTO result;
