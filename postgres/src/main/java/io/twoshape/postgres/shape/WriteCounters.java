@@ -19,8 +19,7 @@ record WriteCounters(ShapeLayout layout) {
 
   String formatTriggers() {
     List<CatalogColumn> sources = layout.listReplacedColumns();
-    List<CatalogColumn> targets = new ArrayList<>(layout.listAdditions());
-    layout.listTranslations().forEach(translation -> targets.addAll(translation.targets()));
+    List<CatalogColumn> targets = layout.listStoredTargets();
     StringBuilder script = new StringBuilder();
     if (!sources.isEmpty()) {
       script.append(

@@ -27,3 +27,26 @@ BEGIN
   END IF;
   RETURN has_default;
 END $$;
+
+-- The writable view's check option. It is STABLE so that a read has no condition to test for each row.
+CREATE OR REPLACE FUNCTION twoshape.confirm_view_write() RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+BEGIN
+  RETURN pg_catalog.set_config('twoshape.has_unconfirmed_write', 'off', true) = 'off';
+END $$;
+
+-- Refuses an update of stored columns that has not passed the view, unless a foreign key's action can have made it.
+CREATE OR REPLACE FUNCTION twoshape.refuse_stored_write(partition_id regclass, column_names name[]) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF NOT EXISTS (
+    SELECT FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
+    WHERE conrelid = partition_id AND attname = ANY (column_names)
+      AND (confupdtype IN ('c', 'n', 'd') OR confdeltype IN ('n', 'd'))
+  ) THEN
+    RAISE 'the update of table % assigns the new shape''s columns %; write them through the view', partition_id,
+      array_to_string(column_names, ', ')
+      USING ERRCODE = 'check_violation',
+        HINT = 'Restart an application that read the table''s columns before the table had twoshape_stamp.';
+  END IF;
+  PERFORM twoshape.confirm_view_write();
+END $$;

@@ -1,0 +1,83 @@
+package io.twoshape.postgres.shape;
+
+import io.twoshape.postgres.catalog.CatalogColumn;
+import io.twoshape.postgres.sql.Sql;
+import java.util.List;
+
+/**
+ * Refuses an update of the table that changes a target-shape column and assigns no column that the
+ * view hides. It may be the save of an outdated value, by a client that does not know the stamp.
+ *
+ * <p>An update of the view gives the triggers the same row. It differs only in the view's check
+ * option, which PostgreSQL evaluates right after the conditions of a row's AFTER triggers, and
+ * before their functions. So a condition sets a flag, the check option clears it, and the function
+ * fails if it is still set.
+ */
+record StoredWriteGuard(ShapeLayout layout) {
+  private static final String FLAG = "'twoshape.has_unconfirmed_write'";
+  private static final String IS_FLAG_SET =
+      "current_setting(%s, true) IS NOT DISTINCT FROM 'on'".formatted(FLAG);
+
+  /** Ends the writable view's query. A read evaluates this condition once, and not for each row. */
+  static final String VIEW_CLAUSES =
+      " WHERE NOT %s OR twoshape.confirm_view_write() WITH LOCAL CHECK OPTION"
+          .formatted(IS_FLAG_SET);
+
+  /** The triggers' conditions are evaluated in the order of their names. */
+  String formatCreation(List<CatalogColumn> targets, List<CatalogColumn> hidden) {
+    if (targets.isEmpty()) {
+      return "";
+    }
+    String function = ShapeLayout.formatFunctionSchema(layout.table()) + ".check_stored_write";
+    String body =
+        "BEGIN IF %s THEN PERFORM twoshape.refuse_stored_write(TG_RELID, ARRAY[%s]); END IF; RETURN NULL; END"
+            .formatted(IS_FLAG_SET, Sql.formatList(targets, StoredWriteGuard::formatNameIfChanged));
+    return "CREATE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql AS %s;\n"
+            .formatted(function, Sql.quoteText(body))
+        + formatTrigger(
+            "stored_write",
+            targets,
+            "CASE WHEN %s THEN set_config(%s, 'on', true) = 'on' END"
+                .formatted(formatChangeCondition(targets), FLAG),
+            function)
+        + formatTrigger(
+            "stored_write_exemption",
+            hidden,
+            "set_config(%s, 'off', true) IS NULL".formatted(FLAG),
+            function);
+  }
+
+  /** PostgreSQL parses a condition for each statement, so the mode skips the apply worker. */
+  private String formatTrigger(
+      String name, List<CatalogColumn> assigned, String condition, String function) {
+    return """
+        CREATE OR REPLACE TRIGGER "%s" AFTER UPDATE OF %s ON %s FOR EACH ROW WHEN (%s) EXECUTE FUNCTION %s();
+        """
+        .formatted(
+            TableTriggers.FIRST_PREFIX + name,
+            Sql.formatList(assigned, CatalogColumn::quoteName),
+            layout.stored().quoteName(),
+            condition,
+            function);
+  }
+
+  /**
+   * For a row that changes its partition, which needs a new key, PostgreSQL may evaluate the
+   * condition after the check option.
+   */
+  private String formatChangeCondition(List<CatalogColumn> targets) {
+    String condition = TranslationFunctions.formatDifference(targets, "NEW", "OLD");
+    return layout.stored().partitioned()
+        ? condition
+            + " AND NOT "
+            + TranslationFunctions.formatDifference(layout.stored().key(), "NEW", "OLD")
+        : condition;
+  }
+
+  private static String formatNameIfChanged(CatalogColumn column) {
+    return "CASE WHEN %s THEN %s::name END"
+        .formatted(
+            TranslationFunctions.formatDifference(List.of(column), "NEW", "OLD"),
+            Sql.quoteText(column.name()));
+  }
+}
