@@ -57,7 +57,7 @@ One `UPDATE OF` trigger on the hidden columns restores the new shape's values. A
 
 ## Costs
 
-- An update of the table that names a stored new column, and no source, origin or stamp, now applies. PostgreSQL rewrites an update of the view into exactly that statement, and a foreign key's action is one too, so only its text could tell them apart.
+- An update of the table that names a stored new column, and no source, origin or stamp, now applies. PostgreSQL rewrites an update of the view into exactly that statement, and a foreign key's action is one too, so only its text could tell them apart. That was wrong: [the view's check option](postgres-stored-write-guard.md) can, and such an update now fails.
 - An insert that names a stored new column beside an old value or default fails unless they agree. 0.3.0 guessed.
 
 ## Repair after disabled triggers
@@ -71,6 +71,19 @@ The stamp now counts as a write of the targets. A source that is neither null no
 A read between that update and its repair returns the outdated shape. The old version reads the table itself, where nothing can refuse a row. The view could compare hashes, but only by hashing every row of every read.
 
 An attached table's rows have a null stamp if they were loaded without defaults. They count as unconverted, also in a plan that translates nothing, and their first update fills the added columns.
+
+### A rollback lost the repair
+
+Tests as a user, and one of our own on a busy machine, found three ways to lose such a write.
+
+| Case | Cause | Fix |
+| --- | --- | --- |
+| A discard dropped an unrepaired new-shape update | No scan runs at baseline | `twoshape.bypassed_tables` records each table whose trigger was ever disabled. After a rollback a worker scans it, and discard waits for that |
+| No scan followed a rollback to expand | The epoch replaced the triggers before the controller had seen their versions | Each such epoch checks the versions under the table's lock |
+| An attempt with one more transform reverted an old-shape update | One layout id covered all hashes | Each hash has a label of its own columns, in place of the layout id |
+
+Scanning before every discard would need no record, but would hash each row of a table that nobody has bypassed. The scan of a running migration does not delete the record, which avoids a race with the next bypass, and costs one needless scan after a rollback.
+The record is not replicated, so it does not follow a cutover.
 
 ## A function that copies by position cannot be made to fail
 

@@ -5,6 +5,7 @@ import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.core.schema.Table;
 import io.twoshape.postgres.catalog.DriverSchema;
+import io.twoshape.postgres.shape.BypassRecord;
 import io.twoshape.postgres.shape.ConversionChecks;
 import io.twoshape.postgres.shape.ShapeLayout;
 import io.twoshape.postgres.shape.ShapeRepairs;
@@ -106,7 +107,10 @@ public final class ShapeMaintainer extends Reconciler {
     String triggerModes = repairs.planTriggerModes();
     if (!triggerModes.isEmpty() || repairs.hasUnrecordedTrigger()) {
       runScript.accept(
-          triggerModes
+          (epoch.primarySite() == site
+                  ? new BypassRecord(repairs.layout()).formatRecording(false)
+                  : "")
+              + triggerModes
               + (converts && !triggerModes.isEmpty() ? ShapeRepairs.RESTART_SCAN : "")
               + repairs.formatTriggerRecording(converts));
     }

@@ -165,7 +165,10 @@ public record PlanTrial(SqlSession session, ShapeLayout layout) {
 
   /** Returns what would keep a discard from dropping the view and the added columns. */
   public List<String> listDiscardBlockers() {
-    return listBlockers(listDependents(layout.listAddedColumns(), true));
+    List<String> blockers =
+        new ArrayList<>(listBlockers(listDependents(layout.listAddedColumns(), true)));
+    blockers.addAll(new BypassRecord(layout).listDiscardBlockers(session));
+    return blockers;
   }
 
   private List<Finding> listDependents(List<CatalogColumn> columns, boolean includesView) {

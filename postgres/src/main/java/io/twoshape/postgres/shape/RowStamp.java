@@ -10,8 +10,9 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
- * The column that tells which shape a statement wrote. The row trigger stores a layout id in it,
- * and 64-bit hashes of each translation's sources, of its targets, and of the added columns.
+ * The column that tells which shape a statement wrote. The row trigger stores 64-bit hashes in it:
+ * of each translation's sources, of its targets, and of the added columns. Each follows a label
+ * that identifies its columns, because an amendment can change some of them.
  *
  * <p>The view hides the stamp. A client that saves back what it read from the table assigns it,
  * even one that saves only the differing columns, because the stamp differs whenever they do.
@@ -33,16 +34,27 @@ public record RowStamp(ShapeLayout layout) {
   private static final Pattern CONSTANT =
       Pattern.compile("true|false|[\\d.]+|'([^']|'')*+'(::[\\w .\"]++(\\[])?)?");
 
+  /** The columns of one hash. Their {@code names} stay when the table's columns are renamed. */
+  private record Group(List<String> names, List<CatalogColumn> columns) {
+    String formatLabel() {
+      return Hashing.murmur3_32_fixed().hashUnencodedChars(Sql.formatList(names, Sql::quoteName))
+          + "=";
+    }
+  }
+
   /** Returns the columns that the stamp has a hash of. */
   List<CatalogColumn> listColumns() {
-    return listGroups().stream().flatMap(List::stream).toList();
+    return listGroups().stream().flatMap(group -> group.columns().stream()).toList();
   }
 
   /** Returns an expression for the stamp of the values in row {@code alias}. */
   String formatValue(String alias) {
     return listGroups().stream()
-        .map(group -> " || ':' || " + formatHash(alias, group))
-        .collect(Collectors.joining("", "('" + computeLayoutId() + "'", ")"));
+        .map(
+            group ->
+                " || ':%s' || %s"
+                    .formatted(group.formatLabel(), formatHash(alias, group.columns())))
+        .collect(Collectors.joining("", "('h'", ")"));
   }
 
   /**
@@ -61,14 +73,18 @@ public record RowStamp(ShapeLayout layout) {
 
   /** Returns the condition that both sides of row {@code alias} are as the trigger left them. */
   String formatMatch(Translation translation, String alias) {
-    return formatComparison(translation, alias, "=", "=");
+    return "(%s AND %s)"
+        .formatted(
+            formatComparison(describeSources(translation), alias, "="),
+            formatComparison(describeTargets(translation), alias, "="));
   }
 
   /** Returns the condition that the sources have changed while no trigger ran. */
   String formatUntranslatedSources(Translation translation, String alias) {
     return "(%s OR %s AND (%s))"
         .formatted(
-            formatUntranslatedSide(translation, alias, "<>", "="),
+            formatUntranslatedSide(
+                translation, alias, describeSources(translation), describeTargets(translation)),
             formatUntranslatedInsert(alias),
             translation.sources().stream()
                 .map(source -> formatWrittenCondition(source, alias))
@@ -79,7 +95,9 @@ public record RowStamp(ShapeLayout layout) {
   public String formatUntranslatedTargets(Translation translation, String alias) {
     return "(%s OR %s)"
         .formatted(
-            formatUntranslatedSide(translation, alias, "=", "<>"), formatUntranslatedInsert(alias));
+            formatUntranslatedSide(
+                translation, alias, describeTargets(translation), describeSources(translation)),
+            formatUntranslatedInsert(alias));
   }
 
   /** Returns the condition that the row was inserted through the view while no trigger ran. */
@@ -101,57 +119,49 @@ public record RowStamp(ShapeLayout layout) {
 
   /** Sides that agree need no translation. Only Java can check a refined row. */
   private String formatUntranslatedSide(
-      Translation translation, String alias, String sourceOperator, String targetOperator) {
-    return "(CASE WHEN %s THEN %s%s = 'invalid' ELSE false END)"
+      Translation translation, String alias, Group changed, Group other) {
+    return "(CASE WHEN %s AND %s IS NOT TRUE THEN %s%s = 'invalid' ELSE false END)"
         .formatted(
-            formatComparison(translation, alias, sourceOperator, targetOperator),
+            formatComparison(changed, alias, "<>"),
+            formatComparison(other, alias, "<>"),
             translation.isDeferred()
                 ? alias + "." + translation.origin().quoteName() + " > 0 IS TRUE OR "
                 : "",
             layout.createFunctions(translation).formatInspection(alias));
   }
 
-  /** A stamp with another layout id matches in no way. */
-  private String formatComparison(
-      Translation translation, String alias, String sourceOperator, String targetOperator) {
-    int sourcePart = 2 * translation.index() + 2;
-    return "(%s = '%s' AND %s %s %s AND %s %s %s)"
+  /** The result is null if the stamp has no hash of {@code group}. */
+  private static String formatComparison(Group group, String alias, String operator) {
+    return "(nullif(split_part(split_part(%s.%s, '%s', 2), ':', 1), '') %s %s)"
         .formatted(
-            formatPart(alias, 1),
-            computeLayoutId(),
-            formatPart(alias, sourcePart),
-            sourceOperator,
-            formatHash(alias, translation.sources()),
-            formatPart(alias, sourcePart + 1),
-            targetOperator,
-            formatHash(alias, translation.targets()));
+            alias,
+            COLUMN.quoteName(),
+            group.formatLabel(),
+            operator,
+            formatHash(alias, group.columns()));
   }
 
-  /** Identifies the columns that the hashes are of, because an amendment can change them. */
-  private String computeLayoutId() {
-    String names =
-        Sql.formatList(
-            layout.listTranslations(),
-            translation ->
-                Sql.formatList(translation.operation().getInputNames(Direction.UP), Sql::quoteName)
-                    + " to "
-                    + Sql.formatList(translation.targets(), CatalogColumn::quoteName));
-    return Hashing.murmur3_32_fixed().hashUnencodedChars(names).toString();
-  }
-
-  private List<List<CatalogColumn>> listGroups() {
-    List<List<CatalogColumn>> groups = new ArrayList<>();
+  private List<Group> listGroups() {
+    List<Group> groups = new ArrayList<>();
     for (Translation translation : layout.listTranslations()) {
-      groups.add(translation.sources());
-      groups.add(translation.targets());
+      groups.add(describeSources(translation));
+      groups.add(describeTargets(translation));
     }
-    groups.add(layout.listAdditions());
-    groups.removeIf(List::isEmpty);
+    groups.add(describeStoredColumns(layout.listAdditions()));
+    groups.removeIf(group -> group.columns().isEmpty());
     return groups;
   }
 
-  private static String formatPart(String alias, int number) {
-    return "split_part(%s.%s, ':', %s)".formatted(alias, COLUMN.quoteName(), number);
+  private static Group describeSources(Translation translation) {
+    return new Group(translation.operation().getInputNames(Direction.UP), translation.sources());
+  }
+
+  private static Group describeTargets(Translation translation) {
+    return describeStoredColumns(translation.targets());
+  }
+
+  private static Group describeStoredColumns(List<CatalogColumn> columns) {
+    return new Group(columns.stream().map(CatalogColumn::name).toList(), columns);
   }
 
   private static String formatHash(String alias, List<CatalogColumn> columns) {

@@ -45,6 +45,7 @@ public final class BulkJobs {
                 bulkWorker.getProgress().attempt(),
                 bulkWorker.getProgress().scanned()));
     scheduler.addReconciler(reverification, this::getReverificationInputs);
+    scheduler.addReconciler(new RollbackRepairWorker(term), () -> assignment);
     jobs = scheduler.listReconcilers();
   }
 

@@ -50,3 +50,14 @@ BEGIN
   END IF;
   PERFORM twoshape.confirm_view_write();
 END $$;
+
+-- Returns whether a trigger of the function is or was disabled, and if so records that for the table.
+CREATE OR REPLACE FUNCTION twoshape.record_bypass(bypassed_table_number int, function_id regproc) RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO twoshape.bypassed_tables AS bypassed SELECT bypassed_table_number
+  WHERE twoshape.has_altered_trigger(function_id)
+    OR EXISTS (SELECT FROM pg_trigger WHERE tgfoid = function_id AND tgenabled <> 'A')
+  ON CONFLICT (table_number) DO UPDATE SET bypass_count = bypassed.bypass_count + 1;
+  RETURN FOUND;
+END $$;

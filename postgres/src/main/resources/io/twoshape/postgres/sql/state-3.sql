@@ -23,4 +23,10 @@ CREATE UNLOGGED TABLE twoshape.usage_checkpoint (
   counts bigint[] NOT NULL
 );
 
+-- Not replicated. The tables in which a write may have passed no trigger. See RollbackRepairWorker.
+CREATE TABLE twoshape.bypassed_tables (
+  table_number int PRIMARY KEY,
+  bypass_count bigint NOT NULL DEFAULT 1
+);
+
 DROP FUNCTION IF EXISTS twoshape.check_partition_reader CASCADE;

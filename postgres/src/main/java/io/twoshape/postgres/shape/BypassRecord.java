@@ -1,0 +1,56 @@
+package io.twoshape.postgres.shape;
+
+import io.twoshape.postgres.sql.Sql;
+import io.twoshape.postgres.sql.SqlSession;
+import java.util.List;
+
+/**
+ * A table's row of twoshape.bypassed_tables. The scan of a running migration repairs a write that
+ * passed no trigger, but a rollback ends that scan. The row then calls for another.
+ */
+public record BypassRecord(ShapeLayout layout) {
+  /**
+   * Returns a statement that must precede any change of the triggers, which erases the evidence.
+   */
+  public String formatRecording(boolean restartsScan) {
+    return layout.listTranslations().isEmpty()
+        ? ""
+        : "SELECT twoshape.run_script(CASE WHEN twoshape.record_bypass(%s, %s) AND %s THEN %s ELSE '' END);\n"
+            .formatted(
+                layout.table().id(),
+                new ConversionChecks(layout).formatTriggerFunctionId(),
+                restartsScan,
+                Sql.quoteText(ShapeRepairs.RESTART_SCAN));
+  }
+
+  /**
+   * Returns how often a bypass was recorded, or 0 if no trigger is left that could repair a row.
+   */
+  public long queryBypassCount(SqlSession session) {
+    return layout.listTranslations().isEmpty()
+        ? 0
+        : session.queryLong(
+            """
+            SELECT coalesce(max(bypass_count), 0) FROM twoshape.bypassed_tables
+            WHERE table_number = %s AND EXISTS (SELECT FROM pg_trigger WHERE tgfoid = %s)
+            """
+                .formatted(
+                    layout.table().id(), new ConversionChecks(layout).formatTriggerFunctionId()));
+  }
+
+  /** Returns a statement that keeps the row if another bypass has followed {@code bypassCount}. */
+  public String formatDeletion(long bypassCount) {
+    return "DELETE FROM twoshape.bypassed_tables WHERE table_number = %s AND bypass_count = %s"
+        .formatted(layout.table().id(), bypassCount);
+  }
+
+  public List<String> listDiscardBlockers(SqlSession session) {
+    return queryBypassCount(session) == 0
+        ? List.of()
+        : session.queryTexts(
+            "SELECT coalesce(twoshape.find_disabled_trigger(?::regclass), ?)",
+            layout.stored().quoteName(),
+            "writes to %s may have bypassed the trigger, so discard waits for a scan of its rows"
+                .formatted(layout.stored().quoteName()));
+  }
+}
