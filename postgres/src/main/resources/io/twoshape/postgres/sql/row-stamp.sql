@@ -12,20 +12,15 @@ END $$;
 CREATE OR REPLACE FUNCTION twoshape.has_default(partition_id regclass, column_name name) RETURNS boolean
 LANGUAGE plpgsql AS $$
 DECLARE
-  has_default boolean;
-  may_be_outdated boolean;
+  relation_ids regclass[] := partition_id || ARRAY(SELECT relid FROM pg_partition_ancestors(partition_id));
 BEGIN
-  SELECT bool_or(atthasdef OR typdefaultbin IS NOT NULL), bool_or(pg_attribute.xmax::text <> '0')
-  INTO has_default, may_be_outdated
-  FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid
-  WHERE attname = column_name
-    AND attrelid = ANY (partition_id || ARRAY(SELECT relid FROM pg_partition_ancestors(partition_id)));
-  -- The insert has used the current catalog, and this query the transaction's snapshot.
-  IF NOT has_default AND may_be_outdated AND current_setting('transaction_isolation') <> 'read committed' THEN
-    RAISE 'the definition of column % may have changed since this transaction began; retry', column_name
-      USING ERRCODE = 'serialization_failure';
+  IF EXISTS (SELECT FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid
+             WHERE attname = column_name AND attrelid = ANY (relation_ids) AND (atthasdef OR typdefaultbin IS NOT NULL))
+  THEN
+    RETURN true;
   END IF;
-  RETURN has_default;
+  PERFORM twoshape.require_current_columns(relation_id) FROM unnest(relation_ids) AS relation_id;
+  RETURN false;
 END $$;
 
 -- The writable view's check option. It is STABLE so that a read has no condition to test for each row.
