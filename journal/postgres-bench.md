@@ -104,3 +104,9 @@ The scenarios have pools of 300 and 800 client connections per shard.
 `handwritten: true` replaces the cluster's commands by SQL: a two-way trigger in pgroll's manner, a backfill on 8 connections, a subscription, and `PAUSE` and `RESUME`. It runs under the same clients, route and link.
 At a fifth of one shard's rate and 200,000 rows, it took 8.5 s with contract. Its pause was 2.2 and 4.5 s in two runs, through the same cold pools.
 Its trigger splits at commas, which no plan describes, so its history leaves the address columns out. Versions, sites and all other columns are checked. The idle control nodes keep running.
+
+## A patch after cleanup
+
+`PostgresSmokeIT` failed once with "invalid row accepted": a patch of `unit` was stored beside unparsed text, 0.8 s after `migrate cleanup`. Cleanup had dropped the split's constraint, as it must for the schema to equal an offline change,
+and the simulated application relied on it. Only half a second of load follows cleanup, so most runs passed. The benchmark now adds the constraint that the manual recommends, just before cleanup.
+Adding it earlier, or a condition to the patch, would hide a failure of the driver's own check. Whether cleanup should keep the constraint under an ordinary name is open: it protects a value, but an offline change has none.

@@ -16,6 +16,7 @@ import io.twoshape.server.launcher.LocalCluster;
 import io.twoshape.server.operator.OperatorClient;
 import io.twoshape.testkit.data.ShipmentGenerator;
 import io.twoshape.testkit.database.BenchDatabase;
+import io.twoshape.testkit.database.BenchDatabase.TableShape;
 import io.twoshape.testkit.database.MigrationScript;
 import io.twoshape.testkit.scenario.Action;
 import io.twoshape.testkit.scenario.Fault;
@@ -79,7 +80,7 @@ public class PostgresDatabase implements BenchDatabase {
       throw new ClusterException(
           "a server of site a has the cluster_name of a server of site b; replies name their site by that setting");
     }
-    runOnSiteA(readResource("tables.sql"));
+    runOnSite(Site.A, readResource("tables.sql"));
     awaitRoute();
     ClientContext context =
         new ClientContext(
@@ -121,7 +122,21 @@ public class PostgresDatabase implements BenchDatabase {
   /** Leaves the tables as an application that has run for long would have them. */
   @Override
   public void finishLoading() {
-    runOnSiteA("VACUUM (FREEZE, ANALYZE) public.shipments");
+    runOnSite(Site.A, "VACUUM (FREEZE, ANALYZE) public.shipments");
+  }
+
+  /** Cleanup drops the split's constraint, on which the application's patch of one field relies. */
+  @Override
+  public void prepareCleanup() {
+    Epoch epoch = new OperatorClient(cluster.getDirectory()).getEpochRecord();
+    for (Site site : epoch.replicating() ? List.of(Site.values()) : List.of(epoch.primarySite())) {
+      runOnSite(
+          site,
+          """
+          ALTER TABLE public.shipments ADD CONSTRAINT fields_or_text
+          CHECK (address_unparsed IS NULL OR num_nonnulls(street, unit, city, region, postal_code, country) = 0) NOT VALID
+          """);
+    }
   }
 
   /** Returns whether faults can reach the servers, the route and the link. */
@@ -181,11 +196,11 @@ public class PostgresDatabase implements BenchDatabase {
         .collect(Collectors.toUnmodifiableSet());
   }
 
-  private void runOnSiteA(String sql) {
+  private void runOnSite(Site site, String sql) {
     TaskGroup.runForEach(
         IntStream.range(0, shards.size()).toArray(),
         CONCURRENT_SHARD_COUNT,
-        shard -> logins.runSql(shards.get(shard).getUrl(Site.A), sql));
+        shard -> logins.runSql(shards.get(shard).getUrl(site), sql));
   }
 
   private void awaitRoute() {
