@@ -105,6 +105,28 @@ final class ColumnPropertiesIT extends ShapeFixture {
   }
 
   @Test
+  void partitionKeepsTheTranslationOfItsOwnDefault() {
+    migrateTo(
+        Phase.CONTRACT,
+        PARTITIONED_TABLE
+            + """
+            ; CREATE TABLE t_other PARTITION OF t DEFAULT; ALTER TABLE t ALTER weight SET DEFAULT 5;
+            ALTER TABLE t_high ALTER weight SET DEFAULT 8; ALTER TABLE t_other ALTER weight DROP DEFAULT
+            """,
+        GRAMS_PLAN);
+    shard.cleanUp();
+
+    newApp.execute(
+        """
+        INSERT INTO t_low VALUES (2); INSERT INTO t_high VALUES (101); INSERT INTO t VALUES (102);
+        INSERT INTO t_other VALUES (201)
+        """);
+
+    assertThat(newApp.queryTexts("SELECT grams FROM t WHERE id > 1 ORDER BY id"))
+        .containsExactly("5000", "8000", "5000", null);
+  }
+
+  @Test
   void splitAndMergeTranslateTheirDefaults() {
     migrateTo(
         Phase.CONTRACT,

@@ -77,6 +77,35 @@ record TargetProperties(ShapeLayout layout) {
     return defaults;
   }
 
+  /**
+   * Returns the default of the stored column {@code targetName} for each partition whose sources
+   * have other defaults than the table's. A call of a generated function is left out, because
+   * contract may drop that function.
+   */
+  Map<String, String> queryPartitionDefaults(SqlSession session, String targetName) {
+    Map<String, String> defaults = new LinkedHashMap<>();
+    for (Translation translation : layout.listTranslations()) {
+      for (CatalogColumn target : translation.targets()) {
+        if (target.name().equals(targetName) && hasDerivedDefault(translation, target)) {
+          String query =
+              """
+              SELECT relid::text, coalesce(%1$s, 'NULL') FROM pg_partition_tree(%2$s)
+              WHERE twoshape.list_default_arguments(relid, %3$s)
+                IS DISTINCT FROM twoshape.list_default_arguments(%2$s, %3$s)
+              """
+                  .formatted(
+                      formatDerivation("relid", translation, target),
+                      layout.stored().formatId(),
+                      formatSourceNames(translation));
+          session.queryRows(query, row -> Map.entry(row.getString(1), row.getString(2))).stream()
+              .filter(entry -> findCalledFunction(entry.getValue()).isEmpty())
+              .forEach(entry -> defaults.put(entry.getKey(), entry.getValue()));
+        }
+      }
+    }
+    return defaults;
+  }
+
   private Map<String, String> queryExpressions(SqlSession session) {
     Map<String, String> expressions = mapDefaultQueries();
     expressions.replaceAll(
@@ -117,12 +146,22 @@ record TargetProperties(ShapeLayout layout) {
     mapAddedDefaults().forEach((name, value) -> queries.put(name, Sql.quoteText(value)));
     for (Translation translation : layout.listTranslations()) {
       for (CatalogColumn target : translation.targets()) {
-        if (!translation.isDeferred() && !hasOwnersDefault(target)) {
-          queries.put(target.name(), formatDerivation(translation, target));
+        if (hasDerivedDefault(translation, target)) {
+          queries.put(
+              target.name(), formatDerivation(layout.stored().formatId(), translation, target));
         }
       }
     }
     return queries;
+  }
+
+  private boolean hasDerivedDefault(Translation translation, CatalogColumn target) {
+    return !translation.isDeferred() && !hasOwnersDefault(target);
+  }
+
+  private static String formatSourceNames(Translation translation) {
+    return "ARRAY[%s]::name[]"
+        .formatted(Sql.formatList(translation.sources(), source -> Sql.quoteText(source.name())));
   }
 
   private boolean hasOwnersDefault(CatalogColumn target) {
@@ -133,11 +172,12 @@ record TargetProperties(ShapeLayout layout) {
         .isPresent();
   }
 
-  private String formatDerivation(Translation translation, CatalogColumn target) {
-    return "twoshape.derive_default(%s, ARRAY[%s]::name[], to_regproc(%s))"
+  private String formatDerivation(
+      String relationId, Translation translation, CatalogColumn target) {
+    return "twoshape.derive_default(%s, %s, to_regproc(%s))"
         .formatted(
-            layout.stored().formatId(),
-            Sql.formatList(translation.sources(), source -> Sql.quoteText(source.name())),
+            relationId,
+            formatSourceNames(translation),
             Sql.quoteText(
                 layout
                     .createFunctions(translation)
