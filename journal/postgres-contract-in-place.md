@@ -52,6 +52,21 @@ view of release 0.3.0 refused that statement. The issue is open, with an expecte
 | Of a type without comparisons, such as `point` | Fails | A plain `SELECT address` returns null, so the commonest straggler would get a wrong answer in place of an error |
 | Virtual, with an expression that always fails | Fails | It needs version 18. It also fails `SELECT *` and every whole-row reference, so each report and function that uses one would fail until cleanup |
 
+## Defaults between contract and cleanup
+
+The same test found a wrong value here. An update takes a default only from the view, so `SET column = DEFAULT` stored null for a default that the table got
+after contract. Each of the view's columns now has a default that asks the table. The first version deparsed the default once per omitted column and plan.
+The second only looks up `atthasdef`. This is the backend's CPU time in microseconds, in three runs of 1,000 unprepared inserts that omit 20 columns, on a
+busy machine:
+
+| Version | Before contract | Until cleanup | After cleanup |
+| --- | --- | --- | --- |
+| Deparse | 169-225 | 1,120-1,223 | 136-140 |
+| **Look up** | 218-242 | 479-529 | 50-61 |
+
+The lookup uses the caller's snapshot, so it needs the test for an outdated one that `postgres-view-defaults.md` describes. That test reads all of the
+table's columns. It runs only if the column's own row has an `xmax`, so an unchanged default costs no more and fails no transaction.
+
 ## What comparing dumps required
 
 `CleanupDumpIT` compares `pg_dump --schema-only` with that of the offline change, for each operation, with and without partitions. Three things remain

@@ -45,6 +45,30 @@ final class DefaultSnapshotIT extends ShapeFixture {
   }
 
   @Test
+  void unchangedDefaultAppliesUnderASnapshotFromBeforeContract() {
+    newApp.execute(BEGIN);
+    shard.advanceTo(Phase.CONTRACT);
+
+    assertThat(
+            newApp.queryTexts("INSERT INTO t (id, grams, tag) VALUES (2, 1, 1) RETURNING status"))
+        .containsExactly("open");
+  }
+
+  @Test
+  void planFromAnOldSnapshotDoesNotMissAFirstDefault() {
+    owner.execute("ALTER TABLE t ALTER status DROP DEFAULT");
+    shard.advanceTo(Phase.CONTRACT);
+    newApp.execute("PREPARE add_row AS " + INSERT + "status");
+    newApp.execute(BEGIN);
+    owner.execute("ALTER TABLE t ALTER status SET DEFAULT 'held'");
+
+    assertRefused(newApp, "EXECUTE add_row", "retry");
+
+    newApp.execute("ROLLBACK");
+    assertThat(newApp.queryTexts("EXECUTE add_row")).containsExactly("held");
+  }
+
+  @Test
   void changeThatWasRolledBackFailsNoInsert() {
     owner.execute("BEGIN; ALTER TABLE t ALTER status SET DEFAULT 'held'");
     owner.execute("ALTER TABLE t ALTER twoshape_4_grams SET DEFAULT 0; ROLLBACK");

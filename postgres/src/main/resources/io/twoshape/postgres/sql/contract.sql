@@ -62,11 +62,15 @@ BEGIN
   END IF;
 END $$;
 
--- It is IMMUTABLE so that it runs once per plan. A change of the default invalidates that plan.
-CREATE OR REPLACE FUNCTION twoshape.has_default(table_id regclass, column_index int) RETURNS boolean
+-- Like get_default, it runs once per plan. It returns false if the column has been renamed.
+CREATE OR REPLACE FUNCTION twoshape.lacks_default(table_id regclass, column_name name) RETURNS boolean
 LANGUAGE plpgsql IMMUTABLE AS $$
 BEGIN
-  RETURN twoshape.deparse_default(table_id, column_index) <> 'NULL';
+  PERFORM FROM pg_catalog.pg_attribute
+  WHERE attrelid = table_id AND attname = column_name AND NOT atthasdef
+    AND (xmax = 0 OR NOT twoshape.has_outdated_columns(table_id))
+    AND (SELECT typdefaultbin IS NULL FROM pg_catalog.pg_type WHERE oid = atttypid);
+  RETURN FOUND;
 END $$;
 
 -- An update takes a default only from the view, and after contract the driver copies no more defaults to it.
@@ -78,8 +82,8 @@ CREATE OR REPLACE FUNCTION twoshape.follow_later_default(
     FROM pg_attribute WHERE attrelid = table_id AND attnum > 0 AND NOT attisdropped)
   SELECT twoshape.run_script(format(
     'ALTER VIEW %s ALTER %I SET DEFAULT '
-    'CASE WHEN twoshape.has_default(%3$L, %4$s) THEN twoshape.evaluate_default(%3$L, %4$s, NULL::%5$s) END',
-    view_id, view_column_name, table_id, column_index, twoshape.format_base_type(atttypid)))
+    'CASE WHEN NOT twoshape.lacks_default(%3$L, %4$L) THEN twoshape.evaluate_default(%3$L, %5$s, NULL::%6$s) END',
+    view_id, view_column_name, table_id, column_name, column_index, twoshape.format_base_type(atttypid)))
   FROM columns WHERE attname = column_name AND NOT atthasdef AND attidentity = ''
 $$;
 
