@@ -20,3 +20,13 @@ The cutover's preflight did not fit. It asks both sites, and the standby may be 
 **A gap that an independent test found.** A new leader does not know that the current epoch was once active. It took a primary that had returned with an empty database for one whose expand was still pending,
 and let a rollback to baseline end the stream. The gate now also requires each primary shard to have its standby's epoch. If the standby does not answer either, the rollback still passes; it deletes none of the standby's rows.
 Recording each activation in the control log would close that too, at the cost of one more commit per epoch; that was not tried.
+
+**That first fix was incomplete,** and its own test showed it: a new leader passed the gate before any standby shard had reported. It now waits 3 s for those reports if a primary shard lacks the epoch.
+
+**Three more finds of the independent tests.**
+
+| Find | Fix |
+| --- | --- |
+| A primary that was restored from a backup of the same epoch was detached, and the next contract deleted the standby's later writes | A diverged shard closes the gate. PostgreSQL reports no such state, so there it is still open |
+| The gate kept a rollback from superseding a pending start, although the standby had no copy | While an epoch is pending, only a standby that is ahead closes the gate, and no probe is needed |
+| The primary crashed between its answer and the detach. The standby was retired at the new epoch, so the primary looked like an old copy | No probe can close that window. The standby is retired only once the primary has the epoch |

@@ -9,10 +9,12 @@ final class EpochTracker {
   private final LeaderContext context;
   private final ShardBarrier primary;
   private final ShardBarrier standby;
+  private final long startNanos;
   private long primaryStatusNanos;
 
   EpochTracker(LeaderContext context) {
     this.context = context;
+    startNanos = context.loop().nanoTime();
     primary = new ShardBarrier(context.getShardCount());
     standby = new ShardBarrier(context.getShardCount());
   }
@@ -33,6 +35,11 @@ final class EpochTracker {
 
   boolean hasPrimaryReportedWithin(Duration age) {
     return !context.loop().hasElapsed(age, primaryStatusNanos);
+  }
+
+  /** Returns whether this leader's term is at least {@code age} old. */
+  boolean hasTrackedFor(Duration age) {
+    return context.loop().hasElapsed(age, startNanos);
   }
 
   boolean isCommittedByAnyShard() {

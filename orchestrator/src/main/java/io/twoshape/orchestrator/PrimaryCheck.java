@@ -24,6 +24,9 @@ final class PrimaryCheck {
 
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
 
+  /** The time that a new leader gives each standby shard to report its epoch. */
+  private static final Duration FIRST_STATUS_DELAY = Duration.ofSeconds(3);
+
   private static final class Probe {
     long changeNanos;
     boolean answered;
@@ -61,18 +64,9 @@ final class PrimaryCheck {
 
   static Gate createGate(LeaderContext context, EpochTracker epochs) {
     Site site = context.getEpoch().primarySite();
-    // A shard that has lost an active epoch has lost writes too. A new leader cannot know that
-    // an epoch was active, but the standby has it only if the primary once did.
-    long epochMin = epochs.isActive() ? context.getEpoch().number() : 0;
     List<Integer> missingShards =
         IntStream.range(0, context.getShardCount())
-            .filter(
-                shard -> {
-                  ShardStatus status = context.shards().getStatus(site, shard);
-                  ShardStatus standby = context.shards().getStatus(site.getOther(), shard);
-                  return status == null
-                      || status.epoch() < Math.max(epochMin, standby == null ? 0 : standby.epoch());
-                })
+            .filter(shard -> mayHoldOnlyCopy(context, epochs, shard))
             .boxed()
             .toList();
     return new Gate(
@@ -80,8 +74,30 @@ final class PrimaryCheck {
         missingShards.isEmpty(),
         missingShards.isEmpty()
             ? "every shard of the primary site " + site + " answers"
-            : "shard %d of the primary site %s does not answer with the current epoch, so site %s may have its only copy; restore the primary first"
+            : "shard %d of the primary site %s does not answer with the current epoch or has diverged, so site %s may have its only copy; restore the primary first"
                 .formatted(missingShards.getFirst(), site, site.getOther()));
+  }
+
+  /** Returns whether the standby of {@code shard} may have writes that its primary lacks. */
+  private static boolean mayHoldOnlyCopy(LeaderContext context, EpochTracker epochs, int shard) {
+    Site site = context.getEpoch().primarySite();
+    ShardStatus primary = context.shards().getStatus(site, shard);
+    if (primary != null
+        && primary.replication().state() == ShardStatus.Replication.State.DIVERGED) {
+      return true;
+    }
+    if (primary != null && primary.epoch() >= context.getEpoch().number()) {
+      return false;
+    }
+    // A shard that has lost an active epoch has lost writes too. A new leader cannot know that an
+    // epoch was active, but the standby has it only if the primary once did.
+    if (epochs.isActive() || !epochs.hasTrackedFor(FIRST_STATUS_DELAY)) {
+      return true;
+    }
+    ShardStatus standby = context.shards().getStatus(site.getOther(), shard);
+    return standby == null
+        ? primary == null
+        : standby.epoch() > (primary == null ? 0 : primary.epoch());
   }
 
   /** Returns the refusal of a command whose gate has stayed closed. */
@@ -97,6 +113,10 @@ final class PrimaryCheck {
 
   /** Returns whether every primary shard has just answered a probe, and otherwise sends one. */
   boolean tryPass() {
+    // A rollback supersedes a pending epoch, for which a stopped shard is the usual cause.
+    if (!epochs.isActive()) {
+      return true;
+    }
     if (probe != null
         && !context
             .loop()

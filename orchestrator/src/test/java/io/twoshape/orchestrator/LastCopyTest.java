@@ -3,6 +3,7 @@ package io.twoshape.orchestrator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.Command;
 import io.twoshape.orchestrator.api.CommandRequest;
@@ -50,7 +51,7 @@ class LastCopyTest {
   void newLeaderTakesNoRollbackFromAPrimaryThatIsBehindItsStandby() {
     cluster.migrateTo(Phase.EXPAND);
     cluster.runForSeconds(1);
-    cluster.store.linkCut = true;
+    cluster.store.getShard(Site.B, 0).stallsAt = _ -> true;
     ScriptedStore.Shard emptied = cluster.store.getShard(Site.A, 0);
     emptied.epoch = cluster.store.committedEpochs.get(1L);
     emptied.stallsAt = _ -> true;
@@ -58,7 +59,41 @@ class LastCopyTest {
 
     var _ = cluster.assertBlocked(new Command.Rollback(null, true), "primary");
 
+    cluster.runForSeconds(10);
     assertThat(cluster.getEpoch().replicating()).isTrue();
+  }
+
+  @Test
+  void detachIsRefusedUntilADivergedShardIsRepaired() {
+    cluster.migrateTo(Phase.SITE_CUTOVER);
+    cluster.store.getShard(Site.B, 2).diverged = true;
+    cluster.runForSeconds(1);
+
+    cluster.assertRefused(new Command.Detach(true), "has diverged");
+
+    cluster.store.getShard(Site.B, 2).diverged = false;
+    cluster.runCommand(new Command.Detach(true));
+    assertThat(cluster.getEpoch().replicating()).isFalse();
+  }
+
+  @Test
+  void rollbackSupersedesAPendingStartWhileTheStandbyHasNoCopy() {
+    cluster.runForSeconds(5);
+    cluster.store.shards.stream()
+        .filter(shard -> shard.site == Site.B)
+        .forEach(
+            shard -> {
+              shard.epoch = Epoch.INITIAL;
+              shard.stallsAt = _ -> true;
+            });
+    cluster.store.silentSites = Set.of(Site.A);
+    var _ = cluster.startCommand(ControlCluster.createPlan(1, Site.B));
+    cluster.waitUntil(() -> cluster.getEpoch().phase() == Phase.EXPAND);
+
+    var _ = cluster.startCommand(new Command.Rollback(null, true));
+
+    cluster.waitUntil(() -> cluster.getEpoch().phase() == Phase.BASELINE);
+    assertThat(cluster.getEpoch().replicating()).isFalse();
   }
 
   @Test

@@ -43,6 +43,7 @@ final class ScriptedStore {
     /** The shard commits nothing once this holds for the next epoch that it would take. */
     Predicate<Epoch> stallsAt = _ -> false;
 
+    boolean diverged;
     long lagMillis;
     String mismatch = "";
     FailedRows untranslatable = FailedRows.NONE;
@@ -132,7 +133,7 @@ final class ScriptedStore {
     } else if (shard.epoch.replicating()) {
       replication =
           new Replication(
-              Replication.State.STREAMING,
+              shard.diverged ? Replication.State.DIVERGED : Replication.State.STREAMING,
               linkCut ? Replication.LAG_UNKNOWN : shard.lagMillis,
               !linkCut,
               0);

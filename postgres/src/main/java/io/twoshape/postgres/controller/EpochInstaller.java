@@ -15,6 +15,7 @@ import io.twoshape.postgres.term.Reconciler;
 import io.twoshape.postgres.term.ShardTerm;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,7 @@ public final class EpochInstaller extends Reconciler {
   public record Report(long epoch, long refreshId, Duration roundTrip) {}
 
   private final Site site;
+  private final Supplier<EpochInstaller> peer;
   private final ViewFence viewFence;
   private final Runnable onConnectionLoss;
   private volatile @Nullable Report report;
@@ -42,9 +44,11 @@ public final class EpochInstaller extends Reconciler {
   private Epoch installed = Epoch.INITIAL;
 
   /** {@code onConnectionLoss} runs whenever the server has reset or ignored a connection. */
-  EpochInstaller(ShardTerm term, Site site, Runnable onConnectionLoss) {
+  EpochInstaller(
+      ShardTerm term, Site site, Supplier<EpochInstaller> peer, Runnable onConnectionLoss) {
     super(term, Duration.ofSeconds(5));
     this.site = site;
+    this.peer = peer;
     this.onConnectionLoss = onConnectionLoss;
     viewFence = new ViewFence(term);
   }
@@ -182,6 +186,10 @@ public final class EpochInstaller extends Reconciler {
     report = null;
     installed = Epoch.INITIAL;
     if (retired || epoch.tables().isEmpty()) {
+      return;
+    }
+    // A standby that is ahead would keep a restarted primary from being confirmed.
+    if (peer.get().findReport().filter(last -> last.epoch() >= epoch.number()).isEmpty()) {
       return;
     }
     try (SqlSession session = getSession(site)) {

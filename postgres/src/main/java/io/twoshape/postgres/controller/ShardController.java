@@ -105,7 +105,10 @@ public final class ShardController {
         site,
         new SiteSteps(
             new EpochInstaller(
-                installerTerm, site, () -> cancelStepsAt(site, DEAD_SOCKET_WAIT_TIME)),
+                installerTerm,
+                site,
+                () -> Objects.requireNonNull(sites.get(site.getOther())).installer(),
+                () -> cancelStepsAt(site, DEAD_SOCKET_WAIT_TIME)),
             heartbeat,
             probe,
             statistics));
