@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twoshape.core.cluster.Site;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.postgres.sql.SqlSession;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A new term continues the scans of the last one. A round has 16,000 rows. */
@@ -14,6 +15,9 @@ final class CheckpointIT extends ShapeFixture {
       "CREATE TABLE t (id int PRIMARY KEY, weight bigint, note text); INSERT INTO t SELECT generate_series(1, %s), 5"
           .formatted(ROW_COUNT);
   private static final String MOVE_PLAN = "{name: move, table: t, from: v1, target_site: b}";
+
+  private static final String CREATE_TRIGGER =
+      "CREATE TRIGGER own BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()";
 
   private final SqlSession blocker = shard.connect(Site.A, "admin", "public");
 
@@ -39,7 +43,7 @@ final class CheckpointIT extends ShapeFixture {
 
   @Test
   void comparisonContinuesAndChecksTheRemainingRows() {
-    migrateTo(Phase.BACKFILL, TABLE, MOVE_PLAN);
+    prepareComparison();
     interruptAfterFirstRound(shard::startVerification);
     changeStandbyRow(16_001, "");
     shard.startNextTerm();
@@ -49,13 +53,38 @@ final class CheckpointIT extends ShapeFixture {
 
   @Test
   void comparisonStartsAgainAfterDdlWithoutALeader() {
-    migrateTo(Phase.BACKFILL, TABLE, MOVE_PLAN);
+    prepareComparison();
     interruptAfterFirstRound(shard::startVerification);
     var _ =
         shard.queryAsAdmin(
             Site.B, "ALTER TABLE t ALTER weight TYPE bigint USING weight + (id = 7)::int");
     shard.startNextTerm();
     assertThat(shard.finishVerification().mismatch()).contains("7}", "differs");
+  }
+
+  @Test
+  void comparisonStartsAgainAfterATriggerExistedWithoutALeader() {
+    prepareComparison();
+    interruptAfterFirstRound(shard::startVerification);
+    changeStandbyRow(7, "");
+    var _ = shard.queryAsAdmin(Site.B, CREATE_TRIGGER + "; DROP TRIGGER own ON t");
+    new MoveFixture(shard).awaitNoSession("query ~ 'DROP TRIGGER own'");
+    shard.startNextTerm();
+    assertThat(shard.finishVerification().mismatch()).contains("7}", "differs");
+  }
+
+  @Test
+  void triggerThatAnInspectionHasSeenDuringAComparisonChangesTheFingerprintForGood() {
+    prepareComparison();
+    interruptAfterFirstRound(shard::startVerification);
+    String query = "SELECT current_fingerprint FROM twoshape.list_fingerprints()";
+    SqlSession driver = shard.connect(Site.A, "twoshape", "pg_catalog");
+    List<String> pending =
+        driver.queryTexts("SELECT pending_fingerprint FROM twoshape.verified_tables");
+    assertThat(driver.queryTexts(query)).isEqualTo(pending);
+    blocker.execute(
+        CREATE_TRIGGER + "; SELECT twoshape.erase_outdated_fingerprints(); DROP TRIGGER own ON t");
+    assertThat(driver.queryTexts(query)).hasSize(1).isNotEqualTo(pending);
   }
 
   @Test
@@ -79,6 +108,14 @@ final class CheckpointIT extends ShapeFixture {
     awaitCondition("NOT EXISTS (TABLE twoshape.checkpoints)");
     assertThat(shard.finishVerification().checkedCount()).isEqualTo(ROW_COUNT);
     assertThat(countScans()).isEqualTo(2);
+  }
+
+  /** The copy drops triggers of its own, which its session has reported once it has ended. */
+  private void prepareComparison() {
+    migrateTo(Phase.BACKFILL, TABLE, MOVE_PLAN);
+    shard.waitUntil(() -> shard.getStatus(Site.A).replication().peerReachable());
+    new MoveFixture(shard).endTerm();
+    shard.startNextTerm();
   }
 
   /** Ends the term while its scan waits to store the second round's position. */

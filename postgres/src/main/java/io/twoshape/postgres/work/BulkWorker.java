@@ -295,7 +295,7 @@ final class BulkWorker extends Reconciler {
               this::getSession,
               checkpoint,
               layout,
-              () -> comparesCopy ? TableComparison.listTables(getSession(site)) : List.of());
+              comparesCopy ? TableComparison.listTables(getSession(site)) : List.of());
     }
     if (!run.isDone()) {
       run.runRound(createVerificationWorkers(orders));

@@ -21,12 +21,13 @@ record Checkpoint(String job, String scanKey, long term) {
 
   private static final String IS_CURRENT_TERM = "(SELECT term FROM twoshape.control) <= ?";
 
-  Optional<Position> findPosition(SqlSession session) {
+  /** Returns empty unless the last position was stored with {@code dropCounts}. */
+  Optional<Position> findPosition(SqlSession session, String dropCounts) {
     return session
         .queryRows(
             """
             SELECT passes, pass_cursor, checked_count, unparsed_count, lossy_count
-            FROM twoshape.checkpoints WHERE job = ? AND scan_key = ?
+            FROM twoshape.checkpoints WHERE job = ? AND scan_key = ? AND drop_counts = ?
             """,
             row ->
                 new Position(
@@ -34,7 +35,8 @@ record Checkpoint(String job, String scanKey, long term) {
                     SqlSession.readTexts(row, 2),
                     new Findings(row.getLong(3), row.getLong(4), row.getLong(5), "")),
             job,
-            scanKey)
+            scanKey,
+            dropCounts)
         .stream()
         .findFirst();
   }
@@ -43,7 +45,7 @@ record Checkpoint(String job, String scanKey, long term) {
   void startScan(SqlSession session, List<String> passes) {
     deleteScan(session);
     session.execute(
-        "INSERT INTO twoshape.checkpoints (job, scan_key, passes) SELECT ?, ?, ? WHERE "
+        "INSERT INTO twoshape.checkpoints (job, scan_key, passes, drop_counts) SELECT ?, ?, ?, '' WHERE "
             + IS_CURRENT_TERM,
         job,
         scanKey,
@@ -52,15 +54,16 @@ record Checkpoint(String job, String scanKey, long term) {
   }
 
   /** A crash that loses this commit only makes the scan repeat some rows. */
-  void storePosition(SqlSession session, Position position) {
+  void storePosition(SqlSession session, Position position, String dropCounts) {
     session.execute(
         """
         SELECT set_config('synchronous_commit', 'off', true);
         UPDATE twoshape.checkpoints
-        SET passes = ?, pass_cursor = ?, checked_count = ?, unparsed_count = ?, lossy_count = ?
+        SET drop_counts = ?, passes = ?, pass_cursor = ?, checked_count = ?, unparsed_count = ?, lossy_count = ?
         WHERE job = ? AND scan_key = ? AND
         """
             + IS_CURRENT_TERM,
+        dropCounts,
         position.passes(),
         position.cursor(),
         position.findings().checkedCount(),

@@ -89,7 +89,7 @@ final class ReverificationWorker extends Reconciler {
               this::getSession,
               new Checkpoint("reverification", candidate.toString(), term.term()),
               null,
-              () -> List.of(candidate.primary().name()));
+              List.of(candidate.primary().name()));
     }
     if (!run.isDone()) {
       run.runRound(BulkWorker.createVerificationWorkers(orders));

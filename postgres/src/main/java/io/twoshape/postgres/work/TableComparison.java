@@ -87,6 +87,15 @@ final class TableComparison {
             "table " + name + " is not replicated here; repeat its DDL, or create it here, empty");
       }
       fingerprints.put(site, values.getFirst());
+      sessions
+          .getSession(site, 0)
+          .execute(
+              """
+              INSERT INTO twoshape.verified_tables (table_id, pending_fingerprint) VALUES (?::regclass, ?)
+              ON CONFLICT (table_id) DO UPDATE SET pending_fingerprint = excluded.pending_fingerprint
+              """,
+              name,
+              values.getFirst());
     }
     // A change from before the DDL could still overwrite what that has written at the standby.
     createVerifier(0).awaitReplication();
@@ -121,7 +130,7 @@ final class TableComparison {
     sessions
         .getSession(site, 0)
         .execute(
-            "INSERT INTO twoshape.verified_tables VALUES (?::regclass, ?) ON CONFLICT (table_id) DO UPDATE SET fingerprint = excluded.fingerprint",
+            "INSERT INTO twoshape.verified_tables VALUES (?::regclass, ?) ON CONFLICT (table_id) DO UPDATE SET fingerprint = excluded.fingerprint, pending_fingerprint = NULL",
             name,
             fingerprint);
   }

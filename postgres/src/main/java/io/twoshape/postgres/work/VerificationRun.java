@@ -7,7 +7,7 @@ import io.twoshape.postgres.work.Checkpoint.Position;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +27,7 @@ final class VerificationRun {
   private final Sessions sessions;
   private final @Nullable ShapeLayout layout;
   private final Checkpoint checkpoint;
+  private final List<Site> comparedSites;
   private Position position;
   private @Nullable TableComparison comparison;
   private String mismatch = "";
@@ -37,16 +38,17 @@ final class VerificationRun {
       Sessions sessions,
       Checkpoint checkpoint,
       @Nullable ShapeLayout layout,
-      Supplier<List<String>> comparedTables) {
+      List<String> comparedTables) {
     this.site = site;
     this.sessions = sessions;
     this.checkpoint = checkpoint;
     this.layout = layout;
+    comparedSites = comparedTables.isEmpty() ? List.of() : List.of(Site.values());
     SqlSession session = sessions.getSession(site, 0);
-    Position stored = checkpoint.findPosition(session).orElse(null);
+    Position stored = checkpoint.findPosition(session, readDropCounts()).orElse(null);
     if (stored == null) {
       List<String> passes = new ArrayList<>(layout == null ? List.of() : List.of(SHAPES_PASS));
-      passes.addAll(comparedTables.get());
+      passes.addAll(comparedTables);
       checkpoint.startScan(session, passes);
       stored = new Position(passes, List.of(), Findings.NONE);
     }
@@ -86,7 +88,23 @@ final class VerificationRun {
       comparison = null;
     }
     position = new Position(List.copyOf(passes), round.end(), findings);
-    checkpoint.storePosition(sessions.getSession(site, 0), position);
+    checkpoint.storePosition(sessions.getSession(site, 0), position, readDropCounts());
+  }
+
+  /**
+   * A trigger or an index can make the sites differ. If one was created and dropped while there was
+   * no leader, only these counts show it.
+   */
+  private String readDropCounts() {
+    return comparedSites.stream()
+        .flatMap(
+            each ->
+                sessions
+                    .getSession(each, 0)
+                    .queryTexts(
+                        "SELECT pg_stat_get_tuples_deleted(unnest('{pg_trigger, pg_index}'::regclass[]))")
+                    .stream())
+        .collect(Collectors.joining(" "));
   }
 
   private RangeWorkers.Round<Findings> checkShapes(RangeWorkers workers)

@@ -5,6 +5,7 @@ CREATE TABLE twoshape.checkpoints (
   job text PRIMARY KEY,
   scan_key text NOT NULL,
   passes text[] NOT NULL,
+  drop_counts text NOT NULL,
   pass_cursor text[] NOT NULL DEFAULT '{}',
   checked_count bigint NOT NULL DEFAULT 0,
   unparsed_count bigint NOT NULL DEFAULT 0,
@@ -30,3 +31,6 @@ CREATE TABLE twoshape.bypassed_tables (
 );
 
 DROP FUNCTION IF EXISTS twoshape.check_partition_reader CASCADE;
+
+-- The fingerprint with which the table's last comparison began, until that ends.
+ALTER TABLE twoshape.verified_tables ADD pending_fingerprint text;

@@ -75,7 +75,11 @@ END $$;
 
 -- Otherwise a table would count as verified again once an origin or a trigger is dropped.
 CREATE OR REPLACE FUNCTION twoshape.erase_outdated_fingerprints() RETURNS void LANGUAGE sql AS $$
-  UPDATE twoshape.verified_tables SET fingerprint = NULL WHERE fingerprint NOT IN (SELECT current_fingerprint FROM twoshape.list_fingerprints())
+  UPDATE twoshape.verified_tables SET fingerprint = NULL WHERE fingerprint NOT IN (SELECT current_fingerprint FROM twoshape.list_fingerprints());
+  -- A running comparison will record its fingerprint, which must not become current again either.
+  UPDATE twoshape.verified_tables SET pending_fingerprint = NULL, invalidation_count = invalidation_count + 1
+  WHERE pending_fingerprint IS NOT NULL
+    AND pending_fingerprint NOT IN (SELECT current_fingerprint FROM twoshape.list_fingerprints())
 $$;
 
 CREATE OR REPLACE FUNCTION twoshape.list_unverified_tables() RETURNS SETOF text LANGUAGE plpgsql AS $$
