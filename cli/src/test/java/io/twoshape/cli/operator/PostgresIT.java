@@ -124,6 +124,38 @@ final class PostgresIT {
     }
   }
 
+  @Test
+  void planWithoutATableIsCheckedWithoutAClusterAndMoves() throws IOException {
+    String source = serverA.createDatabase();
+    String target = serverB.createDatabase();
+    String urls =
+        " --database "
+            + formatUrl(serverA, source, "twoshape")
+            + " --target-database "
+            + formatUrl(serverB, target, "twoshape");
+    Path plan = Files.writeString(directory.resolve("plan.yaml"), "name: move\ntarget_site: b\n");
+    try (SqlSession owner = serverA.connect(source, "owner")) {
+      owner.execute(
+          "CREATE UNLOGGED TABLE public.orders (id bigint PRIMARY KEY, total numeric(12, 2) NOT NULL); INSERT INTO public.orders VALUES (1, 7)");
+      assertThat(runCommand("plan check " + plan + urls).assertExitStatus(1).output())
+          .contains("error [unlogged-table]", "Remedy: run ALTER TABLE public.orders SET LOGGED");
+      owner.execute("ALTER TABLE public.orders SET LOGGED");
+      assertThat(assertDone("plan check " + plan + urls)).contains("valid for the database");
+      assertThat(owner.queryBoolean("SELECT to_regnamespace('twoshape') IS NULL")).isTrue();
+    }
+    assertThat(directory.resolve("cluster")).doesNotExist();
+
+    assertDone("cluster start" + urls);
+    assertDone("migrate start " + plan);
+    assertDone("migrate advance --to contract --yes");
+    assertDone("migrate detach --yes");
+    try (SqlSession owner = serverB.connect(target, "owner")) {
+      assertThat(owner.queryLong("UPDATE public.orders SET total = total + 1 RETURNING total::int"))
+          .isEqualTo(8);
+    }
+    assertDone("migrate start " + PLAN);
+  }
+
   private String createShop() {
     String database = serverA.createDatabase();
     try (SqlSession owner = serverA.connect(database, "owner")) {
