@@ -1,0 +1,62 @@
+package io.twoshape.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
+
+import io.twoshape.core.cluster.Site;
+import io.twoshape.core.epoch.Phase;
+import io.twoshape.core.epoch.Transition;
+import io.twoshape.expectedfailure.ExpectedFailure;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** The open bugs of cleanup, and of the time from contract until cleanup. */
+final class CleanupKnownIssuesIT extends ShapeFixture {
+  CleanupKnownIssuesIT() throws Exception {}
+
+  @Test
+  @ExpectedFailure("cleanup's closed gates while the standby has a dependent view")
+  void dependentViewAtTheStandbyBlocksCleanup() {
+    migrateTo(Phase.CONTRACT, WEIGHT_TABLE, GRAMS_PLAN + "target_site: b\n");
+    shard.awaitEpoch(Site.A);
+    new MoveFixture(shard).runDdl("CREATE VIEW report AS SELECT grams FROM t_v2.t", Site.A);
+    String gateReasons =
+        await()
+            .atMost(Duration.ofSeconds(90))
+            .until(
+                () -> shard.requestGates(new Transition.Cleanup(null)),
+                reasons -> reasons.isEmpty() || reasons.contains("report"));
+    assertThat(gateReasons)
+        .as("cleanup's closed gates while the standby has a dependent view")
+        .isNotEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("cached plan must not change result type")
+  void preparedWholeRowQuerySucceedsAfterCleanup() {
+    migrateTo(Phase.CONTRACT, WEIGHT_TABLE, GRAMS_PLAN);
+    newApp.execute("PREPARE read_row AS SELECT t FROM t");
+    assertThat(newApp.queryTexts("EXECUTE read_row")).containsExactly("(1,,5000)");
+    shard.cleanUp();
+    assertThat(newApp.queryTexts("EXECUTE read_row")).containsExactly("(1,,5000)");
+  }
+
+  @Test
+  @ExpectedFailure("the error of a row copy that fills an old column")
+  void stragglerCannotFillAnOldColumnInARowCopyWhileTriggersAreDisabled() {
+    migrateTo(Phase.CONTRACT, WEIGHT_TABLE, GRAMS_PLAN);
+    newApp.execute("INSERT INTO t (id, grams) VALUES (2, 1000)");
+    oldApp.execute(
+        """
+        CREATE TEMP TABLE copies AS SELECT * FROM t WHERE id = 2;
+        UPDATE copies SET id = 3, twoshape_retired_weight = 7
+        """);
+    String insert = "INSERT INTO t TABLE copies";
+    assertRefused(oldApp, insert, "the old shape of this table is closed");
+    owner.execute("ALTER TABLE t DISABLE TRIGGER USER");
+    assertThat(catchThrowable(() -> oldApp.execute(insert)))
+        .as("the error of a row copy that fills an old column")
+        .isNotNull();
+  }
+}
