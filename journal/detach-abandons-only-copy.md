@@ -30,3 +30,6 @@ Recording each activation in the control log would close that too, at the cost o
 | A primary that was restored from a backup of the same epoch was detached, and the next contract deleted the standby's later writes | A diverged shard closes the gate. PostgreSQL reports no such state, so there it is still open |
 | The gate kept a rollback from superseding a pending start, although the standby had no copy | While an epoch is pending, only a standby that is ahead closes the gate, and no probe is needed |
 | The primary crashed between its answer and the detach. The standby was retired at the new epoch, so the primary looked like an old copy | No probe can close that window. The standby is retired only once the primary has the epoch |
+
+**A regression of the divergence rule.** `RestoredSiteIT` waited without end: its standby site is lost for good, and the primary still reported the divergence. The rule now holds only while the standby shard answers.
+So a diverged standby that is merely down can be detached, and a later contract purges it once it returns. Status tells the operator to save its disks.

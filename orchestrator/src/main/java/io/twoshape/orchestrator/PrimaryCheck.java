@@ -82,9 +82,11 @@ final class PrimaryCheck {
   private static boolean mayHoldOnlyCopy(LeaderContext context, EpochTracker epochs, int shard) {
     Site site = context.getEpoch().primarySite();
     ShardStatus primary = context.shards().getStatus(site, shard);
+    ShardStatus standby = context.shards().getStatus(site.getOther(), shard);
     if (primary != null
         && primary.replication().state() == ShardStatus.Replication.State.DIVERGED) {
-      return true;
+      // A standby that is gone for good must not hold the migration for ever.
+      return standby != null;
     }
     if (primary != null && primary.epoch() >= context.getEpoch().number()) {
       return false;
@@ -94,7 +96,6 @@ final class PrimaryCheck {
     if (epochs.isActive() || !epochs.hasTrackedFor(FIRST_STATUS_DELAY)) {
       return true;
     }
-    ShardStatus standby = context.shards().getStatus(site.getOther(), shard);
     return standby == null
         ? primary == null
         : standby.epoch() > (primary == null ? 0 : primary.epoch());

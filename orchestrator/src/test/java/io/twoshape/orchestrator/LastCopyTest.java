@@ -77,6 +77,17 @@ class LastCopyTest {
   }
 
   @Test
+  void divergedShardDoesNotHoldARollbackOnceItsStandbyIsStopped() {
+    cluster.migrateTo(Phase.EXPAND);
+    cluster.store.getShard(Site.A, 2).diverged = true;
+    cluster.runForSeconds(1);
+    CommandRequest rollback = cluster.assertBlocked(new Command.Rollback(null, true), "primary");
+
+    cluster.store.silentSites = Set.of(Site.B);
+    cluster.assertDone(rollback);
+  }
+
+  @Test
   void rollbackSupersedesAPendingStartWhileTheStandbyHasNoCopy() {
     cluster.runForSeconds(5);
     cluster.store.shards.stream()
