@@ -33,3 +33,5 @@ Recording each activation in the control log would close that too, at the cost o
 
 **A regression of the divergence rule.** `RestoredSiteIT` waited without end: its standby site is lost for good, and the primary still reported the divergence. The rule now holds only while the standby shard answers.
 So a diverged standby that is merely down can be detached, and a later contract purges it once it returns. Status tells the operator to save its disks.
+
+A second independent test detached a restored primary before it had connected, and so before it knew of the divergence. A connecting primary whose position is behind its standby now counts as diverged. One that has already taken more new writes than it lost still passes in that moment.

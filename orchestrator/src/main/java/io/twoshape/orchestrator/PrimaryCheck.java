@@ -83,10 +83,9 @@ final class PrimaryCheck {
     Site site = context.getEpoch().primarySite();
     ShardStatus primary = context.shards().getStatus(site, shard);
     ShardStatus standby = context.shards().getStatus(site.getOther(), shard);
-    if (primary != null
-        && primary.replication().state() == ShardStatus.Replication.State.DIVERGED) {
-      // A standby that is gone for good must not hold the migration for ever.
-      return standby != null;
+    // A diverged standby that is gone for good must not hold the migration for ever.
+    if (primary != null && standby != null && hasDiverged(primary, standby)) {
+      return true;
     }
     if (primary != null && primary.epoch() >= context.getEpoch().number()) {
       return false;
@@ -99,6 +98,14 @@ final class PrimaryCheck {
     return standby == null
         ? primary == null
         : standby.epoch() > (primary == null ? 0 : primary.epoch());
+  }
+
+  /** A restored primary notices its divergence only once it has connected. */
+  private static boolean hasDiverged(ShardStatus primary, ShardStatus standby) {
+    ShardStatus.Replication.State state = primary.replication().state();
+    return state == ShardStatus.Replication.State.DIVERGED
+        || (state == ShardStatus.Replication.State.CONNECTING
+            && standby.position() > primary.position());
   }
 
   /** Returns the refusal of a command whose gate has stayed closed. */

@@ -3,6 +3,7 @@ package io.twoshape.orchestrator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twoshape.core.cluster.Site;
+import io.twoshape.core.driver.ShardStatus.Replication.State;
 import io.twoshape.core.epoch.Epoch;
 import io.twoshape.core.epoch.Phase;
 import io.twoshape.orchestrator.api.Command;
@@ -66,20 +67,33 @@ class LastCopyTest {
   @Test
   void detachIsRefusedUntilADivergedShardIsRepaired() {
     cluster.migrateTo(Phase.SITE_CUTOVER);
-    cluster.store.getShard(Site.B, 2).diverged = true;
+    cluster.store.getShard(Site.B, 2).streamState = State.DIVERGED;
     cluster.runForSeconds(1);
 
     cluster.assertRefused(new Command.Detach(true), "has diverged");
 
-    cluster.store.getShard(Site.B, 2).diverged = false;
+    cluster.store.getShard(Site.B, 2).streamState = State.STREAMING;
     cluster.runCommand(new Command.Detach(true));
     assertThat(cluster.getEpoch().replicating()).isFalse();
   }
 
   @Test
+  void detachIsRefusedWhileAConnectingPrimaryIsBehindItsStandby() {
+    cluster.migrateTo(Phase.SITE_CUTOVER);
+    cluster.runForSeconds(1);
+    cluster.store.getShard(Site.B, 2).streamState = State.CONNECTING;
+    ScriptedStore.Shard standby = cluster.store.getShard(Site.A, 2);
+    standby.stallsAt = _ -> true;
+    standby.position += 1000;
+    cluster.runForSeconds(1);
+
+    cluster.assertRefused(new Command.Detach(true), "has diverged");
+  }
+
+  @Test
   void divergedShardDoesNotHoldARollbackOnceItsStandbyIsStopped() {
     cluster.migrateTo(Phase.EXPAND);
-    cluster.store.getShard(Site.A, 2).diverged = true;
+    cluster.store.getShard(Site.A, 2).streamState = State.DIVERGED;
     cluster.runForSeconds(1);
     CommandRequest rollback = cluster.assertBlocked(new Command.Rollback(null, true), "primary");
 

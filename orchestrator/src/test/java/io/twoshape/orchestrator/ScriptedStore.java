@@ -43,7 +43,7 @@ final class ScriptedStore {
     /** The shard commits nothing once this holds for the next epoch that it would take. */
     Predicate<Epoch> stallsAt = _ -> false;
 
-    boolean diverged;
+    Replication.State streamState = Replication.State.STREAMING;
     long lagMillis;
     String mismatch = "";
     FailedRows untranslatable = FailedRows.NONE;
@@ -133,10 +133,7 @@ final class ScriptedStore {
     } else if (shard.epoch.replicating()) {
       replication =
           new Replication(
-              shard.diverged ? Replication.State.DIVERGED : Replication.State.STREAMING,
-              linkCut ? Replication.LAG_UNKNOWN : shard.lagMillis,
-              !linkCut,
-              0);
+              shard.streamState, linkCut ? Replication.LAG_UNKNOWN : shard.lagMillis, !linkCut, 0);
     } else {
       replication = new Replication(Replication.State.OFF, Replication.LAG_UNKNOWN, false, 0);
     }
