@@ -24,3 +24,8 @@ The simulator's suites run at the lowest priority, because they have no real clo
 
 **First run,** on 32 cores shared with other builds, in seconds: build 125; PostgreSQL 17 63; simulator 292; PostgreSQL 295; guards 353; unit tests 402; clusters 659; then the isolated test 20.
 The load average reached 168, because both simulator suites sized their thread pools for the whole machine. They now see a quarter of the cores each.
+
+**Later runs.** Beside eight other builds, at a load average of 180, two timing-sensitive tests failed: a certificate that lives for 6 s, and a dashboard that met an election. With two light jobs beside it, both passed:
+build 117 s, unit tests 450 s, PostgreSQL 404 s, guards 473 s. The cluster suite is the longest, so it got 6 threads on 32 cores instead of 4. It saturates the machine by itself, with up to 129 runnable threads.
+
+`--quick` took 266 s at a load average of 40, of which 232 s were the unit tests, which Maven runs in the order of the modules' dependencies. It has not been timed on an idle machine.
