@@ -28,4 +28,7 @@ The load average reached 168, because both simulator suites sized their thread p
 **Later runs.** Beside eight other builds, at a load average of 180, two timing-sensitive tests failed: a certificate that lives for 6 s, and a dashboard that met an election. With two light jobs beside it, both passed:
 build 117 s, unit tests 450 s, PostgreSQL 404 s, guards 473 s. The cluster suite is the longest, so it got 6 threads on 32 cores instead of 4. It saturates the machine by itself, with up to 129 runnable threads.
 
+Blaming the other builds was a wrong guess: the certificate's test failed again with only the suites running. It waited 20 s for its first message and took 30 s, so its set-up had outlasted the certificate.
+It now makes one TLS connection before the lifetime starts, and the cluster suite waits for the unit tests.
+
 `--quick` took 266 s at a load average of 40, of which 232 s were the unit tests, which Maven runs in the order of the modules' dependencies. It has not been timed on an idle machine.

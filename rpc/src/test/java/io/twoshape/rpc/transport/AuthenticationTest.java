@@ -171,6 +171,13 @@ class AuthenticationTest extends NetworkFixture {
 
   @Test
   void probeFailsOnceTheCertificateOfAConnectedNodeHasExpired() throws Exception {
+    // Loading the TLS library can take longer than the certificate's lifetime.
+    NodeCredentials lasting = createCredentials("cluster", createIdentity("127.0.0.1"));
+    NodeInfo warmAddress = allocateNode(address.id() + 2, Site.A);
+    Endpoint warmServer = startNode(warmAddress, lasting);
+    startNode(allocateNode(address.id() + 3, Site.B), lasting).send(warmAddress, NODE, "warm-up");
+    warmServer.takeMessage();
+
     Duration lifetime = Duration.ofSeconds(6);
     NodeCredentials credentials =
         createCredentials("cluster", createIdentity("127.0.0.1", lifetime));
